@@ -42,7 +42,7 @@ class Fault:
     first_unknown_time: float = math.inf
     first_refusal_time: float = math.inf
     recovery_seconds: float = math.inf
-    final_hosts: frozenset = frozenset()
+    final_hosts_by_name: dict = dataclasses.field(default_factory=dict)
     outcomes: collections.Counter = dataclasses.field(default_factory=collections.Counter)
     ejections: set = dataclasses.field(default_factory=set)
 
@@ -65,10 +65,10 @@ class Fault:
 
     def add_sample(self, sample, previous_sequence):
         """A node has recovered if it is active and has applied `previous_sequence`."""
-        self.final_hosts = frozenset(node["host"] for node in sample["nodes"])
+        self.final_hosts_by_name = {node["name"]: node["host"] for node in sample["nodes"]}
         for node in sample["nodes"]:
             if node["ejection_cause"]:
-                self.ejections.add((node["ejection_cause"], node["name"], node["host"]))
+                self.ejections.add((node["ejection_cause"], node["name"]))
         if any(
             node["state"] != "active" or node["applied"] < previous_sequence
             for node in sample["nodes"]
@@ -88,6 +88,8 @@ class Fault:
         if self.expectation == "outage" and self.answers_during_fault:
             yield f"P1: {self.answers_during_fault} decisions without a majority"
         yield from self._find_refusal_violations()
+        if self.expectation == "loss_ejection":
+            yield from self._find_loss_violations()
         yield from self._find_membership_violations()
 
     def _find_refusal_violations(self):
@@ -99,18 +101,21 @@ class Fault:
         if self.low_disk_cancel_count:
             yield f"disk: {self.low_disk_cancel_count} cancels were refused as low_disk"
 
+    def _find_loss_violations(self):
+        ejected = {name for cause, name in self.ejections if cause.endswith("_loss")}
+        expected = {name for name, host in self.final_hosts_by_name.items() if host == self.host}
+        if not ejected or ejected != expected:
+            yield f"P8: the nodes ejected for loss are {sorted(ejected)}, not {sorted(expected)}"
+
     def _find_membership_violations(self):
-        lossy_hosts = {host for cause, _, host in self.ejections if cause.endswith("_loss")}
-        if self.expectation == "loss_ejection" and lossy_hosts != {self.host}:
-            yield f"P8: the nodes ejected for loss are on {sorted(lossy_hosts)}, not {self.host}"
-        if self.expectation == "replacement" and self.host in self.final_hosts:
+        if self.expectation == "replacement" and self.host in self.final_hosts_by_name.values():
             yield f"replacement: a slot is still on {self.host}"
         if self.recovery_seconds == math.inf:
             yield "P9: not all nodes were active before the next fault"
 
     def format_row(self):
         names_by_cause = collections.defaultdict(list)
-        for cause, name, _ in sorted(self.ejections):
+        for cause, name in sorted(self.ejections):
             names_by_cause[cause].append(name)
         ejected = "; ".join(f"{key}: {', '.join(names)}" for key, names in names_by_cause.items())
         return (

@@ -8,6 +8,9 @@ def check_digests(samples):
     first_reports = {}
     compared_keys = set()
     for node in (node for sample in samples for node in sample["nodes"]):
+        # The samples are sparse, and a diverged replica can be rebuilt between two of them.
+        if node["ejection_cause"] == "digest_mismatch":
+            raise Violation(f"P3: {node['name']} was ejected for a digest mismatch")
         for sequence, digest in node["digests"].items():
             key = node["role"], sequence
             name, expected = first_reports.setdefault(key, (node["name"], digest))

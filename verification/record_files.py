@@ -62,12 +62,14 @@ def parse_attempt(row, request, result):
     if not result.startswith(f"{row},"):
         raise Violation(f"record: row {row} has the result {result!r}")
     time_us, gateway, request_type, account, request_id, rest = request.split(",", 5)
-    values = rest.rpartition(",")[0]
-    _, outcome, reason, _, sequence, duplicate, latency_us, day = result.split(",")
+    values, _, requested_day = rest.rstrip().rpartition(",")
+    _, outcome, reason, _, sequence, duplicate, latency_us, day = result.rstrip().split(",")
     if bool(sequence) != (outcome in ("accepted", "rejected")):
         raise Violation(f"record: outcome and sequence contradict each other in {result!r}")
     if (outcome == "accepted") != (reason == "ok"):
         raise Violation(f"record: outcome and reason contradict each other in {result!r}")
+    if requested_day and day and day != requested_day:
+        raise Violation(f"P2: a request of trading day {requested_day} has the result {result!r}")
     return Attempt(
         row,
         int(time_us),
@@ -81,7 +83,7 @@ def parse_attempt(row, request, result):
         int(sequence) if sequence else None,
         duplicate == "true",
         int(latency_us),
-        int(day.strip() or 0),
+        int(day or 0),
     )
 
 

@@ -97,6 +97,8 @@ CORRUPTIONS = {
     "shared sequence": ("load-results.csv", "0,30,false", "0,20,false", "P7"),
     "wrong exposure": ("accounts.jsonl", '"60.0"', '"0.0"', "P5"),
     "diverged digest": ("status.jsonl", '"bb"', '"bc"', "P3"),
+    "ejected as diverged": ("status.jsonl", "inbound_loss", "digest_mismatch", "P3"),
+    "executed on another day": ("load-requests.csv", "buy,10,10,,,", "buy,10,10,,,1", "P2"),
     "missing result": ("load-results.csv", "11,accepted,ok,0,80,false,900,2\n", "", "record"),
     "unresolved": ("retry-results.csv", "accepted,ok,0,50", "unknown,timeout,0,", "record"),
     "pause": ("load-results.csv", ",901,", ",200000,", "P6"),
@@ -136,6 +138,10 @@ class CheckTest(unittest.TestCase):
             with self.subTest(name):
                 content = CORRECT_RECORD[file].replace(correct, corrupt, 1)
                 self.assert_violation({file: content}, expected_prefix)
+
+    def test_rejects_lossy_node_that_stays_admitted(self):
+        samples = CORRECT_RECORD["status.jsonl"].replace('"host": "a"', '"host": "b"')
+        self.assert_violation({"status.jsonl": samples}, "P8")
 
     def test_rejects_each_empty_file(self):
         for file in CORRECT_RECORD.keys() - {"start-time", "faults.csv"}:

@@ -14,6 +14,7 @@ final class Libc {
   static final NativeFunction EVENTFD = new NativeFunction("eventfd");
   static final NativeFunction EVENTFD_READ = new NativeFunction("eventfd_read");
   static final NativeFunction EVENTFD_WRITE = new NativeFunction("eventfd_write");
+  static final NativeFunction GETPAGESIZE = new NativeFunction("getpagesize");
   static final NativeFunction GETSOCKNAME = new NativeFunction("getsockname");
   static final NativeFunction GETSOCKOPT = new NativeFunction("getsockopt");
   static final NativeFunction MADVISE = new NativeFunction("madvise");
@@ -23,6 +24,8 @@ final class Libc {
   static final NativeFunction PPOLL = new NativeFunction("ppoll");
   static final NativeFunction PRCTL = new NativeFunction("prctl");
   static final NativeFunction RECVMSG = new NativeFunction("recvmsg");
+  static final NativeFunction SCHED_GETAFFINITY = new NativeFunction("sched_getaffinity");
+  static final NativeFunction SCHED_SETAFFINITY = new NativeFunction("sched_setaffinity");
   static final NativeFunction SENDMSG = new NativeFunction("sendmsg");
   static final NativeFunction SETSOCKOPT = new NativeFunction("setsockopt");
   static final NativeFunction SOCKET = new NativeFunction("socket");

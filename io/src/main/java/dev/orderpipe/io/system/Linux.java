@@ -6,6 +6,7 @@ import java.lang.foreign.Linker;
 final class Linux {
   private static final boolean IS_X86_64 = "amd64".equals(System.getProperty("os.arch"));
   private static final boolean IS_AARCH64 = "aarch64".equals(System.getProperty("os.arch"));
+  private static final boolean IS_AVAILABLE = detectAvailability();
 
   static final int O_DIRECT = IS_AARCH64 ? 0x10000 : 0x4000;
 
@@ -13,6 +14,10 @@ final class Linux {
 
   /** Requires {@code --enable-native-access}, without which the JVM would print a warning. */
   static boolean isAvailable() {
+    return IS_AVAILABLE;
+  }
+
+  private static boolean detectAvailability() {
     return "Linux".equals(System.getProperty("os.name"))
         && (IS_X86_64 || IS_AARCH64)
         && Linux.class.getModule().isNativeAccessEnabled()

@@ -1,5 +1,7 @@
 package dev.orderpipe.io.system;
 
+import static dev.orderpipe.io.system.MemoryPages.HUGE_PAGE_BYTES;
+
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Disk;
 import java.io.IOException;
@@ -15,8 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class UringWriterFactory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UringWriterFactory.class);
-  private static final int MADV_COLLAPSE = 25;
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private final boolean hasFreeCores;
   private @Nullable DiskProcessorSpinner spinner;
@@ -54,9 +54,9 @@ final class UringWriterFactory implements AutoCloseable {
     if (!hasFreeCores || length > HUGE_PAGE_BYTES) {
       return Arena.ofAuto().allocate(length, Disk.BLOCK_SIZE);
     }
-    // From a huge page, a write is one segment for the device. A failure only costs speed.
+    // From a huge page, a write is one segment for the device.
     MemorySegment buffer = Arena.ofAuto().allocate(HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
-    Libc.MADVISE.call(buffer.address(), HUGE_PAGE_BYTES, MADV_COLLAPSE);
+    MemoryPages.collapsePages(buffer);
     return buffer;
   }
 }

@@ -1,5 +1,8 @@
 package dev.orderpipe.storage.block;
 
+import static dev.orderpipe.io.system.MemoryPages.HUGE_PAGE_BYTES;
+
+import dev.orderpipe.io.system.MemoryPages;
 import dev.orderpipe.io.system.NativeFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -15,17 +18,9 @@ import java.nio.ByteOrder;
  */
 @SuppressWarnings("restricted")
 public final class NativeMemory {
-
-  private static final int HUGE_PAGE_BYTES = 2 << 20;
-  private static final int PAGE_BYTES = 4096;
-  private static final int MADV_DONTNEED = 4;
-  private static final int MADV_HUGEPAGE = 14;
-  private static final int MADV_POPULATE_WRITE = 23;
-  private static final int ADVICE_STEP_BYTES = 64 << 10;
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final int ALIGNMENT_BYTES = 4096;
   private static final NativeFunction ALIGNED_ALLOC = new NativeFunction("aligned_alloc");
   private static final NativeFunction FREE = new NativeFunction("free");
-  private static final NativeFunction MADVISE = new NativeFunction("madvise");
 
   /** Frees the memory of a simulated process that crashed, and therefore closed nothing. */
   private static final Cleaner CLEANER = Cleaner.create();
@@ -35,46 +30,22 @@ public final class NativeMemory {
 
   /** Returns an uninitialized little-endian buffer, whose pages become resident on first use. */
   public ByteBuffer allocate(int length) {
-    return toBuffer(allocateSegment(length, PAGE_BYTES), length);
+    return toBuffer(allocateSegment(length, ALIGNMENT_BYTES), length);
   }
 
   /** Like {@link #allocate}, but requests huge pages, which make random access cheaper. */
   public ByteBuffer allocateHugePages(int length) {
-    if (!IS_LINUX || length < HUGE_PAGE_BYTES) {
+    if (length < HUGE_PAGE_BYTES) {
       return allocate(length);
     }
     MemorySegment segment = allocateSegment(length, HUGE_PAGE_BYTES);
-    // The call fails on a kernel without transparent huge pages, which only costs speed.
-    MADVISE.call(segment.address(), segment.byteSize(), MADV_HUGEPAGE);
+    MemoryPages.requestHugePages(segment);
     return toBuffer(segment, length);
-  }
-
-  /**
-   * Makes the pages of {@code buffer} resident without changing them, so another thread may use it
-   * meanwhile. Blocking. It has no effect before Linux 5.14.
-   */
-  public static void populatePages(ByteBuffer buffer) {
-    adviseWholePages(buffer, MADV_POPULATE_WRITE);
-  }
-
-  /** Releases the physical memory of {@code buffer}, whose content becomes undefined. Blocking. */
-  public static void discardPages(ByteBuffer buffer) {
-    adviseWholePages(buffer, MADV_DONTNEED);
   }
 
   /** Frees all buffers. A later access to one throws {@link IllegalStateException}. */
   void free() {
     cleanable.clean();
-  }
-
-  private static void adviseWholePages(ByteBuffer buffer, int advice) {
-    MemorySegment segment = MemorySegment.ofBuffer(buffer);
-    long start = Math.ceilDiv(segment.address(), PAGE_BYTES) * PAGE_BYTES;
-    long end = (segment.address() + segment.byteSize()) & -PAGE_BYTES;
-
-    for (long address = start; IS_LINUX && address < end; address += ADVICE_STEP_BYTES) {
-      MADVISE.call(address, Math.min(ADVICE_STEP_BYTES, end - address), advice);
-    }
   }
 
   private MemorySegment allocateSegment(int length, long alignment) {

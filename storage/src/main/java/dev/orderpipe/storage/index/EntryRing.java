@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.io.system.MemoryPages;
 import dev.orderpipe.storage.block.NativeMemory;
 import java.nio.ByteBuffer;
 
@@ -51,14 +52,14 @@ final class EntryRing {
 
   /** Takes the page faults of {@code count} future entries. Blocking and thread-safe. */
   void populatePages(long position, int count) {
-    NativeMemory.populatePages(sliceEntries(position, count));
-    NativeMemory.populatePages(slice(links, Integer.BYTES, position, count));
+    MemoryPages.populatePages(sliceEntries(position, count));
+    MemoryPages.populatePages(slice(links, Integer.BYTES, position, count));
   }
 
   /** Returns the memory to the operating system until its next use. Blocking. */
   void discardPages() {
-    NativeMemory.discardPages(entries);
-    NativeMemory.discardPages(links);
+    MemoryPages.discardPages(entries);
+    MemoryPages.discardPages(links);
   }
 
   private ByteBuffer slice(ByteBuffer buffer, int elementBytes, long position, int count) {

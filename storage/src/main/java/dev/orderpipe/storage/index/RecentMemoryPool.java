@@ -1,7 +1,7 @@
 package dev.orderpipe.storage.index;
 
 import dev.orderpipe.io.Environment.Priority;
-import dev.orderpipe.storage.block.NativeMemory;
+import dev.orderpipe.io.system.MemoryPages;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.io.Closeable;
 import java.nio.ByteBuffer;
@@ -28,7 +28,7 @@ final class RecentMemoryPool {
   RecentMemoryPool(StoreRuntime runtime, IndexLayout layout) {
     this.runtime = runtime;
     this.layout = layout;
-    NativeMemory.populatePages(addTable());
+    MemoryPages.populatePages(addTable());
   }
 
   /** Does not block, and clears nothing. */
@@ -54,7 +54,7 @@ final class RecentMemoryPool {
   void prepareNextDay() {
     if (tableCount < STEADY_TABLE_COUNT && freeTables.isEmpty()) {
       ByteBuffer table = addTable();
-      runInBackground(() -> NativeMemory.populatePages(table));
+      runInBackground(() -> MemoryPages.populatePages(table));
     }
   }
 

@@ -5,12 +5,14 @@ import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.cli.support.FileTrees;
 import dev.orderpipe.cli.support.Polling;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.system.ThreadAffinity;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -86,8 +88,11 @@ public final class TemporaryCluster implements AutoCloseable {
   public synchronized void startNode(NodeConfig node) throws IOException {
     checkOpen();
     Invariants.check(!children.containsKey(node), "a node is killed before it is started again");
-    children.put(
-        node, ChildProcess.startNode(cluster.directory(), node, LaunchMode.ATTACHED, injectFaults));
+    try (Closeable _ = ThreadAffinity.restoreInitialMask()) {
+      children.put(
+          node,
+          ChildProcess.startNode(cluster.directory(), node, LaunchMode.ATTACHED, injectFaults));
+    }
   }
 
   /** Sends SIGKILL to all of {@code nodes}, and then waits for their exit. */

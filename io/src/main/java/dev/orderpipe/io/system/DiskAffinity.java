@@ -1,8 +1,8 @@
 package dev.orderpipe.io.system;
 
+import static dev.orderpipe.io.system.ThreadAffinity.CURRENT_THREAD;
+
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -17,10 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskAffinity {
   private static final Logger LOG = LoggerFactory.getLogger(DiskAffinity.class);
-  private static final NativeFunction GET_AFFINITY = new NativeFunction("sched_getaffinity");
-  private static final NativeFunction SET_AFFINITY = new NativeFunction("sched_setaffinity");
-  private static final int CURRENT_THREAD = 0;
-  private static final int MASK_BYTES = 128;
 
   /** With fewer, the workers would lose too much of a small machine. */
   private static final int MIN_PROCESSOR_COUNT = 3;
@@ -50,12 +46,12 @@ final class DiskAffinity {
 
   /** Moves the calling thread, if exactly one of the disks' processors is open to it. */
   static boolean tryMoveToDiskProcessor() {
-    BitSet allowed = getAffinity(CURRENT_THREAD);
+    BitSet allowed = ThreadAffinity.getMask(CURRENT_THREAD);
     allowed.and(DISK_PROCESSORS);
     if (allowed.cardinality() != 1) {
       return false;
     }
-    setAffinity(CURRENT_THREAD, allowed);
+    ThreadAffinity.setMask(CURRENT_THREAD, allowed);
     return true;
   }
 
@@ -64,27 +60,10 @@ final class DiskAffinity {
   }
 
   private static void excludeThread(int threadId) {
-    BitSet allowed = getAffinity(threadId);
+    BitSet allowed = ThreadAffinity.getMask(threadId);
     allowed.andNot(DISK_PROCESSORS);
     if (allowed.cardinality() >= MIN_PROCESSOR_COUNT) {
-      setAffinity(threadId, allowed);
-    }
-  }
-
-  /** Returns an empty set if the thread has ended. */
-  private static BitSet getAffinity(int threadId) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocate(MASK_BYTES);
-      GET_AFFINITY.call(threadId, MASK_BYTES, mask.address());
-      return BitSet.valueOf(mask.asByteBuffer());
-    }
-  }
-
-  private static void setAffinity(int threadId, BitSet processors) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocate(MASK_BYTES);
-      mask.asByteBuffer().put(processors.toByteArray());
-      SET_AFFINITY.call(threadId, MASK_BYTES, mask.address());
+      ThreadAffinity.setMask(threadId, allowed);
     }
   }
 }

@@ -25,7 +25,7 @@ public record PollingSettings(boolean usesNativeCalls, long spinNs, boolean hasF
 
   /** Spins if this machine has enough cores for its {@code pollingThreadCount} threads. */
   public static PollingSettings createForMachine(long pollingThreadCount) {
-    Processors processors = Processors.detect();
+    Processors processors = Processors.INITIAL;
     return createWithOverrides(
         processors.canSpin(pollingThreadCount) ? SPIN_MICROS : 0,
         processors.hasFreeCores(pollingThreadCount));

@@ -20,7 +20,10 @@ record Processors(int count, boolean allowsSharedSpinning) {
   private static final Pattern KERNEL_VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})");
   private static final Pattern AFFINITY_MASK = Pattern.compile("Cpus_allowed:\\s+([0-9a-f,]+)");
 
-  static Processors detect() {
+  /** Detected once, because {@link DiskAffinity} later narrows the masks that it reads. */
+  static final Processors INITIAL = detect();
+
+  private static Processors detect() {
     int count = Runtime.getRuntime().availableProcessors();
     // A count below the affinity mask's is a cgroup quota, which spinning would exhaust.
     return new Processors(

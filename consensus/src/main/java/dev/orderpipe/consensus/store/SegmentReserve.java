@@ -1,7 +1,6 @@
 package dev.orderpipe.consensus.store;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
 import java.util.List;
 
@@ -45,11 +44,11 @@ public final class SegmentReserve {
   /** If this is interrupted, {@link SpareSegment} completes the file. */
   private void writeZeros(String name, int length) throws IOException {
     byte[] zeros = new byte[Math.min(WRITE_BYTES, length)];
-    try (DiskFile file = disk.open(name, Disk.Mode.DIRECT)) {
-      for (int position = 0; position < length; position += zeros.length) {
-        file.write(position, zeros, 0, Math.min(zeros.length, length - position));
+    try (ZeroFiller filler = new ZeroFiller(disk, name, length)) {
+      boolean isComplete = false;
+      while (!isComplete) {
+        isComplete = filler.appendZeros(zeros, zeros.length);
       }
-      file.sync();
     }
   }
 

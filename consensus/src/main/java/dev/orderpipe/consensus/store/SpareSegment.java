@@ -14,10 +14,7 @@ final class SpareSegment implements Closeable {
   private final String name;
   private final int segmentBytes;
   private final @Nullable Long recycledNumber;
-  private long filledBytes;
-
-  /** Stays open between writes, because opening a file for direct I/O is expensive. */
-  private @Nullable DiskFile file;
+  private @Nullable ZeroFiller filler;
 
   /** {@code recycledNumber} is the trimmed segment whose file to reuse, if any. */
   SpareSegment(Disk disk, long number, int segmentBytes, @Nullable Long recycledNumber) {
@@ -33,7 +30,7 @@ final class SpareSegment implements Closeable {
   }
 
   long getFilledBytes() {
-    return filledBytes;
+    return filler == null ? 0 : filler.getFilledBytes();
   }
 
   /**
@@ -42,7 +39,7 @@ final class SpareSegment implements Closeable {
    */
   Optional<DiskFile> extendFile(byte[] zeros, int maxBytes) throws IOException {
     try {
-      if (!fillFile(openFile(), zeros, maxBytes)) {
+      if (!openFiller().appendZeros(zeros, maxBytes)) {
         return Optional.empty();
       }
     } catch (IOException e) {
@@ -56,35 +53,20 @@ final class SpareSegment implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (file != null) {
-      file.close();
+    if (filler != null) {
+      filler.close();
     }
   }
 
-  private DiskFile openFile() throws IOException {
-    if (file == null) {
+  private ZeroFiller openFiller() throws IOException {
+    if (filler == null) {
       if (recycledNumber != null) {
         disk.rename(SegmentNames.getName(recycledNumber), name);
       } else {
         new SegmentReserve(disk).takeFile(name);
       }
-      file = disk.open(name, Disk.Mode.DIRECT);
-      filledBytes = file.getLength() / Disk.BLOCK_SIZE * Disk.BLOCK_SIZE;
+      filler = new ZeroFiller(disk, name, segmentBytes);
     }
-    return file;
-  }
-
-  /** Returns whether {@code target} is complete and synced. */
-  private boolean fillFile(DiskFile target, byte[] zeros, int maxBytes) throws IOException {
-    int length = Math.clamp(segmentBytes - filledBytes, 0, maxBytes);
-    if (length > 0) {
-      target.write(filledBytes, zeros, 0, length);
-      filledBytes += length;
-    }
-    if (filledBytes < segmentBytes) {
-      return false;
-    }
-    target.sync();
-    return true;
+    return filler;
   }
 }

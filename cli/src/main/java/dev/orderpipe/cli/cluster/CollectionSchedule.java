@@ -3,6 +3,7 @@ package dev.orderpipe.cli.cluster;
 import dev.orderpipe.protocol.NodeId;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Starts a node's garbage collections. By itself ZGC lets gigabytes accumulate, and with a timer
@@ -16,21 +17,25 @@ public final class CollectionSchedule {
   private static final long MAX_GROWTH_BYTES = 192 << 20;
 
   private final NodeId node;
+  private final LongSupplier collector;
   private long liveBytes;
   private long previousTurn;
 
-  private CollectionSchedule(NodeId node) {
+  /** {@code collector} collects garbage, and returns the bytes that remain in use. */
+  CollectionSchedule(NodeId node, LongSupplier collector) {
     this.node = node;
+    this.collector = collector;
   }
 
   /** Checks the heap in the middle of every turn. */
   public static void start(NodeId node) {
+    CollectionSchedule schedule = new CollectionSchedule(node, CollectionSchedule::collectGarbage);
     long delayMs = Math.floorMod(TURN_MS / 2 - System.currentTimeMillis(), TURN_MS);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("collection-schedule").daemon().factory())
             .scheduleAtFixedRate(
-                new CollectionSchedule(node)::collectIfDue,
+                () -> schedule.collectIfDue(System.currentTimeMillis(), getUsedBytes()),
                 delayMs,
                 TURN_MS,
                 TimeUnit.MILLISECONDS);
@@ -39,15 +44,19 @@ public final class CollectionSchedule {
   /**
    * The used size counts whole pages of up to 32 MiB, so it cannot show that a turn is needless.
    */
-  private void collectIfDue() {
-    long turn = System.currentTimeMillis() / TURN_MS;
+  void collectIfDue(long epochMs, long usedBytes) {
+    long turn = epochMs / TURN_MS;
     // After a pause of the process, the executor makes all missed calls in one turn.
     boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
     previousTurn = turn;
-    if (isOwnTurn || getUsedBytes() - liveBytes >= MAX_GROWTH_BYTES + liveBytes / 4) {
-      System.gc();
-      liveBytes = getUsedBytes();
+    if (isOwnTurn || usedBytes - liveBytes >= MAX_GROWTH_BYTES + liveBytes / 4) {
+      liveBytes = collector.getAsLong();
     }
+  }
+
+  private static long collectGarbage() {
+    System.gc();
+    return getUsedBytes();
   }
 
   private static long getUsedBytes() {

@@ -4,7 +4,9 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.workload.check.AccountSnapshot;
 import dev.orderpipe.workload.check.ClusterRules;
+import dev.orderpipe.workload.check.FinalStateAudit;
 import dev.orderpipe.workload.check.HistoryChecker;
 import dev.orderpipe.workload.check.RefusalSample;
 import dev.orderpipe.workload.generator.GeneratedRequest;
@@ -64,10 +66,7 @@ final class CheckedLoad {
             factory::createAccountQuery,
             (result, account) ->
                 checker.setInitialState(
-                    account,
-                    result.getSequence(),
-                    result.getTradingDay(),
-                    FinalStateAudit.toSnapshot(result))));
+                    account, result.getSequence(), result.getTradingDay(), toSnapshot(result))));
   }
 
   /**
@@ -92,7 +91,8 @@ final class CheckedLoad {
                 .createDecisionQuery(refused.moveTo(refusals.getNumber(index)))
                 .setTradingDay(refusals.getTradingDay(index));
     FinalStateAudit finalStates =
-        new FinalStateAudit(checker, gateways, state.workload().getSeed());
+        new FinalStateAudit(
+            checker, account -> gateways.getTradingDay(gateways.selectGateway(), account));
     return List.of(
         new BulkRequests(
             gateways,
@@ -100,12 +100,34 @@ final class CheckedLoad {
             refusalQueries,
             (index, result) ->
                 checker.checkRefusal(refusals.getNumber((int) index), result.getReason())),
-        sendPerAccount(gateways, factory::createAccountQuery, finalStates::checkAccount),
-        finalStates.createDayProbes());
+        sendPerAccount(
+            gateways,
+            factory::createAccountQuery,
+            (result, account) ->
+                finalStates.checkAccount(account, result.getTradingDay(), toSnapshot(result))),
+        createDayProbes(gateways, finalStates));
   }
 
   LoadResult finishRun() {
     return new LoadResult(latencies.finishReport(), checker.finishCheck());
+  }
+
+  /** A probe cancels an order that never existed. */
+  private BulkRequests createDayProbes(GatewayGroup gateways, FinalStateAudit finalStates) {
+    String probeId = "day-probe-" + state.workload().getSeed();
+    return new BulkRequests(
+        gateways,
+        finalStates::getDeferredCount,
+        index ->
+            new Request().setCancel(finalStates.getDeferredAccount(index), probeId, "no-order"),
+        (index, probe) ->
+            finalStates.checkDeferredAccount(
+                (int) index, probe.getTradingDay(), probe.getReason()));
+  }
+
+  private static AccountSnapshot toSnapshot(Result result) {
+    return new AccountSnapshot(
+        result.getBalance(), result.getExposure(), result.getOpenOrderCount());
   }
 
   private BulkRequests sendPerAccount(

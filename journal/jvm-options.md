@@ -130,4 +130,6 @@ second 3 to 12 ms. The load generator's own JVM is cold then, and its share was 
 ## The range of the scratch accounts
 
 The 4,096 accounts first began at `Long.MIN_VALUE`. A faulty client can send that value, and its requests were accepted
-and left out of the audit. They now begin at an arbitrary negative number. A client can still address them on purpose.
+and left out of the audit. They now begin at an arbitrary negative number. A gateway could still address them
+on purpose, so the risk stage now knows them only in operator sessions. The warm-up of `replay` keeps its gateway sessions,
+because their code is what it has to compile, and its requests are rejected.

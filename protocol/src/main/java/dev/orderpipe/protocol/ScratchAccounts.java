@@ -1,6 +1,9 @@
 package dev.orderpipe.protocol;
 
-/** The reserved accounts of warm-up traffic. They exist in every cluster, and belong to nobody. */
+/**
+ * The reserved accounts of warm-up traffic. They belong to nobody, and exist only for operator
+ * sessions.
+ */
 public final class ScratchAccounts {
   /** Far from the values that a faulty client would send, such as -1 or {@link Long#MIN_VALUE}. */
   public static final long FIRST = -7_318_264_905_000_000_000L;
@@ -16,7 +19,7 @@ public final class ScratchAccounts {
     return account >= FIRST && account <= UNKNOWN;
   }
 
-  public static boolean isExistingAccount(long account) {
-    return contains(account) && account != UNKNOWN;
+  public static boolean existsForSession(long account, int sessionId) {
+    return contains(account) && account != UNKNOWN && !Sessions.isGateway(sessionId);
   }
 }

@@ -63,11 +63,14 @@ final class Ledger {
     settings.setValue(settingsRow, MAX_OPEN_ORDERS, configuration.maxOpenOrders());
   }
 
-  /** Returns whether this partition has {@code account}, which the other methods require. */
-  boolean hasAccount(long account) {
+  /**
+   * Returns whether {@code account} exists in this partition for {@code sessionId}, which the other
+   * methods require.
+   */
+  boolean hasAccount(long account, int sessionId) {
     return (account >= 1
             ? account <= getSetting(ACCOUNT_COUNT)
-            : ScratchAccounts.isExistingAccount(account))
+            : ScratchAccounts.existsForSession(account, sessionId))
         && Partitions.getPartition(account, (int) getSetting(PARTITION_COUNT))
             == getSetting(PARTITION);
   }

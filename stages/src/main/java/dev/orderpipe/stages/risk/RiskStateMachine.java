@@ -93,11 +93,11 @@ public final class RiskStateMachine implements StateMachine {
       }
       case NewCancelDecoder.TEMPLATE_ID -> {
         cancel.wrap(buffer, offset, NewCancelDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideCancel());
+        output.appendDecision(decideCancel(input.getSessionId()));
       }
       case NewDepositDecoder.TEMPLATE_ID -> {
         deposit.wrap(buffer, offset, NewDepositDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideDeposit());
+        output.appendDecision(decideDeposit(input.getSessionId()));
       }
       default -> applyInfrequentRecord(input, output);
     }
@@ -109,15 +109,15 @@ public final class RiskStateMachine implements StateMachine {
     switch (input.getType()) {
       case AccountQueryDecoder.TEMPLATE_ID -> {
         query.wrap(buffer, offset, AccountQueryDecoder.BLOCK_LENGTH, VERSION);
-        appendAccountState(query.account(), output);
+        appendAccountState(query.account(), input.getSessionId(), output);
       }
       case KillSwitchDecoder.TEMPLATE_ID -> {
         killSwitch.wrap(buffer, offset, KillSwitchDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideKillSwitch());
+        output.appendDecision(decideKillSwitch(input.getSessionId()));
       }
       case OrderLimitDecoder.TEMPLATE_ID -> {
         orderLimit.wrap(buffer, offset, OrderLimitDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideOrderLimit());
+        output.appendDecision(decideOrderLimit(input.getSessionId()));
       }
       case ConfigureDecoder.TEMPLATE_ID -> {
         ledger.configure(
@@ -134,7 +134,7 @@ public final class RiskStateMachine implements StateMachine {
 
   private Reason decideOrder(int sessionId, long sequence) {
     long account = order.account();
-    if (!ledger.hasAccount(account)) {
+    if (!ledger.hasAccount(account, sessionId)) {
       return Reason.UNKNOWN_ACCOUNT;
     }
     long value = order.quantity() * order.price();
@@ -145,36 +145,37 @@ public final class RiskStateMachine implements StateMachine {
     return permission == Reason.OK ? ledger.openOrder(account, sequence, value) : permission;
   }
 
-  private Reason decideCancel() {
-    return ledger.hasAccount(cancel.account())
+  private Reason decideCancel(int sessionId) {
+    return ledger.hasAccount(cancel.account(), sessionId)
         ? ledger.cancelOrder(cancel.account(), cancel.orderSequence())
         : Reason.UNKNOWN_ACCOUNT;
   }
 
-  private Reason decideDeposit() {
-    return ledger.hasAccount(deposit.account())
+  private Reason decideDeposit(int sessionId) {
+    return ledger.hasAccount(deposit.account(), sessionId)
         ? ledger.addDeposit(deposit.account(), deposit.amount())
         : Reason.UNKNOWN_ACCOUNT;
   }
 
-  private Reason decideKillSwitch() {
-    if (killSwitch.scope() == KillScope.ACCOUNT && !ledger.hasAccount(killSwitch.target())) {
+  private Reason decideKillSwitch(int sessionId) {
+    if (killSwitch.scope() == KillScope.ACCOUNT
+        && !ledger.hasAccount(killSwitch.target(), sessionId)) {
       return Reason.UNKNOWN_ACCOUNT;
     }
     controls.setKillSwitch(killSwitch.scope(), killSwitch.target(), killSwitch.engaged() != 0);
     return Reason.OK;
   }
 
-  private Reason decideOrderLimit() {
-    if (orderLimit.account() != 0 && !ledger.hasAccount(orderLimit.account())) {
+  private Reason decideOrderLimit(int sessionId) {
+    if (orderLimit.account() != 0 && !ledger.hasAccount(orderLimit.account(), sessionId)) {
       return Reason.UNKNOWN_ACCOUNT;
     }
     controls.setOrderLimit(orderLimit.account(), orderLimit.maxQuantity(), orderLimit.maxValue());
     return Reason.OK;
   }
 
-  private void appendAccountState(long account, BatchWriter output) {
-    if (ledger.hasAccount(account)) {
+  private void appendAccountState(long account, int sessionId, BatchWriter output) {
+    if (ledger.hasAccount(account, sessionId)) {
       ledger.encodeAccount(account, accountState.wrap(output.getBuffer(), output.getBodyOffset()));
       output.endRecord(AccountStateEncoder.TEMPLATE_ID, AccountStateEncoder.BLOCK_LENGTH);
     } else {

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.ScratchAccounts;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
@@ -39,7 +40,7 @@ class RiskStateMachineTest {
           .machine();
   private final Buffer body = new Buffer(BatchLayout.MAX_BODY_BYTES);
   private long sequence;
-  private int gateway = 1;
+  private int sessionId = 1;
 
   RiskStateMachineTest() throws IOException {
     configurePartition(0, 1);
@@ -96,7 +97,15 @@ class RiskStateMachineTest {
   }
 
   @Test
-  void knowsNoNegativeAccountButTheScratchAccounts() {
+  void rejectsScratchAccountsInGatewaySessions() {
+    assertThat(applyDeposit(ScratchAccounts.FIRST, 1)).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+    assertThat(applyOrder(ScratchAccounts.FIRST, 1, 1)).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+    assertThat(applyCancel(ScratchAccounts.FIRST, sequence)).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+  }
+
+  @Test
+  void knowsNoNegativeAccountButTheScratchAccountsInOperatorSessions() {
+    sessionId = Sessions.FIRST_OPERATOR;
     assertThat(applyDeposit(ScratchAccounts.FIRST, 1)).isEqualTo(Reason.OK);
     assertThat(applyDeposit(ScratchAccounts.UNKNOWN - 1, 1)).isEqualTo(Reason.OK);
     for (long account :
@@ -128,10 +137,10 @@ class RiskStateMachineTest {
     applyKillSwitch(scope, target, 1);
     assertThat(applyOrder(1, 1, 1)).isEqualTo(Reason.KILL_SWITCH);
     assertThat(applyCancel(1, orderSequence)).isEqualTo(Reason.OK);
-    gateway = 2;
+    sessionId = 2;
     assertThat(applyDeposit(2, 100)).isEqualTo(Reason.OK);
     assertThat(applyOrder(2, 1, 1)).isEqualTo(otherReason);
-    gateway = 1;
+    sessionId = 1;
     applyKillSwitch(scope, target, 0);
     assertThat(applyOrder(1, 1, 1)).isEqualTo(Reason.OK);
   }
@@ -203,6 +212,6 @@ class RiskStateMachineTest {
   }
 
   private BatchReader applyRecord(int type) {
-    return new SingleRecordBatch(++sequence, gateway, 0, 0, type, body).applyTo(machine);
+    return new SingleRecordBatch(++sequence, sessionId, 0, 0, type, body).applyTo(machine);
   }
 }

@@ -27,7 +27,10 @@ public final class Replay {
   /** Sending pauses this many rows after the oldest one without a result. */
   private static final int MAX_WINDOW = 1 << 22;
 
-  /** Before a file of this length, the sender compiles its own request path. */
+  /**
+   * Before a file of this length, the sender compiles its own request path. The cluster rejects
+   * that traffic, because the scratch accounts do not exist for gateways.
+   */
   private static final long MIN_WARM_UP_ROWS = 200_000;
 
   private static final int WARM_UP_SECONDS = 2;

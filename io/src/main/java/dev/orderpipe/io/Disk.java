@@ -56,6 +56,6 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
-  /** Leaves the device to other writers for {@code durationNs}. A simulated disk need not wait. */
-  default void pause(long durationNs) {}
+  /** Leaves the device to other writers for {@code durationNs}. */
+  void pause(long durationNs);
 }

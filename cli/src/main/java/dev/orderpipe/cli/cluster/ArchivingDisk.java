@@ -44,6 +44,11 @@ record ArchivingDisk(Disk delegate, Path directory, LogArchive archive) implemen
     return delegate.getFreeBytes();
   }
 
+  @Override
+  public void pause(long durationNs) {
+    delegate.pause(durationNs);
+  }
+
   private void archiveIfSegment(String name) throws IOException {
     Path file = directory.resolve(name);
     if (LogArchive.isSegment(file) && Files.exists(file)) {

@@ -14,7 +14,6 @@ import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -117,8 +116,8 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
   }
 
   private static void trySync(Path path) {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
+    try {
+      Directories.syncPath(path);
     } catch (IOException e) {
       LoggerFactory.getLogger(Cluster.class).warn("Cannot sync {}: {}", path, e.toString());
     }

@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.cluster;
 
+import static dev.orderpipe.io.system.Directories.syncPath;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
@@ -7,7 +8,6 @@ import dev.orderpipe.cli.support.FileTrees;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,11 +57,5 @@ public record LogArchive(Path root, String nodeName) {
     Files.move(partialCopy, target, ATOMIC_MOVE);
     syncPath(directory);
     syncPath(root);
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 }

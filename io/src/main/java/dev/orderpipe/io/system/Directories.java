@@ -17,12 +17,13 @@ public final class Directories {
     if (parent != null && !Files.isDirectory(directory)) {
       createDurably(parent);
       Files.createDirectories(directory);
-      syncEntries(parent);
+      syncPath(parent);
     }
   }
 
-  public static void syncEntries(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
+  /** Syncs a file with its metadata, or the entries of a directory. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(true);
     }
   }

@@ -15,10 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -102,12 +102,19 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory() throws IOException {
-    Directories.syncEntries(directory);
+    Directories.syncPath(directory);
   }
 
+  /**
+   * Does not park, because each job that is submitted to the calling worker would end the pause.
+   */
   @Override
   public void pause(long durationNs) {
-    LockSupport.parkNanos(durationNs);
+    try {
+      Thread.sleep(Duration.ofNanos(durationNs));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

@@ -34,8 +34,8 @@ public final class KeyFiles {
     for (int principal = Principals.OPERATOR; principal <= gatewayCount; principal++) {
       writeKey(getClientKeyFile(principal), nodeKey.deriveClientKey(principal));
     }
-    Directories.syncEntries(directory);
-    Directories.syncEntries(clusterDirectory);
+    Directories.syncPath(directory);
+    Directories.syncPath(clusterDirectory);
   }
 
   public Key readNodeKey() throws IOException {

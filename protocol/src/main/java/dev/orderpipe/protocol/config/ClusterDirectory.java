@@ -40,7 +40,7 @@ public record ClusterDirectory(Path path) {
   public void writeConfig(ClusterConfig config) throws IOException {
     Files.writeString(
         getConfigFile(), ConfigFormatter.formatConfig(config), CREATE_NEW, WRITE, SYNC);
-    Directories.syncEntries(path);
+    Directories.syncPath(path);
   }
 
   public Path getConfigFile() {

@@ -2,7 +2,8 @@
 
 The simulator implements what the code assumes about its platform, so it cannot find a wrong assumption.
 A model that wrote none of the code read `io.system`, the file protocols and the front ends against the
-Linux manual pages and kernel source, the source of JDK 25, and that of QuickFIX/J 2.3.1.
+Linux manual pages and kernel source, the source of JDK 25, and that of QuickFIX/J 2.3.1. A second model later
+read the code for memory advice, CPU masks, write-back, preallocation and deletion.
 
 ## Mismatches
 
@@ -16,6 +17,13 @@ Linux manual pages and kernel source, the source of JDK 25, and that of QuickFIX
 | A foreign function call allocates nothing | With `captureCallState`, `SharedUtils.checkCaptureSegment` slices a segment. With escape analysis off, that measured 40 bytes per call, and 0 without the option | Only calls that report `errno` capture it |
 | Doubling an array of 256 KB takes microseconds | ZGC puts it on a medium page, and commits all 32 MB in the allocating thread. A loop of 2 MB allocations paused at every 15th: 15 ms, or 120 to 160 ms on memory that the VM had not used | The risk tables keep no such array on the heap |
 | Heartbeats end a dead FIX connection | `Session.next` checks nothing if `HeartBtInt` is 0, and `AcceptorIoHandler` refuses a second connection meanwhile | A Logon must request heartbeats |
+| A page has 4 KiB | AArch64 kernels can have 16 or 64 KiB, and `madvise` rounds a length up (`PAGE_ALIGN(len_in)`). Discarding a buffer that ends inside such a page would zero the next allocation's start | `MemoryPages` asks for the page size. It was not run on such a kernel |
+| A CPU mask concerns only its thread | A child process inherits it, and HotSpot counts the calling thread's mask as the available processors. Nodes that `chaos` and `demo` restarted saw 7 of 8 cores, which is too few to spin. So did the load generator of every later scenario | Nodes start with the initial mask, and the processors are counted once |
+| `parkNanos` pauses for its duration | It returns at once if the thread has a permit, and each job submission grants one. Write pacing and the delay before a repeated read could be skipped | `FileDisk.pause` sleeps |
+| Only other processes query a PID file | `FileLockTable` throws for any overlap within one JVM. The class archive's training runs nodes and `status` together, and failed if a node held its lock but did not answer yet | `PidFile` remembers the files that its process owns |
+| Only a dead process's write keeps a segment's `flock` | `open` follows the symbolic links of `audit`, which then waited for a running sequencer's lock | Linked files are not awaited |
+| `System.out` reports a failed write | `PrintStream` only sets a flag, so `audit > FILE` on a full disk exited with 0 | `audit` checks the flag |
+| `O_SYNC` makes a new file durable | fsync(2): not its directory entry. A power loss could remove a client whose password had been printed | `add-client` syncs the directory |
 
 ### The ARP queue
 
@@ -47,6 +55,7 @@ belongs to the open file description, which the request keeps, and was held unti
 | A slow FIX client is disconnected at once | `IoSessionResponder.disconnect` closes the socket only after a flush | The session ends at once, so its queue stops growing |
 | A FIX message takes little time | For a SequenceReset, `dequeueMessagesUpTo` loops from 1 to `NewSeqNo` | It needs a login, and occupies only that session's thread |
 | An HTTP connection has a timeout | `maxRspTime` is unlimited, so a client that never reads keeps its connection | The number of connections is bounded |
+| A deleted file returns whole, or not at all, after a power loss | `GradualDeleter` truncates it without syncing the directory, so only the file system's journal orders the two | Nothing needs the file any more, and readers check lengths and checksums |
 
 ## Confirmed
 
@@ -55,6 +64,9 @@ belongs to the open file description, which the request keeps, and was held unti
 | `O_DSYNC` and `fdatasync` cover the file's length | open(2), fsync(2) |
 | A rename replaces its target atomically | rename(2) |
 | Closing any descriptor releases the process's POSIX locks on the file; `DirectoryLock` and `PidFile` avoid that | fcntl(2) |
+| A write lease is granted only to a file's sole handle, so gradual deletion never truncates an open file | `check_conflicting_open` |
+| `sync_file_range` takes a read-only descriptor, and consumes a write error only for that descriptor | `fs/sync.c`, `errseq_check_and_advance` |
+| A direct channel needs aligned addresses and lengths, so the verifier reads a file's end through the page cache | `IOUtil` |
 | A short or empty result of `RWF_NOWAIT` is not the end of the file; the code repeats the read on a worker | readv(2) |
 | The kernel doubles socket buffer sizes, and caps them by `rmem_max` and `wmem_max` | socket(7) |
 | `UDP_GRO` reports the segment length as an `int` | `udp_cmsg_recv` |

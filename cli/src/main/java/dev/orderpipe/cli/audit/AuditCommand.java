@@ -94,6 +94,10 @@ public final class AuditCommand implements Callable<Integer> {
                 });
       }
     }
+    if (System.out.checkError()) {
+      throw CommandException.forFailure(
+          "the export is incomplete: cannot write to standard output");
+    }
     return 0;
   }
 

@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.io.system.Directories;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -46,8 +47,11 @@ public final class ClientRegistry {
     }
     String password = Passwords.generatePassword();
     String json = new ClientEntry(Passwords.hashPassword(password), permissions).formatJson();
-    Path file = Files.createDirectories(getDirectory(clusterDirectory)).resolve(name + SUFFIX);
+    Path directory = getDirectory(clusterDirectory);
+    Directories.createDurably(directory);
+    Path file = directory.resolve(name + SUFFIX);
     Files.writeString(file, json + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    Directories.syncPath(directory);
     return password;
   }
 

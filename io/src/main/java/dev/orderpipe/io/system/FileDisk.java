@@ -48,10 +48,14 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** A linked file belongs to another directory, whose running owner may keep it locked. */
   private void awaitOrphanedWrites() throws IOException {
     try {
       for (String name : listFiles()) {
-        SynchronousFile.awaitOrphanedWrites(directory.resolve(name));
+        Path file = directory.resolve(name);
+        if (!Files.isSymbolicLink(file)) {
+          SynchronousFile.awaitOrphanedWrites(file);
+        }
       }
     } catch (IOException e) {
       lock.close();

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,20 @@ class FileDiskTest {
           .isInstanceOf(TimeoutException.class);
     }
     successor.get(30, TimeUnit.SECONDS).close();
+  }
+
+  @Test
+  void doesNotWaitForLinkedFileOfRunningUser(@TempDir Path linkDirectory) throws Exception {
+    try (FileDisk disk = new FileDisk(directory);
+        DiskFile _ = disk.open("segment", Disk.Mode.WRITE_SYNCHRONOUS)) {
+      Files.createSymbolicLink(linkDirectory.resolve("segment"), directory.resolve("segment"));
+      FutureTask<FileDisk> reader = new FutureTask<>(() -> new FileDisk(linkDirectory));
+      Threads.startDaemon("reader", reader);
+
+      try (FileDisk links = reader.get(30, TimeUnit.SECONDS)) {
+        assertThat(links.listFiles()).containsExactly("segment");
+      }
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
@@ -45,10 +46,7 @@ public final class EndOfDayCommand implements Callable<Integer> {
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
       int currentDay = findOldestOpenDay(client);
       int day = tradingDay == null ? currentDay : tradingDay;
-      if (day < 1 || day > currentDay) {
-        throw CommandException.forBadInput(
-            "--trading-day must be between 1 and " + currentDay + ", but is " + day);
-      }
+      OptionRanges.checkRange("--trading-day", day, 1, currentDay);
       List<Result> failures =
           client.submitToAllPartitions(createRequest(day)).join().stream()
               .filter(result -> !isClosed(result.getReason()))
@@ -67,7 +65,7 @@ public final class EndOfDayCommand implements Callable<Integer> {
     try {
       return new Request().setEndOfDay(System.getProperty("user.name"), cause).setTradingDay(day);
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 

@@ -28,7 +28,7 @@ final class HostOption {
           .orElseGet(() -> Host.resolve(name, null))
           .address();
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 

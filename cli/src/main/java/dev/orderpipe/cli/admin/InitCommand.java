@@ -71,7 +71,7 @@ public final class InitCommand implements Callable<Integer> {
           placement.createConfig(new SecureRandom().nextLong(), accountCount, gatewayCount);
       return datagramBytes == null ? config : config.withDatagramBytes(datagramBytes);
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.cluster.Cluster;
 import dev.orderpipe.cli.support.CommandException;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.cli.support.Polling;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
@@ -58,9 +59,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     Cluster cluster = parameters.openCluster();
     NodeConfig node = parameters.selectNode(cluster.config());
     InetAddress host = HostOption.resolveHost(cluster.config(), hostName);
-    if (timeoutSeconds < 1) {
-      throw CommandException.forBadInput("--timeout must be at least 1, but is " + timeoutSeconds);
-    }
+    OptionRanges.checkPositive("--timeout", timeoutSeconds);
     checkVerdict(node, requestMove(cluster, node, host));
     PrintWriter output = spec.commandLine().getOut();
     output.printf("The slot of %s is on %s.%n", node.name(), hostName);

@@ -2,6 +2,7 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.load.WarmUp;
@@ -44,9 +45,7 @@ public final class WarmUpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (seconds < 1) {
-      throw CommandException.forBadInput("--seconds must be at least 1, but is " + seconds);
-    }
+    OptionRanges.checkPositive("--seconds", seconds);
     if (warmUpCluster(directory.getDirectory(), seconds, spec.commandLine().getOut()) == 0) {
       throw CommandException.forFailure("the cluster decided no request; see 'orderpipe status'");
     }

@@ -111,7 +111,7 @@ public final class ChaosCommand implements Callable<Integer> {
           TemporaryCluster.createConfig(1).withDatagramBytes(datagramBytes),
           new ChaosSettings(rate, warmUpSeconds, Duration.ofSeconds(faultSeconds)));
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 

@@ -48,7 +48,7 @@ final class ControlOptions {
     try {
       command = commandFactory.apply(operator, cause);
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
@@ -64,13 +64,5 @@ final class ControlOptions {
                 .formatted(failures.size(), results.size(), failures));
       }
     }
-  }
-
-  static long requireInRange(String option, long value, long maximum) {
-    if (value < 1 || value > maximum) {
-      throw CommandException.forBadInput(
-          option + " must be between 1 and " + maximum + ", but is " + value);
-    }
-    return value;
   }
 }

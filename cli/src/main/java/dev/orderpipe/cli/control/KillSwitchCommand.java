@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.control;
 
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.record.KillScope;
@@ -48,13 +49,11 @@ public final class KillSwitchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterConfig config = options.readConfig();
     if (scope.account != null) {
-      long account =
-          ControlOptions.requireInRange("--account", scope.account, config.accountCount());
-      setSwitch(KillScope.ACCOUNT, account, "account " + account);
+      OptionRanges.checkRange("--account", scope.account, 1, config.accountCount());
+      setSwitch(KillScope.ACCOUNT, scope.account, "account " + scope.account);
     } else if (scope.gateway != null) {
-      long gateway =
-          ControlOptions.requireInRange("--gateway", scope.gateway, config.gatewayCount());
-      setSwitch(KillScope.GATEWAY, gateway, "gateway " + gateway);
+      OptionRanges.checkRange("--gateway", scope.gateway, 1, config.gatewayCount());
+      setSwitch(KillScope.GATEWAY, scope.gateway, "gateway " + scope.gateway);
     } else {
       setSwitch(KillScope.FIRM, 0, "the firm");
     }

@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.control;
 
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Money;
 import java.io.IOException;
@@ -52,11 +53,10 @@ public final class OrderLimitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    long accountCount = options.readConfig().accountCount();
-    long account =
-        scope.account == null
-            ? 0
-            : ControlOptions.requireInRange("--account", scope.account, accountCount);
+    if (scope.account != null) {
+      OptionRanges.checkRange("--account", scope.account, 1, options.readConfig().accountCount());
+    }
+    long account = scope.account == null ? 0 : scope.account;
     options.sendCommand(
         (operator, cause) ->
             new Request()

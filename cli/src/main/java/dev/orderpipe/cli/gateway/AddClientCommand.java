@@ -48,7 +48,7 @@ public final class AddClientCommand implements Callable<Integer> {
       spec.commandLine().getOut().println(ClientRegistry.addClient(path, name, permissions));
       return 0;
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 }

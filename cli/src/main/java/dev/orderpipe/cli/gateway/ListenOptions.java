@@ -1,6 +1,7 @@
 package dev.orderpipe.cli.gateway;
 
 import dev.orderpipe.cli.support.CommandException;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.gateway.net.TlsContexts;
 import java.io.IOException;
@@ -14,8 +15,6 @@ import picocli.CommandLine.Option;
 
 /** The addresses and the TLS identity of the front ends, as a picocli mixin. */
 final class ListenOptions {
-  private static final int MAX_PORT = 65_535;
-
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
@@ -63,10 +62,7 @@ final class ListenOptions {
   }
 
   private @Nullable Endpoint createEndpoint(String option, int port) throws IOException {
-    if (port < 0 || port > MAX_PORT) {
-      throw CommandException.forBadInput(
-          option + " must be between 0 and " + MAX_PORT + ", but is " + port);
-    }
+    OptionRanges.checkPortOrZero(option, port);
     if (port == 0) {
       return null;
     }

@@ -3,6 +3,7 @@ package dev.orderpipe.cli.monitor;
 import dev.orderpipe.cli.cluster.Cluster;
 import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.cli.support.Polling;
 import dev.orderpipe.node.status.ClusterStatus;
 import java.io.IOException;
@@ -25,8 +26,6 @@ import picocli.CommandLine.Spec;
     description = "Serve a read-only status page and Prometheus metrics, until interrupted.",
     showDefaultValues = true)
 public final class MonitorCommand implements Callable<Integer> {
-  private static final int MAX_PORT = 65_535;
-
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
 
@@ -53,11 +52,8 @@ public final class MonitorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (port < 0 || port > MAX_PORT || intervalSeconds < 1) {
-      throw CommandException.forBadInput(
-          "--port %d must be between 0 and %d, and --interval %d must be positive"
-              .formatted(port, MAX_PORT, intervalSeconds));
-    }
+    OptionRanges.checkPortOrZero("--port", port);
+    OptionRanges.checkPositive("--interval", intervalSeconds);
     Cluster cluster = Cluster.open(directory.getDirectory());
     try (MonitorServer server =
         new MonitorServer(

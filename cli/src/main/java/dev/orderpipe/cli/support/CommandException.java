@@ -23,6 +23,10 @@ public final class CommandException extends RuntimeException {
     return new CommandException(BAD_INPUT, message);
   }
 
+  public static CommandException forBadInput(IllegalArgumentException cause) {
+    return forBadInput(String.valueOf(cause.getMessage()));
+  }
+
   /** The node's slot has moved to another machine, so a restart is pointless. */
   public static CommandException forFencedNode(String message) {
     return new CommandException(FENCED, message);

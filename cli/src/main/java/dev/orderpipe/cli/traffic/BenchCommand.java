@@ -99,7 +99,7 @@ public final class BenchCommand implements Callable<Integer> {
           getShare().divideRange(parseRange("--accounts", accounts, (int) config.accountCount())),
           threadCount == null ? LoadScope.selectThreadCount(gatewayRange, plan) : threadCount);
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 

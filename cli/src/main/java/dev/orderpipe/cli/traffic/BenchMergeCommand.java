@@ -37,7 +37,7 @@ public final class BenchMergeCommand implements Callable<Integer> {
     try {
       printRun(new MergedRun(reports), spec.commandLine().getOut());
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
     return 0;
   }

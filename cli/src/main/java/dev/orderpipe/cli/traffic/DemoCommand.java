@@ -2,6 +2,7 @@ package dev.orderpipe.cli.traffic;
 
 import dev.orderpipe.cli.cluster.TemporaryCluster;
 import dev.orderpipe.cli.support.CommandException;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.check.PromiseViolationException;
@@ -37,9 +38,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (rate < 1) {
-      throw CommandException.forBadInput("--rate must be positive, but is " + rate);
-    }
+    OptionRanges.checkPositive("--rate", rate);
     PrintWriter output = spec.commandLine().getOut();
     output.println(
         "Starting 12 processes: gateways -> 3 sequencers => 3 order => 3 risk => 3 reply");

@@ -92,7 +92,7 @@ public final class LoadOptions {
           Duration.ofSeconds(timeoutSeconds),
           Duration.ofNanos(tickMicros * 1000L));
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
   }
 

@@ -1,12 +1,14 @@
 package dev.orderpipe.cli.traffic;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.ScratchAccounts;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
@@ -22,7 +24,10 @@ final class SingleRequestOptions {
   @Option(names = "--json", description = "Print a JSON object.")
   private boolean json;
 
-  Result sendRequest(Request request) throws IOException {
+  Result sendRequest(long account, Request request) throws IOException {
+    if (ScratchAccounts.contains(account)) {
+      throw CommandException.forBadInput("account " + account + " is reserved for warm-up");
+    }
     GatewaySettings settings =
         GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());

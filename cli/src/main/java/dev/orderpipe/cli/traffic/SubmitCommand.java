@@ -1,18 +1,18 @@
 package dev.orderpipe.cli.traffic;
 
+import static dev.orderpipe.gateway.input.FieldParser.parsePositiveMoney;
+import static dev.orderpipe.gateway.input.FieldParser.parseSide;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestType;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -92,7 +92,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptionsMatchType();
-    Result result = options.sendRequest(createRequest());
+    Result result = options.sendRequest(account, createRequest());
     spec.commandLine().getOut().println(options.formatFields(describeResult(result)));
     if (result.getOutcome() == Outcome.UNKNOWN && result.getReason() != Reason.DAY_EXPIRED) {
       spec.commandLine()
@@ -130,35 +130,20 @@ public final class SubmitCommand implements Callable<Integer> {
             case ORDER ->
                 new Request()
                     .setOrder(
-                        account, id, symbol, parseSide(), quantity, parseMoney("--price", price));
+                        account,
+                        id,
+                        symbol,
+                        parseSide(side),
+                        quantity,
+                        parsePositiveMoney("--price", price));
             case CANCEL -> new Request().setCancel(account, id, orderId);
-            case DEPOSIT -> new Request().setDeposit(account, id, parseMoney("--amount", amount));
+            case DEPOSIT ->
+                new Request().setDeposit(account, id, parsePositiveMoney("--amount", amount));
           };
       return request.setTradingDay(tradingDay);
     } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(String.valueOf(e.getMessage()));
+      throw CommandException.forBadInput(e);
     }
-  }
-
-  private static long parseMoney(String option, String text) {
-    try {
-      long money = Money.parse(text);
-      if (money <= 0) {
-        throw CommandException.forBadInput(option + " must be positive, but is " + text);
-      }
-      return money;
-    } catch (IllegalArgumentException e) {
-      throw CommandException.forBadInput(option + ": " + e.getMessage());
-    }
-  }
-
-  private Side parseSide() {
-    return switch (side.toLowerCase(Locale.ROOT)) {
-      case "buy" -> Side.BUY;
-      case "sell" -> Side.SELL;
-      default ->
-          throw new IllegalArgumentException("side must be buy or sell, but is '" + side + "'");
-    };
   }
 
   private ObjectNode describeResult(Result result) {

@@ -1,6 +1,6 @@
 package dev.orderpipe.gateway.auth;
 
-import dev.orderpipe.gateway.input.Numbers;
+import dev.orderpipe.gateway.input.FieldParser;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,8 +17,8 @@ public final class AccountSet {
     static Range parse(String text) {
       String[] bounds = text.split("-", 2);
       return new Range(
-          Numbers.parsePositiveLong("account", bounds[0].strip()),
-          Numbers.parsePositiveLong("account", bounds[bounds.length - 1].strip()));
+          FieldParser.parsePositiveLong("account", bounds[0].strip()),
+          FieldParser.parsePositiveLong("account", bounds[bounds.length - 1].strip()));
     }
 
     @Override

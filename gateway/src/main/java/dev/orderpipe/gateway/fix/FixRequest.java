@@ -3,7 +3,7 @@ package dev.orderpipe.gateway.fix;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.ClientRequest;
-import dev.orderpipe.gateway.input.Numbers;
+import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.protocol.record.Side;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -61,7 +61,7 @@ record FixRequest(Message message) {
   ClientRequest toClientRequest(Permissions permissions) {
     long account =
         permissions.checkAccount(
-            parseField("Account(1)", Account.FIELD, Numbers::parsePositiveLong));
+            parseField("Account(1)", Account.FIELD, FieldParser::parsePositiveLong));
     String id = getField("ClOrdID(11)", ClOrdID.FIELD);
     if (isCancel()) {
       return ClientRequest.createCancel(
@@ -74,8 +74,8 @@ record FixRequest(Message message) {
         id,
         getField("Symbol(55)", Symbol.FIELD),
         parseSide(),
-        parseField("OrderQty(38)", OrderQty.FIELD, Numbers::parsePositiveLong),
-        parseField("Price(44)", Price.FIELD, Numbers::parsePositiveMoney));
+        parseField("OrderQty(38)", OrderQty.FIELD, FieldParser::parsePositiveLong),
+        parseField("Price(44)", Price.FIELD, FieldParser::parsePositiveMoney));
   }
 
   private Side parseSide() {

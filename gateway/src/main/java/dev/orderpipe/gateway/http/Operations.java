@@ -7,11 +7,9 @@ import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.gateway.dispatch.ClientRequest;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.input.JsonFields;
-import dev.orderpipe.gateway.input.Numbers;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.Side;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,7 @@ record Operations(Dispatcher dispatcher, Permissions permissions) {
             readAccount(body),
             body.getString("id"),
             body.getString("symbol"),
-            parseSide(body.getString("side")),
+            FieldParser.parseSide(body.getString("side")),
             body.getPositiveLong("quantity"),
             body.getPositiveMoney("price")));
   }
@@ -94,7 +92,7 @@ record Operations(Dispatcher dispatcher, Permissions permissions) {
   }
 
   private long parseAccount(String text) {
-    return permissions.checkAccount(Numbers.parsePositiveLong("account", text));
+    return permissions.checkAccount(FieldParser.parsePositiveLong("account", text));
   }
 
   private static int parseTradingDay(String query) {
@@ -103,15 +101,6 @@ record Operations(Dispatcher dispatcher, Permissions permissions) {
       throw new IllegalArgumentException(
           "the query must be " + prefix + "N, but is '" + query + "'");
     }
-    return Numbers.parsePositiveInt(TRADING_DAY, query.substring(prefix.length()));
-  }
-
-  private static Side parseSide(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "buy" -> Side.BUY;
-      case "sell" -> Side.SELL;
-      default ->
-          throw new IllegalArgumentException("side must be buy or sell, but is '" + text + "'");
-    };
+    return FieldParser.parsePositiveInt(TRADING_DAY, query.substring(prefix.length()));
   }
 }

@@ -61,15 +61,15 @@ public final class JsonFields {
   }
 
   public int getPositiveInt(String name) {
-    return Numbers.parsePositiveInt(name, getNumberText(name));
+    return FieldParser.parsePositiveInt(name, getNumberText(name));
   }
 
   public long getPositiveLong(String name) {
-    return Numbers.parsePositiveLong(name, getNumberText(name));
+    return FieldParser.parsePositiveLong(name, getNumberText(name));
   }
 
   public long getPositiveMoney(String name) {
-    return Numbers.parsePositiveMoney(name, getNumberText(name));
+    return FieldParser.parsePositiveMoney(name, getNumberText(name));
   }
 
   private String getNumberText(String name) {

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /** The text form of a node address: {@code host:port}, with an IPv6 host in brackets. */
 public final class HostAndPort {
-  static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = 65_535;
   private static final Pattern SYNTAX = Pattern.compile("(?:\\[(.+)]|([^:]+)):(\\d{1,9})");
 
   private HostAndPort() {}

@@ -21,7 +21,7 @@ public final class WrongDecisionMachine implements StateMachine {
   private final Role role;
   private final BooleanSupplier trigger;
 
-  /** {@code trigger} is asked once for each record whose result can be falsified. */
+  /** {@code trigger} is asked once for each record whose result can be corrupted. */
   public WrongDecisionMachine(StateMachine delegate, Role role, BooleanSupplier trigger) {
     this.delegate = delegate;
     this.role = role;
@@ -37,25 +37,25 @@ public final class WrongDecisionMachine implements StateMachine {
       delegate.applyRecord(input, output);
       if (BatchLayout.getRecordType(output.getBuffer(), recordOffset) == targetType
           && trigger.getAsBoolean()) {
-        falsifyBody(output.getBuffer(), bodyOffset);
+        corruptBody(output.getBuffer(), bodyOffset);
       }
     } else if (input.getType() == targetType && trigger.getAsBoolean()) {
-      applyFalsifiedInput(input, output);
+      applyCorruptedInput(input, output);
     } else {
       delegate.applyRecord(input, output);
     }
   }
 
   /** Restores the input, so that the fault is this replica's and not its upstream's. */
-  private void applyFalsifiedInput(BatchReader input, BatchWriter output) {
+  private void applyCorruptedInput(BatchReader input, BatchWriter output) {
     byte[] original = new byte[input.getBodyLength()];
     input.getBuffer().getBytes(input.getBodyOffset(), original, 0, original.length);
-    falsifyBody(input.getBuffer(), input.getBodyOffset());
+    corruptBody(input.getBuffer(), input.getBodyOffset());
     delegate.applyRecord(input, output);
     input.getBuffer().putBytes(input.getBodyOffset(), original, 0, original.length);
   }
 
-  private void falsifyBody(Buffer buffer, int offset) {
+  private void corruptBody(Buffer buffer, int offset) {
     if (role != Role.ORDER) {
       boolean isOverflow =
           buffer.getByte(offset + DecisionEncoder.reasonEncodingOffset()) == Reason.OVERFLOW.code();

@@ -43,11 +43,11 @@ abstract class GatewayResendCases extends GatewayCases {
 
   @Test
   void aResendThroughAnotherGatewayGetsTheSameDecision() throws Exception {
-    int affordableCount = 300;
-    treasury.postDeposit(11, "D", affordableCount);
+    int fundedOrderCount = 300;
+    treasury.postDeposit(11, "D", fundedOrderCount);
     List<Message> orders =
         IntStream.range(0, 2000).mapToObj(index -> createOrder(11, "A" + index, 1)).toList();
-    List<Message> originals = sendAndKillGateway(orders, 2 * affordableCount);
+    List<Message> originals = sendAndKillGateway(orders, 2 * fundedOrderCount);
     assertThat(originals.size()).isLessThan(orders.size());
 
     for (Message order : orders) {
@@ -55,12 +55,12 @@ abstract class GatewayResendCases extends GatewayCases {
     }
     for (int index = 0; index < orders.size(); index++) {
       Message report = trader.awaitReport();
-      assertFields(report, "11=A" + index, index < affordableCount ? "150=0" : "150=8");
+      assertFields(report, "11=A" + index, index < fundedOrderCount ? "150=0" : "150=8");
       if (index < originals.size()) {
         assertSameDecision(report, originals.get(index));
       }
     }
-    assertThat(treasury.getAccountField(11, "open_orders")).isEqualTo("%d", affordableCount);
+    assertThat(treasury.getAccountField(11, "open_orders")).isEqualTo("%d", fundedOrderCount);
   }
 
   @Test

@@ -66,7 +66,7 @@ final class ProcessFaults {
   }
 
   /** Pauses the replica's peers meanwhile, so that the wrong result is the first to be sent. */
-  static void falsifyDecision(ScenarioContext context, Role role) throws IOException {
+  static void injectWrongDecision(ScenarioContext context, Role role) throws IOException {
     NodeConfig replica = context.selectNode(role);
     FaultSwitches switches = context.getFaults().getSwitches(replica);
     StatusMonitor monitor = context.getMonitor();

@@ -48,7 +48,8 @@ public final class Scenarios {
     for (Role role : Role.STAGES) {
       all.add(
           new Scenario(
-              "wrong-decision-" + role, context -> ProcessFaults.falsifyDecision(context, role)));
+              "wrong-decision-" + role,
+              context -> ProcessFaults.injectWrongDecision(context, role)));
     }
     all.add(new Scenario("gateway-twice", DuplicateGateway::runGatewayTwice));
     return List.copyOf(all);

@@ -77,7 +77,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
 
   private void reviewSlot(NodeId node, SequencerState state, long nowNs) {
     timers.recordAssessment(node, rules.isSilent(node), nowNs);
-    if (selection == null && timers.isDue(node, nowNs) && rules.isDispensable(node, state)) {
+    if (selection == null && timers.isDue(node, nowNs) && rules.isReplaceable(node, state)) {
       List<InetAddress> spares = new ArrayList<>(context.refill().spares());
       spares.removeIf(host -> rules.isOnHost(node, host) || !rules.isSeparateFromPeers(node, host));
       Collections.shuffle(spares, context.random());
@@ -113,7 +113,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     NodeId node = current.getNode();
     InetAddress host = current.getReservedHost();
     boolean hasReturned = requester == null && !timers.isDue(node, nowNs);
-    if (hasReturned || !rules.isDispensable(node, state)) {
+    if (hasReturned || !rules.isReplaceable(node, state)) {
       endSelection(ReplaceVerdict.GROUP_NOT_READY);
     } else if (host != null) {
       endSelection(ReplaceVerdict.PENDING);

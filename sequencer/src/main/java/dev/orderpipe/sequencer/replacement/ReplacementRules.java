@@ -36,7 +36,7 @@ final class ReplacementRules {
    * Returns whether the group can do without the node's disk. A new occupant is not live until it
    * has caught up, so a group replaces one slot at a time.
    */
-  boolean isDispensable(NodeId node, SequencerState state) {
+  boolean isReplaceable(NodeId node, SequencerState state) {
     NodeId first = node.getPeer(0);
     NodeId second = node.getPeer(1);
     if (node.role() == Role.SEQUENCER) {

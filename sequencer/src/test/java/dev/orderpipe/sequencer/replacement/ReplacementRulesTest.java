@@ -31,39 +31,39 @@ class ReplacementRulesTest {
   @EnumSource
   void waitsWhileAPeerCatchesUp(Role role) {
     NodeId node = NodeId.of(role, 0);
-    assertThat(rules.isDispensable(node, log.getState())).isTrue();
+    assertThat(rules.isReplaceable(node, log.getState())).isTrue();
     health.conditions.put(node.getPeer(0), NodeCondition.LOADING);
-    assertThat(rules.isDispensable(node, log.getState())).isFalse();
+    assertThat(rules.isReplaceable(node, log.getState())).isFalse();
   }
 
   @Test
   void keepsARunningNodeWhosePeerIsSilent() {
     health.setSilent(REPLICA.getPeer(0));
-    assertThat(rules.isDispensable(REPLICA, log.getState())).isFalse();
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isFalse();
   }
 
   @Test
   void replacesNeitherOfTwoSilentSequencers() {
     health.setSilent(SEQUENCER);
     health.setSilent(SEQUENCER.getPeer(0));
-    assertThat(rules.isDispensable(SEQUENCER, log.getState())).isFalse();
+    assertThat(rules.isReplaceable(SEQUENCER, log.getState())).isFalse();
   }
 
   @Test
   void replacesOnlyOneOfTwoSilentReplicas() {
     health.setSilent(REPLICA);
     health.setSilent(REPLICA.getPeer(0));
-    assertThat(rules.isDispensable(REPLICA, log.getState())).isTrue();
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isTrue();
     log.appendRecord(new ControlRecord.SlotReplaced(REPLICA, ADDRESS));
-    assertThat(rules.isDispensable(REPLICA.getPeer(0), log.getState())).isFalse();
+    assertThat(rules.isReplaceable(REPLICA.getPeer(0), log.getState())).isFalse();
   }
 
   @Test
   void keepsTheOnlyHolderOfTheStableCheckpoint() {
     StoredCheckpoint checkpoint = new StoredCheckpoint(log.appendStableCheckpoint(), 1, 2);
     health.checkpoints.put(REPLICA, checkpoint);
-    assertThat(rules.isDispensable(REPLICA, log.getState())).isFalse();
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isFalse();
     health.checkpoints.put(REPLICA.getPeer(1), checkpoint);
-    assertThat(rules.isDispensable(REPLICA, log.getState())).isTrue();
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isTrue();
   }
 }

@@ -11,7 +11,7 @@ public final class PartitionCheckers {
   private final LogChecker log = new LogChecker();
   private final ConfirmationChecker confirmation = new ConfirmationChecker();
   private final Map<Role, DigestChecker> digestsByStage = new EnumMap<>(Role.class);
-  private final Set<Long> falsifiedSequences = new HashSet<>();
+  private final Set<Long> corruptedSequences = new HashSet<>();
   private final Set<Long> taintedBatchDigests = new HashSet<>();
 
   public LogChecker getLogChecker() {
@@ -31,8 +31,8 @@ public final class PartitionCheckers {
   }
 
   /** Allows one wrong decision per record, because two equal ones would be a majority. */
-  boolean tryFalsify(long sequence) {
-    return falsifiedSequences.add(sequence);
+  boolean tryCorruptSequence(long sequence) {
+    return corruptedSequences.add(sequence);
   }
 
   void markTainted(long batchDigest) {

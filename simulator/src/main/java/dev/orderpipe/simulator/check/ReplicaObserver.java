@@ -30,9 +30,9 @@ public final class ReplicaObserver implements ApplyObserver {
     wrongDecisionArmed = armed;
   }
 
-  /** Returns whether the replica should falsify its next record. Fires once per arming. */
+  /** Returns whether the replica should corrupt its next record. Fires once per arming. */
   public boolean pollWrongDecision() {
-    if (!wrongDecisionArmed || !checkers.tryFalsify(sequence + 1)) {
+    if (!wrongDecisionArmed || !checkers.tryCorruptSequence(sequence + 1)) {
       return false;
     }
     wrongDecisionArmed = false;

@@ -50,7 +50,7 @@ final class FaultCatalog {
   List<FaultKind> listOtherKinds() {
     return List.of(
         new FaultKind("clock_skew", processes::skewClock),
-        new FaultKind("wrong_decision", processes::falsifyDecision),
+        new FaultKind("wrong_decision", processes::injectWrongDecision),
         new FaultKind("inbound_loss", network::dropInbound),
         new FaultKind("outbound_loss", network::dropOutbound),
         new FaultKind("degraded_network", network::degradeAllLinks),

@@ -31,7 +31,7 @@ record ProcessFaults(TargetSelector targets, RandomGenerator random) {
         process.getName() + " at rate " + rate, () -> process.setClockSkew(Duration.ZERO, 1));
   }
 
-  Fault falsifyDecision() {
+  Fault injectWrongDecision() {
     SimulatedNode replica = targets.drawReplica();
     replica.getObserver().setWrongDecisionArmed(true);
     return new Fault(replica, () -> replica.getObserver().setWrongDecisionArmed(false));

@@ -80,9 +80,9 @@ final class HashedRows {
     return advanceRow(homeRow, distance);
   }
 
-  /** Shifts the rows after {@code vacatedRow} back, so that no probe sequence has a gap. */
-  void closeGap(int vacatedRow) {
-    int gap = vacatedRow;
+  /** Shifts the rows after {@code clearedRow} back, so that no probe sequence has a gap. */
+  void closeGap(int clearedRow) {
+    int gap = clearedRow;
     long occupiedMask = getOccupiedMask(gap);
     for (int row = advanceRow(gap, 1);
         (occupiedMask & (1L << row)) != 0;

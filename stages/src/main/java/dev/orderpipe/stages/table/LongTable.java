@@ -72,7 +72,7 @@ public final class LongTable {
   public void removeRow(int row) {
     snapshot.preserveRow(row);
     contentHash -= hasher.hashRow(row);
-    segments.vacateRow(row);
+    segments.clearRow(row);
     if (row >= directRowCount) {
       hashedRows.closeGap(row);
     }

@@ -51,7 +51,7 @@ final class Segments {
       addSlab(allocateSlab());
     }
     while (getOccupiedMask(segmentCount) != 0) {
-      vacateRow(
+      clearRow(
           segmentCount * ROW_COUNT + Long.numberOfTrailingZeros(getOccupiedMask(segmentCount)));
     }
     return segmentCount++;
@@ -128,7 +128,7 @@ final class Segments {
     toggleOccupancy(row);
   }
 
-  void vacateRow(int row) {
+  void clearRow(int row) {
     getSlab(row)[getOffset(row)] = 0;
     toggleOccupancy(row);
   }
@@ -136,7 +136,7 @@ final class Segments {
   void moveRow(int sourceRow, int targetRow) {
     copyRow(sourceRow, getSlab(targetRow), getOffset(targetRow));
     toggleOccupancy(targetRow);
-    vacateRow(sourceRow);
+    clearRow(sourceRow);
   }
 
   /** Copies the key and the values of {@code row}. */

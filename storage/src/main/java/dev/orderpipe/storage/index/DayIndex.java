@@ -135,7 +135,7 @@ final class DayIndex {
   }
 
   /** Ends the pacing of a flush that is still pending when the next run is half full. */
-  void expediteLateFlush() {
+  void prioritizeLateFlush() {
     long activeCount =
         recent.getNextPosition() - context.layout().getFirstPosition(activeRun.getNumber());
     if (!flushingRuns.isEmpty() && activeCount >= context.layout().getRunEntryCount() / 2) {

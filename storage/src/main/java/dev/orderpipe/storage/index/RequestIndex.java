@@ -83,7 +83,7 @@ public final class RequestIndex implements AutoCloseable {
     batchInsertCount = 0;
     if (lastUsedDay != null) {
       lastUsedDay.populateRing();
-      lastUsedDay.expediteLateFlush();
+      lastUsedDay.prioritizeLateFlush();
     }
     return batch.getStartedCount() == batch.size() && !resolver.hasPendingResults();
   }

@@ -29,7 +29,7 @@ class FlushPacingTest {
   }
 
   @Test
-  void expeditesFlushOnceNextRunIsHalfFull() throws IOException {
+  void prioritizesFlushOnceNextRunIsHalfFull() throws IOException {
     assertThat(countFlushPauses(SLOW_RUN_DURATION, RUN_ENTRIES / 2)).isZero();
   }
 

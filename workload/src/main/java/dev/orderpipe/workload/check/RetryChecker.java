@@ -65,12 +65,12 @@ final class RetryChecker {
   /** Requires that every decision before the conflict's sequence number has been recorded. */
   void checkConflict(GeneratedRequest request, Answer answer) {
     int index = request.getRepeatableIndex();
-    boolean isJustified =
+    boolean hasConflictingRequest =
         hasDecision(request)
             ? sequences[index] < answer.getSequence()
                 && decidedAsAltered.get(index) != request.isAltered()
             : mayBeApplied(request);
-    if (!isJustified || answer.isDuplicate()) {
+    if (!hasConflictingRequest || answer.isDuplicate()) {
       throw createViolation(request, answer, "no earlier request used its ID with other fields");
     }
   }

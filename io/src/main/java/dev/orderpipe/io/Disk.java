@@ -2,6 +2,7 @@ package dev.orderpipe.io;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One flat directory. Thread-safe. Every call blocks, so after start-up only {@link Worker} jobs
@@ -34,6 +35,16 @@ public interface Disk {
 
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
+
+  /** Returns at most the first {@code maxBytes} of a file, or nothing if it does not exist. */
+  default Optional<byte[]> readFileIfExists(String name, int maxBytes) throws IOException {
+    if (!listFiles().contains(name)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = open(name, Mode.READ)) {
+      return Optional.of(file.readPrefix(maxBytes));
+    }
+  }
 
   /** Renames atomically, replacing {@code targetName} if it exists. */
   void rename(String sourceName, String targetName) throws IOException;

@@ -63,17 +63,13 @@ final class OwnerFile {
 
   /** Returns the recorded settings, or none if the file is missing or corrupt. */
   private List<String> readLines() throws IOException {
-    if (!disk.listFiles().contains(NAME)) {
+    byte[] content = disk.readFileIfExists(NAME, MAX_LENGTH).orElse(new byte[0]);
+    List<String> lines = new String(content, US_ASCII).lines().toList();
+    if (lines.size() != expectedLines.size() + 1) {
       return List.of();
     }
-    try (DiskFile file = disk.open(NAME, Disk.Mode.READ)) {
-      List<String> lines = new String(file.readPrefix(MAX_LENGTH), US_ASCII).lines().toList();
-      if (lines.size() != expectedLines.size() + 1) {
-        return List.of();
-      }
-      List<String> settings = lines.subList(0, expectedLines.size());
-      return lines.getLast().equals(formatChecksum(settings)) ? settings : List.of();
-    }
+    List<String> settings = lines.subList(0, expectedLines.size());
+    return lines.getLast().equals(formatChecksum(settings)) ? settings : List.of();
   }
 
   private static String formatChecksum(List<String> lines) {

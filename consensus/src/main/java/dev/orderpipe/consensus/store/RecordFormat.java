@@ -1,7 +1,6 @@
 package dev.orderpipe.consensus.store;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import java.io.IOException;
@@ -69,11 +68,6 @@ final class RecordFormat {
 
   /** Returns the first {@code maxBytes} of a file at most, and no bytes if it is missing. */
   static Buffer readFile(Disk disk, String name, int maxBytes) throws IOException {
-    if (!disk.listFiles().contains(name)) {
-      return new Buffer(0);
-    }
-    try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
-      return new Buffer(file.readPrefix(maxBytes));
-    }
+    return new Buffer(disk.readFileIfExists(name, maxBytes).orElse(new byte[0]));
   }
 }

@@ -1,7 +1,6 @@
 package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,12 +21,8 @@ public record SlotTableFile(long clusterId, int partition) {
 
   /** Returns the initial table if there is no file, and nothing if the file is corrupt. */
   public Optional<SlotTable> readTable(Disk disk) throws IOException {
-    if (!disk.listFiles().contains(getName())) {
-      return Optional.of(SlotTable.INITIAL);
-    }
-    try (DiskFile file = disk.open(getName(), Disk.Mode.READ)) {
-      return decodeTable(file.readPrefix(LENGTH));
-    }
+    Optional<byte[]> content = disk.readFileIfExists(getName(), LENGTH);
+    return content.isPresent() ? decodeTable(content.get()) : Optional.of(SlotTable.INITIAL);
   }
 
   /** Returns nothing if {@code content} is corrupt, or of another format, cluster or partition. */

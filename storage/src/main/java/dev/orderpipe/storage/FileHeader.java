@@ -40,7 +40,7 @@ public final class FileHeader {
       throw new CorruptFileException(fileName, "invalid header");
     }
     if (version != FORMAT_VERSION) {
-      throw new UnsupportedFormatException(fileName, version);
+      throw new UnsupportedFormatException(fileName, version, FORMAT_VERSION);
     }
   }
 }

@@ -6,9 +6,9 @@ import java.io.IOException;
 public final class UnsupportedFormatException extends IOException {
   private static final long serialVersionUID = 1;
 
-  UnsupportedFormatException(String fileName, int version) {
+  UnsupportedFormatException(String fileName, int version, int supportedVersion) {
     super(
         "file %s has format version %d, but this build reads only version %d"
-            .formatted(fileName, version, FileHeader.FORMAT_VERSION));
+            .formatted(fileName, version, supportedVersion));
   }
 }

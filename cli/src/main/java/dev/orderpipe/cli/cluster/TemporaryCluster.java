@@ -128,7 +128,7 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   /** Returns the nodes that were not killed. Fails if one of them has exited by itself. */
-  public synchronized List<NodeConfig> getRunningNodes() throws IOException {
+  synchronized List<NodeConfig> getRunningNodes() throws IOException {
     checkOpen();
     for (ChildProcess child : children.values()) {
       if (!child.process().isAlive()) {

@@ -70,7 +70,7 @@ public final class FaultSwitches {
   }
 
   /** Returns true once per {@link #requestWrongDecision}. */
-  public boolean consumeWrongDecision() {
+  boolean consumeWrongDecision() {
     return isWrongDecisionPending() && FLAG.compareAndSet(memory, WRONG_DECISION_OFFSET, 1, 0);
   }
 

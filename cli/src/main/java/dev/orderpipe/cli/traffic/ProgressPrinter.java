@@ -6,12 +6,12 @@ import java.io.PrintWriter;
 import java.time.Duration;
 
 /** Prints a line per second of a run, and samples this process's usage during the measurement. */
-public final class ProgressPrinter implements LoadListener {
+final class ProgressPrinter implements LoadListener {
   private final PrintWriter output;
   private ProcessUsage usageAtStart = ProcessUsage.readCurrent();
   private ProcessUsage latestUsage = usageAtStart;
 
-  public ProgressPrinter(PrintWriter output) {
+  ProgressPrinter(PrintWriter output) {
     this.output = output;
   }
 

@@ -10,7 +10,7 @@ public final class LogDisks {
   private LogDisks() {}
 
   /** Returns whether {@code dataDisk} holds any file of a log, intact or not. */
-  public static boolean isFormatted(Disk dataDisk) throws IOException {
+  static boolean isFormatted(Disk dataDisk) throws IOException {
     return dataDisk.listFiles().contains(VoteFile.FILE_NAME)
         || !SegmentNames.listNumbers(dataDisk).isEmpty();
   }

@@ -4,7 +4,7 @@ package dev.orderpipe.storage.index;
 final class FilterSearch {
   private final IndexLayout layout;
   private final RunFilter filter;
-  private final long[] addresses = new long[LookupResolver.MAX_GROUP_SIZE];
+  private final long[] addresses = new long[LookupBatch.MAX_GROUP_SIZE];
 
   /** Keeps the compiler from removing the loads that only fill the cache. */
   @SuppressWarnings("unused")

@@ -14,6 +14,9 @@ record IndexLayout(int runBits) {
   /** No batch starts while so many full runs of one day wait for the disk. */
   static final int MAX_PENDING_FLUSHES = 2;
 
+  /** The most inserts between two resolved batches; more than fit in a datagram. */
+  static final int MAX_BATCH_INSERTS = 8192;
+
   private static final int RUN_BLOCK_ENTRY_BITS = 7;
   private static final int MAX_SLOT_BITS = 8;
 
@@ -50,7 +53,7 @@ record IndexLayout(int runBits) {
 
   /** Returns whole runs, enough that no batch overwrites an entry that has no file yet. */
   int getRingCapacity() {
-    int batchRunCount = Math.ceilDiv(RequestIndex.MAX_BATCH_INSERTS, getRunEntryCount());
+    int batchRunCount = Math.ceilDiv(MAX_BATCH_INSERTS, getRunEntryCount());
     return Math.max(CACHED_RUN_COUNT, MAX_PENDING_FLUSHES + batchRunCount) << runBits;
   }
 

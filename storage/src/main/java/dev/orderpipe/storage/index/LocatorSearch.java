@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * the processor overlaps the misses. See journal/request-index.md.
  */
 final class LocatorSearch {
-  private static final int MAX_KEYS = LookupResolver.MAX_GROUP_SIZE;
+  private static final int MAX_KEYS = LookupBatch.MAX_GROUP_SIZE;
 
   private static final int[] ALL_KEY_INDEXES = IntStream.range(0, MAX_KEYS).toArray();
 

@@ -5,6 +5,9 @@ import java.util.Objects;
 
 /** The reusable lookups of one batch of records. It grows to the size of the largest batch. */
 public final class LookupBatch {
+  /** Small enough that a group's cache lines stay in the first-level cache. */
+  static final int MAX_GROUP_SIZE = 192;
+
   private Lookup[] lookups = {new Lookup()};
   private int size;
   private int startedCount;

@@ -7,9 +7,6 @@ import dev.orderpipe.storage.block.ReadPool;
  * remain.
  */
 final class LookupResolver {
-  /** Small enough that a group's cache lines stay in the first-level cache. */
-  static final int MAX_GROUP_SIZE = 192;
-
   private final ReadPool<IndexRead> reads;
   private final RecentSearch recentSearch = new RecentSearch();
   private final LocatorSearch search;

@@ -40,10 +40,6 @@ final class MemoryRun implements Closeable {
     return number;
   }
 
-  long getAddress() {
-    return address;
-  }
-
   long getHashSum() {
     return hashSum;
   }
@@ -82,7 +78,7 @@ final class MemoryRun implements Closeable {
   RunWriter.Result flush(RunWriter writer, ByteBuffer segmentMemory) throws IOException {
     checkHashSum(count, hashSum);
     tailFiles.close();
-    flushResult = writer.write(this, names, segmentMemory);
+    flushResult = writer.write(names, number, address, hashSum, segmentMemory);
     return flushResult;
   }
 

@@ -5,13 +5,13 @@ package dev.orderpipe.storage.index;
  * keys at once, and the lists are filtered without branches, whose outcomes would be random.
  */
 final class RecentSearch {
-  private final long[] addresses = new long[LookupResolver.MAX_GROUP_SIZE];
-  private final int[] candidateIndexes = new int[LookupResolver.MAX_GROUP_SIZE];
+  private final long[] addresses = new long[LookupBatch.MAX_GROUP_SIZE];
+  private final int[] candidateIndexes = new int[LookupBatch.MAX_GROUP_SIZE];
 
   /** The group's keys, and after a search those that were not found. */
-  private final long[] keys = new long[LookupResolver.MAX_GROUP_SIZE];
+  private final long[] keys = new long[LookupBatch.MAX_GROUP_SIZE];
 
-  private final int[] missingIndexes = new int[LookupResolver.MAX_GROUP_SIZE];
+  private final int[] missingIndexes = new int[LookupBatch.MAX_GROUP_SIZE];
 
   /** Keeps the compiler from removing the loads that only fill the cache. */
   @SuppressWarnings("unused")

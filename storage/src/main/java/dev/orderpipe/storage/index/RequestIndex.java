@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * #dropDaysBefore}. Results and the state hash depend only on the sequence of those calls.
  */
 public final class RequestIndex implements AutoCloseable {
-  /** The most inserts between two calls of {@link #resolve}; more than fit in a datagram. */
-  static final int MAX_BATCH_INSERTS = 8192;
-
   private final IndexContext context;
   private final LookupResolver resolver;
   private final List<DayIndex> days = new ArrayList<>();
@@ -108,7 +105,8 @@ public final class RequestIndex implements AutoCloseable {
     Invariants.check(
         !lookup.isFound() && sequence > lastSequence, "new keys get ascending sequence numbers");
     lastSequence = sequence;
-    Invariants.check(++batchInsertCount <= MAX_BATCH_INSERTS, "a batch fits in the ring");
+    Invariants.check(
+        ++batchInsertCount <= IndexLayout.MAX_BATCH_INSERTS, "a batch fits in the ring");
     DayIndex day = getDay(lookup.getDay());
     if (day == null) {
       day = DayIndex.createEmpty(context, lookup.getDay());
@@ -157,7 +155,7 @@ public final class RequestIndex implements AutoCloseable {
   private void startLookups(LookupBatch batch, boolean isPrefetch) {
     while (batch.getStartedCount() < batch.size() && resolver.hasIdleRead()) {
       int first = batch.getStartedCount();
-      int end = batch.findGroupEnd(first, LookupResolver.MAX_GROUP_SIZE);
+      int end = batch.findGroupEnd(first, LookupBatch.MAX_GROUP_SIZE);
       DayIndex day = getDay(batch.get(first).getDay());
       batch.setStartedCount(
           day == null ? end : resolver.startGroup(day, batch, first, end, isPrefetch));

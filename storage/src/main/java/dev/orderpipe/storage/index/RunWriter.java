@@ -42,23 +42,25 @@ final class RunWriter {
     blockEnds = new int[layout.getRunBlockCount() + 1];
   }
 
-  Result write(MemoryRun run, IndexFileNames names, ByteBuffer segmentMemory) throws IOException {
-    countEntries(run.getAddress());
-    distributeOffsets(run.getAddress());
+  Result write(
+      IndexFileNames names, int runNumber, long runAddress, long hashSum, ByteBuffer segmentMemory)
+      throws IOException {
+    countEntries(runAddress);
+    distributeOffsets(runAddress);
     SegmentBuilder segment = new SegmentBuilder(layout, segmentMemory);
     KeySorter keys = new KeySorter(layout, segment);
-    String name = names.getRunPrefix() + run.getNumber();
+    String name = names.getRunPrefix() + runNumber;
     try (BlockFileWriter output =
         new BlockFileWriter(files, name, layout.getRunBlockCount(), CachePolicy.KEEP)) {
       for (int blockIndex = 0; blockIndex < layout.getRunBlockCount(); blockIndex++) {
-        int count = loadBlockEntries(run.getAddress(), blockIndex);
+        int count = loadBlockEntries(runAddress, blockIndex);
         blockFormat.encode(addresses, count, block);
         output.appendBlock(block);
         keys.addRunBlock(addresses, count);
       }
       return new Result(
-          output.finish(run.getHashSum()),
-          segment.build().persist(files, layout, names.getSegmentPrefix(0) + run.getNumber()));
+          output.finish(hashSum),
+          segment.build().persist(files, layout, names.getSegmentPrefix(0) + runNumber));
     }
   }
 

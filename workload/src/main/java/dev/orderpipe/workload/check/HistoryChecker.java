@@ -19,7 +19,7 @@ import org.agrona.collections.LongArrayQueue;
  * meanwhile. Single-threaded.
  *
  * <p>Call {@link #setInitialState} for each account, {@link #collectAnswers} and {@link
- * #checkCollectedAnswers} until {@link History#isComplete}, then {@link #checkFinalState} and
+ * #checkCollectedAnswers} until {@link History#isComplete}, then a {@link FinalStateAudit} and
  * {@link #checkRefusal}, and {@link #finishCheck}.
  */
 public final class HistoryChecker {
@@ -107,13 +107,13 @@ public final class HistoryChecker {
   }
 
   /** Takes the answer to an account query after the history, given between the two trading days. */
-  public void checkFinalState(int account, int earliestDay, int latestDay, AccountSnapshot state) {
+  void checkFinalState(int account, int earliestDay, int latestDay, AccountSnapshot state) {
     finalTradingDay = Math.max(finalTradingDay, latestDay);
     model.checkFinalState(account, earliestDay, latestDay, state);
   }
 
   /** Returns whether {@code account} has open orders, unless a day has closed after the history. */
-  public boolean expectsOpenOrders(int account) {
+  boolean expectsOpenOrders(int account) {
     return model.hasOpenOrders(account);
   }
 

@@ -41,7 +41,7 @@ public record LatencyReport(
     return seconds.stream().mapToLong(SecondReport::unansweredCount).sum();
   }
 
-  public long getWorstSecondP99Micros() {
+  long getWorstSecondP99Micros() {
     return seconds.stream().mapToLong(second -> second.latency().p99Micros()).max().orElse(0);
   }
 

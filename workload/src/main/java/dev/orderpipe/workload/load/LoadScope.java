@@ -23,7 +23,7 @@ public record LoadScope(Range gateways, Range accounts, int threadCount) {
     }
   }
 
-  public static LoadScope ofWholeCluster(ClusterConfig config, LoadPlan plan) {
+  static LoadScope ofWholeCluster(ClusterConfig config, LoadPlan plan) {
     Range gateways = new Range(1, config.gatewayCount());
     return new LoadScope(
         gateways, new Range(1, (int) config.accountCount()), selectThreadCount(gateways, plan));

@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.io.system.MemoryPages;
 import dev.orderpipe.io.system.NativeFunction;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -79,12 +80,12 @@ class ArchitectureTest {
         nameMatching("java\\.io\\.(RandomAccess)?File(\\w+Stream|Reader|Writer)?"));
   }
 
-  /** The storage module calls the C allocator through {@link NativeFunction}. */
+  /** The storage module allocates and advises native memory, which affects no result. */
   @Test
   void protocolCodeUsesNoSystemImplementationOfIo() {
     assertNoDependencyOn(
         resideInAnyPackage("dev.orderpipe.io.system")
-            .and(not(belongToAnyOf(NativeFunction.class))));
+            .and(not(belongToAnyOf(NativeFunction.class, MemoryPages.class))));
   }
 
   @Test

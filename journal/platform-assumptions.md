@@ -24,6 +24,7 @@ read the code for memory advice, CPU masks, write-back, preallocation and deleti
 | Only a dead process's write keeps a segment's `flock` | `open` follows the symbolic links of `audit`, which then waited for a running sequencer's lock | Linked files are not awaited |
 | `System.out` reports a failed write | `PrintStream` only sets a flag, so `audit > FILE` on a full disk exited with 0 | `audit` checks the flag |
 | `O_SYNC` makes a new file durable | fsync(2): not its directory entry. A power loss could remove a client whose password had been printed | `add-client` syncs the directory |
+| An acceptor answers a Logon with sequence number 1 | QuickFIX/J's timer can create a heartbeat in between, which takes a number but is not sent ([reported upstream](https://github.com/quickfix-j/quickfixj/issues/902)). The gateway stores no reports, so its gap fill made the client drop its first one. A system test once got no report. 2,298 further logons did not repeat that, but a forced gap did so 40 times of 40 | The application restarts the heartbeat interval first. A test runs the timer at that point |
 
 ### The ARP queue
 

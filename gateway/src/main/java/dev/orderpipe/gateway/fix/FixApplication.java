@@ -3,6 +3,8 @@ package dev.orderpipe.gateway.fix;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,9 +43,11 @@ final class FixApplication extends ApplicationAdapter {
     if (message.getHeader().getInt(MsgSeqNum.FIELD) != 1) {
       throw new RejectLogon("MsgSeqNum(34) of a Logon must be 1; set ResetSeqNumFlag(141)=Y");
     }
-    handlers.computeIfAbsent(
-        sessionId,
-        _ -> new SessionHandler(Session.lookupSession(sessionId), permissions, dispatcher));
+    Session session = Session.lookupSession(sessionId);
+    if (!session.isLoggedOn()) {
+      restartHeartbeatInterval(session);
+    }
+    handlers.computeIfAbsent(sessionId, _ -> new SessionHandler(session, permissions, dispatcher));
   }
 
   @Override
@@ -54,5 +58,21 @@ final class FixApplication extends ApplicationAdapter {
       throw new UnsupportedMessageType();
     }
     Objects.requireNonNull(handlers.get(sessionId)).handleRequest(request);
+  }
+
+  /**
+   * A heartbeat is overdue when a Logon arrives. If QuickFIX/J's timer created it before the
+   * Logon's response, it would take a sequence number without being sent, and the fill of that gap
+   * would make the client drop its first report. Creating one here sends nothing either, but resets
+   * the timer.
+   */
+  private static void restartHeartbeatInterval(Session session) {
+    int nextNumber = session.getExpectedSenderNum();
+    session.generateHeartbeat();
+    try {
+      session.setNextSenderMsgSeqNum(nextNumber);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -76,8 +76,7 @@ public final class FixServer implements AutoCloseable {
     }
   }
 
-  private static SessionSettings createSettings(
-      InetSocketAddress address, Set<String> clientNames) {
+  static SessionSettings createSettings(InetSocketAddress address, Set<String> clientNames) {
     SessionSettings settings = new SessionSettings();
     settings.setString(
         Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, address.getAddress().getHostAddress());

@@ -38,12 +38,17 @@ public interface Disk {
 
   /** Returns at most the first {@code maxBytes} of a file, or nothing if it does not exist. */
   default Optional<byte[]> readFileIfExists(String name, int maxBytes) throws IOException {
-    if (!listFiles().contains(name)) {
+    if (!listFiles(name).contains(name)) {
       return Optional.empty();
     }
     try (DiskFile file = open(name, Mode.READ)) {
       return Optional.of(file.readPrefix(maxBytes));
     }
+  }
+
+  /** Returns those of {@link #listFiles()} that start with {@code prefix}. */
+  default List<String> listFiles(String prefix) throws IOException {
+    return listFiles().stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
   /** Renames atomically, replacing {@code targetName} if it exists. */

@@ -5,12 +5,14 @@ import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.io.Invariants;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -23,26 +25,30 @@ import java.util.stream.Collectors;
 final class ContentDirectory {
   private static final String COMPLETE_SUFFIX = ".data";
   private static final String PARTIAL_SUFFIX = ".partial";
+  private static final Pattern COMPLETE_NAME =
+      Pattern.compile("[0-9a-f]{32}" + Pattern.quote(COMPLETE_SUFFIX));
 
   private final Disk disk;
-  private final Set<String> completeNames = new TreeSet<>();
-  private final Map<String, Integer> pinCounts = new ConcurrentHashMap<>();
+  private final Set<ContentHash> completeHashes =
+      new TreeSet<>(
+          Comparator.comparingLong(ContentHash::high).thenComparingLong(ContentHash::low));
+  private final Map<ContentHash, Integer> pinCounts = new ConcurrentHashMap<>();
   private final AtomicLong partialFileCount = new AtomicLong();
   private final AtomicLong corruptFileCount = new AtomicLong();
 
   /** The files of earlier processes that this one has neither rewritten nor read in full. */
-  private final Set<String> unverifiedNames = ConcurrentHashMap.newKeySet();
+  private final Set<ContentHash> unverifiedHashes = ConcurrentHashMap.newKeySet();
 
   ContentDirectory(Disk disk) throws IOException {
     this.disk = disk;
     for (String name : disk.listFiles()) {
       if (name.endsWith(PARTIAL_SUFFIX)) {
         disk.delete(name);
-      } else if (name.endsWith(COMPLETE_SUFFIX)) {
-        completeNames.add(name);
-        unverifiedNames.add(name);
+      } else if (COMPLETE_NAME.matcher(name).matches()) {
+        completeHashes.add(ContentHash.parse(name));
       }
     }
+    unverifiedHashes.addAll(completeHashes);
   }
 
   static String getDiskName(StoredFile file) {
@@ -65,7 +71,7 @@ final class ContentDirectory {
   void publish(String partialName, StoredFile file) throws IOException {
     synchronized (this) {
       disk.rename(partialName, getDiskName(file));
-      completeNames.add(getDiskName(file));
+      completeHashes.add(file.hash());
       recordVerification(file);
       pin(file);
     }
@@ -82,15 +88,15 @@ final class ContentDirectory {
   }
 
   synchronized boolean contains(StoredFile file) {
-    return completeNames.contains(getDiskName(file));
+    return completeHashes.contains(file.hash());
   }
 
   boolean isUnverified(StoredFile file) {
-    return unverifiedNames.contains(getDiskName(file));
+    return unverifiedHashes.contains(file.hash());
   }
 
   void recordVerification(StoredFile file) {
-    unverifiedNames.remove(getDiskName(file));
+    unverifiedHashes.remove(file.hash());
   }
 
   long getCorruptFileCount() {
@@ -98,42 +104,41 @@ final class ContentDirectory {
   }
 
   void pin(StoredFile file) {
-    pinCounts.merge(getDiskName(file), 1, Integer::sum);
+    pinCounts.merge(file.hash(), 1, Integer::sum);
   }
 
   void unpin(StoredFile file) {
-    String name = getDiskName(file);
-    Invariants.check(pinCounts.containsKey(name), "only a pinned file is unpinned");
-    pinCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
+    Invariants.check(pinCounts.containsKey(file.hash()), "only a pinned file is unpinned");
+    pinCounts.computeIfPresent(file.hash(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   /** Deletes {@code file} whatever refers to it, so that recovery fetches an intact copy. */
   synchronized CorruptFileException discardCorrupt(StoredFile file, String cause)
       throws IOException {
-    completeNames.remove(getDiskName(file));
+    completeHashes.remove(file.hash());
     corruptFileCount.incrementAndGet();
     disk.delete(getDiskName(file));
     return new CorruptFileException(file.toString(), cause);
   }
 
   void deleteUnreferenced(Collection<StoredFile> referenced) throws IOException {
-    Set<String> referencedNames =
-        referenced.stream().map(ContentDirectory::getDiskName).collect(Collectors.toSet());
-    for (String name : copyCompleteNames()) {
-      if (!referencedNames.contains(name)) {
-        deleteIfUnpinned(name);
+    Set<ContentHash> referencedHashes =
+        referenced.stream().map(StoredFile::hash).collect(Collectors.toSet());
+    for (ContentHash hash : copyCompleteHashes()) {
+      if (!referencedHashes.contains(hash)) {
+        deleteIfUnpinned(hash);
       }
     }
   }
 
-  private synchronized List<String> copyCompleteNames() {
-    return List.copyOf(completeNames);
+  private synchronized List<ContentHash> copyCompleteHashes() {
+    return List.copyOf(completeHashes);
   }
 
-  private synchronized void deleteIfUnpinned(String name) throws IOException {
-    if (!pinCounts.containsKey(name)) {
-      disk.delete(name);
-      completeNames.remove(name);
+  private synchronized void deleteIfUnpinned(ContentHash hash) throws IOException {
+    if (!pinCounts.containsKey(hash)) {
+      disk.delete(hash + COMPLETE_SUFFIX);
+      completeHashes.remove(hash);
     }
   }
 }

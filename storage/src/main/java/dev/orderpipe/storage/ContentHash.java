@@ -16,6 +16,12 @@ public record ContentHash(long high, long low) {
     return new ContentHash(value.getMostSignificantBits(), value.getLeastSignificantBits());
   }
 
+  /** The inverse of {@link #toString}, for the first 32 characters of {@code text}. */
+  static ContentHash parse(String text) {
+    return new ContentHash(
+        HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+  }
+
   /** Returns 32 lower-case hexadecimal digits. */
   @Override
   public String toString() {

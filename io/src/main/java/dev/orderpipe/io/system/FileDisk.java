@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -80,14 +81,23 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public List<String> listFiles() throws IOException {
-    try (Stream<Path> paths = Files.list(directory)) {
-      return paths
-          .filter(Files::isRegularFile)
-          .map(path -> String.valueOf(path.getFileName()))
-          .filter(FileDisk::isValidName)
-          .sorted()
-          .toList();
+    return listFiles("");
+  }
+
+  /**
+   * Unlike {@link Files#list}, this creates no path for the other files, of which there are many.
+   */
+  @Override
+  public List<String> listFiles(String prefix) throws IOException {
+    String[] names = directory.toFile().list();
+    if (names == null) {
+      throw new IOException("cannot list the directory " + directory);
     }
+    return Stream.of(names)
+        .filter(name -> name.startsWith(prefix) && isValidName(name))
+        .filter(name -> new File(directory.toFile(), name).isFile())
+        .sorted()
+        .toList();
   }
 
   @Override

@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotStore {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+  private static final String MANIFEST_PREFIX = "checkpoint-";
   private static final Pattern MANIFEST_NAME =
-      Pattern.compile("checkpoint-[0-9]+-[0-9a-f]{16}\\.manifest");
+      Pattern.compile(MANIFEST_PREFIX + "[0-9]+-[0-9a-f]{16}\\.manifest");
   private static final String TEMPORARY_NAME = "checkpoint.tmp";
 
   private final Disk disk;
@@ -59,7 +60,7 @@ public final class SnapshotStore {
 
   Manifest readManifest(CheckpointId checkpoint) throws IOException {
     String name = getManifestName(checkpoint);
-    if (!disk.listFiles().contains(name)) {
+    if (!disk.listFiles(name).contains(name)) {
       throw new FileNotFoundException("no snapshot of " + checkpoint);
     }
     return readManifest(name);
@@ -181,12 +182,14 @@ public final class SnapshotStore {
 
   private List<String> listManifestNames() throws IOException {
     Matcher matcher = MANIFEST_NAME.matcher("");
-    return disk.listFiles().stream().filter(name -> matcher.reset(name).matches()).toList();
+    return disk.listFiles(MANIFEST_PREFIX).stream()
+        .filter(name -> matcher.reset(name).matches())
+        .toList();
   }
 
   /** With the digest in the name, a diverged replay cannot replace a correct snapshot. */
   private static String getManifestName(CheckpointId checkpoint) {
-    return "checkpoint-"
+    return MANIFEST_PREFIX
         + checkpoint.index()
         + "-"
         + HexFormat.of().toHexDigits(checkpoint.outputDigest())

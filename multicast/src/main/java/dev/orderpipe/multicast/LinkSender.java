@@ -27,6 +27,9 @@ public final class LinkSender implements Agent, MessageHandler {
 
   private static final long MAX_HEARTBEAT_INTERVAL_NS = 1_000_000_000;
 
+  /** About 30 s without a batch. */
+  private static final int HEARTBEATS_BEFORE_RELEASE = 38;
+
   private final Buffer message;
   private final BatchEncoder batch = new BatchEncoder();
   private final MarksEncoder marks = new MarksEncoder();
@@ -43,6 +46,8 @@ public final class LinkSender implements Agent, MessageHandler {
   private long epoch;
   private long highestIndex;
   private long highestDigest;
+  private long stableCheckpointIndex;
+  private long idleHeartbeatCount;
   private long announcedMajorityMark;
   private long heartbeatIntervalNs;
   private long heartbeatDeadlineNs;
@@ -130,6 +135,11 @@ public final class LinkSender implements Agent, MessageHandler {
         slot, isEjected ? settings.ejectedRepairBytesPerSecond() : settings.repairBytesPerSecond());
   }
 
+  /** An idle ring keeps only the batches after {@code index}, which is where a recovery starts. */
+  public void setStableCheckpointIndex(long index) {
+    stableCheckpointIndex = index;
+  }
+
   public long getHighestIndex() {
     return highestIndex;
   }
@@ -163,6 +173,9 @@ public final class LinkSender implements Agent, MessageHandler {
     if (nowNs < getNextDeadlineNs()) {
       return 0;
     }
+    if (++idleHeartbeatCount > HEARTBEATS_BEFORE_RELEASE) {
+      ring.slideTo(Math.clamp(stableCheckpointIndex + 1, ring.getFirstIndex(), highestIndex + 1));
+    }
     sendMarks();
     preallocator.replenishChunks();
     announcedMajorityMark = majorityMark;
@@ -179,6 +192,7 @@ public final class LinkSender implements Agent, MessageHandler {
   private void scheduleMarks() {
     heartbeatDeadlineNs = 0;
     heartbeatIntervalNs = MIN_HEARTBEAT_INTERVAL_NS;
+    idleHeartbeatCount = 0;
   }
 
   private void sendMarks() {

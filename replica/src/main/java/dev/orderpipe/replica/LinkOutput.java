@@ -69,6 +69,7 @@ final class LinkOutput implements StageOutput {
     if (downstream == Role.REPLY) {
       sender.setUpstreamMarks(input);
     }
+    sender.setStableCheckpointIndex(view.getStableCheckpoint().index());
     return sender.doWork(nowNs);
   }
 

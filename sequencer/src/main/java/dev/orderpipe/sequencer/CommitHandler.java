@@ -108,6 +108,7 @@ final class CommitHandler {
     StableCheckpoint fallback = state.getFallbackCheckpoint();
     StableCheckpoint oldest = fallback.index() < stable.index() ? fallback : stable;
     log.trim(oldest.index());
+    emitter.setStableCheckpointIndex(stable.index());
     // After a restart, a retained rewind entry can have moved the stream into the trimmed log.
     if (emitter.getNextIndex() <= oldest.index()) {
       restartStream(oldest.index(), oldest.logDigest());

@@ -60,6 +60,11 @@ public final class Emitter implements EntryHandler, Agent {
     this.enabled = enabled;
   }
 
+  /** See {@link LinkSender#setStableCheckpointIndex}. */
+  public void setStableCheckpointIndex(long index) {
+    link.setStableCheckpointIndex(index);
+  }
+
   /** Selects the retransmission budget of the order replica in {@code slot}. */
   public void setEjected(int slot, boolean ejected) {
     link.setEjected(slot, ejected);

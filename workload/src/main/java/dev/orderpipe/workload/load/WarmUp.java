@@ -16,10 +16,11 @@ import java.util.List;
  * before real traffic needs it.
  */
 public final class WarmUp implements RequestSource {
-  private static final int RATE = 100_000;
+  /** Each request stays in the order stage's index, within the memory limit of an idle node. */
+  private static final int RATE = 50_000;
 
   /** As large as the bursts of the standard traffic at full rate, so that datagrams fill up. */
-  private static final Bursts BURSTS = new Bursts(100, 1, 16);
+  private static final Bursts BURSTS = new Bursts(100, 1, 32);
 
   /** Slows the traffic down to what the cluster carries, so that other clients are not delayed. */
   private static final int MAX_PENDING_REQUESTS = 2048;

@@ -123,11 +123,18 @@ final class RequestSender {
     boolean wasIdle = window.isEmpty();
     for (int messageCount = 0;
         messageCount < MAX_MESSAGES_PER_CYCLE
-            && (wasIdle ? hasSendableBatch() : nowNs >= getNextDeadlineNs());
+            && hasSendableBatch()
+            && (wasIdle || nowNs >= getNextDeadlineNs() || hasRoomForNextBatch(outbox));
         messageCount++) {
       sendMessage(session, outbox, nowNs);
     }
     lastSendNs = nowNs;
+  }
+
+  /** A backlog of short batches would otherwise leave in one datagram per batch. */
+  private boolean hasRoomForNextBatch(Outbox outbox) {
+    return RequestsEncoder.BLOCK_LENGTH + backlog.getOldest().getRecordBytes()
+        <= outbox.getRemainingLength();
   }
 
   private void sendMessage(Session session, Outbox outbox, long nowNs) {

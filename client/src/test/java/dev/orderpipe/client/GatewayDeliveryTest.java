@@ -71,6 +71,25 @@ class GatewayDeliveryTest {
   }
 
   @Test
+  void shortBatchesFillTheirDatagramsWhileTheLeaderIsSlow() throws IOException {
+    GatewayFixture busy =
+        new GatewayFixture(
+            simulation,
+            FakePartition.createAccess(1, /* gatewayCount= */ 200, List.of(partition)),
+            GatewaySettings.DEFAULT);
+    Arrays.fill(partition.replyReasons, null);
+    int transmissionCount = 0;
+    for (int i = 0; i < 100; i++) {
+      int recordCount = partition.records.size();
+      busy.submitDeposits(3);
+      simulation.runFor(ofMillis(6));
+      transmissionCount += partition.records.size() > recordCount ? 1 : 0;
+    }
+    assertThat(partition.records).hasSizeGreaterThan(250);
+    assertThat(transmissionCount).isLessThan(50);
+  }
+
+  @Test
   void zeroCoalescingDelaySendsEachRequestAlone() throws IOException {
     GatewayFixture eager =
         new GatewayFixture(

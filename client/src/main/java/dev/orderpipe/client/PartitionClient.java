@@ -32,6 +32,7 @@ final class PartitionClient implements MessageHandler {
   private final Backlog backlog;
   private final RequestWindow window;
   private final ReplyReceiver replies;
+  private final RepairSelector repairs;
   private Session session;
   private RequestSender sender;
   private volatile @Nullable TradingCalendar calendar;
@@ -48,6 +49,7 @@ final class PartitionClient implements MessageHandler {
     backlog = new Backlog(context.settings(), context.pool(), reporter);
     window = new RequestWindow(context.pool(), reporter);
     replies = new ReplyReceiver(window, progress, control);
+    repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
     this.partition = partition;
     session = context.createSession();
     sender = new RequestSender(context, backlog, window, progress);
@@ -127,6 +129,7 @@ final class PartitionClient implements MessageHandler {
         && type == RepliesDecoder.TEMPLATE_ID
         && length >= RepliesDecoder.BLOCK_LENGTH) {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
+      repairs.recordReplyMessage();
     } else if (node.role() == Role.SEQUENCER
         && type == SessionStatusDecoder.TEMPLATE_ID
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
@@ -206,17 +209,26 @@ final class PartitionClient implements MessageHandler {
     }
   }
 
-  /** Without progress either requests or replies were lost, so both repairs start together. */
+  /** Without progress, the leader has changed, or requests or replies were lost. */
   private void sendControlMessages() {
     boolean isOverdue = isAwaitingAnswer() && progress.pollExpiry(nowNs);
-    if (isOverdue || nowNs >= getProbeDeadlineNs()) {
+    if ((isOverdue && repairs.tryAcquireProbes(sequencers.getLastProbeNs(), nowNs))
+        || nowNs >= getProbeDeadlineNs()) {
       control.sendProbes(session, nowNs);
     }
     if (isOverdue && !window.isEmpty()) {
-      sender.sendTailProbe(session, transport.getOutbox(sequencers.getTarget()));
-      control.sendNakToAll(session, window.getStartNumber());
+      repairWindow();
     } else if (isOverdue && !session.isOpen() && sequencers.hasResponded()) {
       control.sendOpen(session);
+    }
+  }
+
+  private void repairWindow() {
+    if (repairs.shouldProbeTail(nowNs - sender.getLastSendNs())) {
+      sender.sendTailProbe(session, transport.getOutbox(sequencers.getTarget()));
+    }
+    if (repairs.tryAcquireNak(nowNs)) {
+      control.sendNakToAll(session, window.getStartNumber());
     }
   }
 

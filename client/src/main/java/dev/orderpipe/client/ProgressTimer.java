@@ -16,6 +16,9 @@ final class ProgressTimer {
   private static final int ROUND_TRIPS_PER_INTERVAL = 3;
   private static final int SMOOTHING_DIVISOR = 8;
 
+  /** Most rounds are one unanswered datagram; see {@link RepairSelector}. */
+  static final int ROUNDS_PER_RETRY_INTERVAL = 3;
+
   /** Bounds the repair traffic of all sessions of one sequencer, or of one gateway. */
   private static final long MIN_INTERVAL_PER_SESSION_NS = TimeUnit.MICROSECONDS.toNanos(150);
 
@@ -28,7 +31,10 @@ final class ProgressTimer {
   private long intervalStartNs;
 
   ProgressTimer(ClusterConfig config) {
-    budget = new RetryBudget(config.gatewayCount());
+    budget =
+        new RetryBudget(
+            RetryBudget.computeIntervalNs(config.gatewayCount()) / ROUNDS_PER_RETRY_INTERVAL,
+            /* burstSize= */ 1);
     int sessionCount = Math.max(config.gatewayCount(), config.getPartitionCount());
     minIntervalNs =
         Math.clamp(sessionCount * MIN_INTERVAL_PER_SESSION_NS, MIN_INTERVAL_NS, MAX_BACKOFF_NS);
@@ -56,13 +62,17 @@ final class ProgressTimer {
       return false;
     }
     stallNs += getDeadlineNs() - intervalStartNs;
-    budget.recordRound(nowNs);
+    budget.recordRetry(nowNs);
     intervalStartNs = nowNs;
     return true;
   }
 
   long getDeadlineNs() {
-    return Math.max(intervalStartNs + getIntervalNs(), budget.getNextRoundNs());
+    return Math.max(intervalStartNs + getIntervalNs(), budget.getNextRetryNs());
+  }
+
+  long getStallNs() {
+    return stallNs;
   }
 
   boolean isStalled() {
@@ -79,7 +89,7 @@ final class ProgressTimer {
     return serviceTimeNs;
   }
 
-  private long getIntervalNs() {
+  long getIntervalNs() {
     long overdueNs = Math.min(ROUND_TRIPS_PER_INTERVAL * roundTripNs, MAX_INTERVAL_NS);
     return Math.max(overdueNs, Math.clamp(stallNs / 4, minIntervalNs, MAX_BACKOFF_NS));
   }

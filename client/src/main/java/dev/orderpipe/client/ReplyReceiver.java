@@ -48,6 +48,11 @@ final class ReplyReceiver {
     }
   }
 
+  /** If true, the oldest request has been decided, and only copies of its reply are missing. */
+  boolean hasUnconfirmedReply() {
+    return votes.hasUnconfirmedVote();
+  }
+
   long getNextDeadlineNs() {
     return hedge.getDeadlineNs();
   }

@@ -55,11 +55,15 @@ final class ReplyVotes {
 
   /** Returns whether some vote is unconfirmed, and {@code slot} has none for the oldest request. */
   boolean isAwaiting(int slot) {
+    return hasUnconfirmedVote() && !runsBySlot[slot].startsAt(window.getStartNumber());
+  }
+
+  boolean hasUnconfirmedVote() {
     boolean hasVote = false;
     for (ReplyRunQueue runs : runsBySlot) {
       hasVote |= !runs.isEmpty();
     }
-    return hasVote && !runsBySlot[slot].startsAt(window.getStartNumber());
+    return hasVote;
   }
 
   void clear() {

@@ -95,6 +95,10 @@ final class RequestSender {
     claimMessage(session, outbox, getNextNumber(), 0);
   }
 
+  long getLastSendNs() {
+    return lastSendNs;
+  }
+
   long getNextDeadlineNs() {
     if (!hasSendableBatch()) {
       return Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package dev.orderpipe.client;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** What the probes show of a partition's sequencers, and the member to which requests go. */
@@ -14,6 +15,9 @@ final class SequencerGroup {
 
   /** One probe can be lost or late, and a change of route reorders the requests in transit. */
   private static final int ROUTE_TIMEOUT_PROBE_COUNT = 2;
+
+  /** With many gateways, the timeout alone is as short as two lost probes. */
+  private static final int STATUS_TIMEOUT_PROBE_COUNT = 3;
 
   private static final int NO_LEADER = -1;
 
@@ -30,6 +34,10 @@ final class SequencerGroup {
     /** The newest probe has had no time to be answered. */
     boolean exceedsRouteTimeout() {
       return durationNs >= ROUTE_TIMEOUT_NS && outstandingCount > ROUTE_TIMEOUT_PROBE_COUNT;
+    }
+
+    boolean exceedsStatusTimeout() {
+      return durationNs >= STATUS_TIMEOUT_NS && outstandingCount > STATUS_TIMEOUT_PROBE_COUNT;
     }
 
     void reset() {
@@ -60,7 +68,12 @@ final class SequencerGroup {
 
   void applyStatus(int senderSlot, SessionStatusDecoder status) {
     memberSilences[senderSlot].reset();
-    availableFlags[senderSlot] = status.available() != 0;
+    if (status.available() != 0) {
+      // The other members' flags are older, and must not decide alone if this member restarts.
+      Arrays.fill(availableFlags, true);
+    } else {
+      availableFlags[senderSlot] = false;
+    }
     if (status.view() > view) {
       view = status.view();
       leaderSlot = NO_LEADER;
@@ -89,21 +102,32 @@ final class SequencerGroup {
   }
 
   /**
-   * Probes are frequent while a loss report is due, or a member's answer is missing but still
-   * expected.
+   * Probes are frequent while a loss report is due, or the last probe has not confirmed both the
+   * route and the availability.
    */
   long getProbeDeadlineNs(boolean isLossReportDue) {
-    boolean active = isLossReportDue || !isAvailable() || routeSilence.outstandingCount > 0;
-    for (Silence silence : memberSilences) {
-      active |= silence.outstandingCount > 0 && silence.durationNs < STATUS_TIMEOUT_NS;
-    }
+    boolean active =
+        isLossReportDue || !isAvailabilityCurrent() || routeSilence.outstandingCount > 0;
     return lastProbeNs + (active ? activeProbeIntervalNs : idleProbeIntervalNs);
+  }
+
+  long getLastProbeNs() {
+    return lastProbeNs;
+  }
+
+  private boolean isAvailabilityCurrent() {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      if (availableFlags[slot] && memberSilences[slot].outstandingCount == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One member's flag suffices, because a member that is cut off or recovering reports false. */
   boolean isAvailable() {
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (availableFlags[slot] && memberSilences[slot].durationNs < STATUS_TIMEOUT_NS) {
+      if (availableFlags[slot] && !memberSilences[slot].exceedsStatusTimeout()) {
         return true;
       }
     }

@@ -65,6 +65,7 @@ final class FakePartition {
   int tradingDay = 1;
   int requestMessageCount;
   int probeCount;
+  int nakCount;
 
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final List<Transport> transports = new ArrayList<>();
@@ -149,6 +150,7 @@ final class FakePartition {
     boolean gap = false;
     switch (type) {
       case ReplyNakDecoder.TEMPLATE_ID -> {
+        nakCount++;
         sendReplies(
             node.slot(),
             new ReplyNakDecoder().wrap(body, 0, body.capacity(), VERSION).firstRequestNumber());

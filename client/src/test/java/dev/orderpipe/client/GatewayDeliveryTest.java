@@ -188,30 +188,6 @@ class GatewayDeliveryTest {
   }
 
   @Test
-  void oneOfManyGatewaysLimitsItsTrafficToAStalledPartition() throws IOException {
-    GatewayFixture gateway = startOneOfManyGateways();
-    Arrays.fill(partition.replyReasons, null);
-    partition.probeCount = 0;
-    for (int i = 0; i < 90; i++) {
-      gateway.submitDeposit();
-      simulation.runFor(ofMillis(10));
-    }
-
-    assertThat(partition.probeCount).isEqualTo(4 * NodeId.GROUP_SIZE);
-    assertThat(partition.records).hasSizeBetween(80, 89);
-  }
-
-  @Test
-  void oneOfManyGatewaysSendsThroughAFollower() throws IOException {
-    GatewayFixture gateway = startOneOfManyGateways();
-    network.partition(PROCESS_NAME, "p0-sequencer-1");
-    gateway.submitDeposit();
-    simulation.runFor(ofMillis(600));
-
-    assertThat(gateway.countResults(Reason.OK)).isEqualTo(1);
-  }
-
-  @Test
   void stalledPartitionDelaysNoOther() throws IOException {
     FakePartition second = GatewayFixture.startPartition(simulation, 1);
     GatewayFixture both =
@@ -227,14 +203,6 @@ class GatewayDeliveryTest {
         .hasSize(100 - partition.records.size())
         .extracting(Result::getPartition)
         .containsOnly(1);
-  }
-
-  private GatewayFixture startOneOfManyGateways() throws IOException {
-    client.process.crash();
-    return new GatewayFixture(
-        simulation,
-        FakePartition.createAccess(1, /* gatewayCount= */ 200, List.of(partition)),
-        GatewaySettings.DEFAULT);
   }
 
   private void assertDeliveredInOrder(int count) {

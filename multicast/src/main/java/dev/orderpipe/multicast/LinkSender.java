@@ -34,6 +34,7 @@ public final class LinkSender implements Agent, MessageHandler {
   private final BatchEncoder batch = new BatchEncoder();
   private final MarksEncoder marks = new MarksEncoder();
   private final NakDecoder nak = new NakDecoder();
+  private final RoundIntervalEstimator rounds = new RoundIntervalEstimator();
   private final long[] upstreamMarks = new long[NodeId.GROUP_SIZE];
   private final Role receiverRole;
   private final LinkSettings settings;
@@ -179,7 +180,9 @@ public final class LinkSender implements Agent, MessageHandler {
     sendMarks();
     preallocator.replenishChunks();
     announcedMajorityMark = majorityMark;
-    heartbeatDeadlineNs = nowNs + heartbeatIntervalNs;
+    rounds.recordAnnouncement(highestIndex, nowNs);
+    // In a steady stream the next batch reveals a loss, so heartbeats in between are redundant.
+    heartbeatDeadlineNs = nowNs + Math.max(heartbeatIntervalNs, 2 * rounds.getIntervalNs());
     heartbeatIntervalNs = Math.min(2 * heartbeatIntervalNs, MAX_HEARTBEAT_INTERVAL_NS);
     return 1;
   }

@@ -28,9 +28,13 @@ final class TestPipeline {
   }
 
   void publishBatches(int count) {
+    publishBatches(count, BATCH_INTERVAL);
+  }
+
+  void publishBatches(int count, Duration interval) {
     for (int i = 0; i < count; i++) {
       order.stream().filter(node -> node.process.isAlive()).forEach(node -> node.publishBatch(0));
-      simulation.runFor(BATCH_INTERVAL);
+      simulation.runFor(interval);
     }
   }
 

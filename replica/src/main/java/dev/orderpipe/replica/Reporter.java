@@ -23,6 +23,11 @@ final class Reporter {
   /** The leader paces its rounds by the reply stage's reports. */
   private static final long BUSY_REPLY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** Applies to fewer new batches, whose reports would take as many datagrams as the stream. */
+  private static final long SLOW_STREAM_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int MIN_BUSY_BATCH_COUNT = 4;
+
   /** A quarter of the sequencer's flow window, which only reports reopen. */
   private static final long MAX_UNREPORTED_BYTES = 512 << 10;
 
@@ -106,7 +111,10 @@ final class Reporter {
     if (batchCount == 0) {
       return idleDelayNs;
     }
-    return state == ReplicaState.LIVE ? busyIntervalNs : CATCH_UP_INTERVAL_NS;
+    if (state != ReplicaState.LIVE) {
+      return CATCH_UP_INTERVAL_NS;
+    }
+    return batchCount < MIN_BUSY_BATCH_COUNT ? SLOW_STREAM_INTERVAL_NS : busyIntervalNs;
   }
 
   private void sendReport() {

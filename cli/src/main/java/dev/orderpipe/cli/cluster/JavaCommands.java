@@ -32,7 +32,11 @@ public final class JavaCommands {
   /** Returns the JVM options of a node on this machine, separated by white space. */
   static String readNodeOptions() throws IOException {
     String extraOptions = System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "");
-    return readOptions("node") + (isSmallMachine() ? readOptions("small-node") : "") + extraOptions;
+    boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
+    return readOptions("node")
+        + (isSmallMachine() ? readOptions("small-node") : "")
+        + (hasOneCore ? readOptions("one-core-node") : "")
+        + extraOptions;
   }
 
   static boolean isSmallMachine() {

@@ -15,6 +15,7 @@ import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.node.slot.FencedException;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.Closeable;
@@ -85,10 +86,13 @@ public final class NodeRunner {
         : disks;
   }
 
+  /** A moved node may start before the rest of its chain is assigned to this machine. */
   private long countLocalNodes() {
-    return cluster.config().getNodes().stream()
-        .filter(other -> other.getHost().equals(node.getHost()))
-        .count();
+    long count =
+        cluster.config().getNodes().stream()
+            .filter(other -> other.getHost().equals(node.getHost()))
+            .count();
+    return node.generation() > 0 ? Math.max(count, Role.ALL.size()) : count;
   }
 
   private Node openNode(

@@ -34,7 +34,10 @@ final class Abdication {
     } else if (view.isLeading() && isDiskBehindFollowers()) {
       context.countEvent("log_disk_abdications_total");
       view.abdicate("the leader's disk is stalled or too slow");
-    } else if (view.isLeading() && selection.isLeaderExcluded() && selection.canPeersTakeOver()) {
+    } else if (view.isLeading()
+        && selection.isLeaderExcluded()
+        && selection.canPeersTakeOver()
+        && !selection.isSuccessorTooSlow()) {
       view.abdicate("the leader is ejected");
     } else if (selection.isLeaderLagging() && selection.canPeersTakeOver()) {
       context.countEvent("log_lag_abdications_total");

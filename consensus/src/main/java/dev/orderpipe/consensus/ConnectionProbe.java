@@ -43,7 +43,7 @@ final class ConnectionProbe implements Worker.Job, AutoCloseable {
     long nowNs = context.clock().getNowNs();
     boolean lateLeader =
         context.view().getLeaderSlot() == peer.getSlot()
-            && detector.getLatenessNs(nowNs) >= MIN_LATENESS_NS;
+            && detector.getLatenessNs(nowNs) >= context.settings().timerScale() * MIN_LATENESS_NS;
     if ((lateLeader || !warmedUp) && nowNs >= nextStartNs && context.members().isResponsive(peer)) {
       startNs = nowNs;
       nextStartNs = Long.MAX_VALUE;

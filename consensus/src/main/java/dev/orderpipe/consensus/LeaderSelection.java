@@ -25,10 +25,12 @@ final class LeaderSelection {
   private final boolean[] excludedSlots = new boolean[NodeId.GROUP_SIZE];
   private final ViewState view;
   private final Members members;
+  private final boolean slowMachine;
 
   LeaderSelection(MemberContext context) {
     view = context.view();
     members = context.members();
+    slowMachine = context.settings().timerScale() > 1;
   }
 
   void setExcluded(int slot, boolean excluded) {
@@ -59,6 +61,13 @@ final class LeaderSelection {
     MemberStatus first = members.getFirstPeer();
     MemberStatus second = members.getSecondPeer();
     return canLead(first, second) || canLead(second, first);
+  }
+
+  /**
+   * Returns whether the next leader would delay requests longer than a lossy or lagging one does.
+   */
+  boolean isSuccessorTooSlow() {
+    return slowMachine && getLeader(selectNextView()).isWarmingUp();
   }
 
   private boolean canLead(MemberStatus candidate, MemberStatus follower) {

@@ -153,6 +153,13 @@ public final class LogMember
   }
 
   @Override
+  public void offerHandover(String cause) {
+    if (!selection.isSuccessorTooSlow()) {
+      abdicate(cause);
+    }
+  }
+
+  @Override
   public void setExcluded(int slot, boolean excluded) {
     selection.setExcluded(slot, excluded);
   }

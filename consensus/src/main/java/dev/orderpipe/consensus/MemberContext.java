@@ -25,7 +25,8 @@ record MemberContext(
       Environment environment,
       Transport transport,
       LogStore store) {
-    ProtocolClock clock = new ProtocolClock(environment.getClock().getMonotonicNs());
+    ProtocolClock clock =
+        new ProtocolClock(environment.getClock().getMonotonicNs(), settings.timerScale());
     return new MemberContext(
         settings,
         environment,

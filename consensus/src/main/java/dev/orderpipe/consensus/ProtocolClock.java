@@ -15,13 +15,15 @@ final class ProtocolClock {
   private static final long MIN_COUNTED_LATENESS_NS = 2_000_000;
   private static final long MAX_COUNTED_LATENESS_NS = 25_000_000;
 
+  private final int busyTickNs;
   private long monotonicNs;
   private long tickDeadlineNs;
   private long nowNs;
   private long countedLatenessNs = MIN_COUNTED_LATENESS_NS;
   private long busyUntilNs = BUSY_DURATION_NS;
 
-  ProtocolClock(long monotonicNs) {
+  ProtocolClock(long monotonicNs, int timerScale) {
+    busyTickNs = timerScale * BUSY_TICK_NS;
     this.monotonicNs = monotonicNs;
     tickDeadlineNs = monotonicNs;
   }
@@ -53,13 +55,13 @@ final class ProtocolClock {
         Math.clamp(monotonicNs - tickDeadlineNs, MIN_COUNTED_LATENESS_NS, MAX_COUNTED_LATENESS_NS);
     boolean isBusy = nowNs < busyUntilNs;
     tickDeadlineNs =
-        monotonicNs + (isBusy ? BUSY_TICK_NS : wallClock.getAlignedDelayNs(IDLE_TICK_NS));
-    return isBusy ? BUSY_TICK_NS : IDLE_TICK_NS;
+        monotonicNs + (isBusy ? busyTickNs : wallClock.getAlignedDelayNs(IDLE_TICK_NS));
+    return isBusy ? busyTickNs : IDLE_TICK_NS;
   }
 
   /** Selects the short tick interval for a while. */
   void markBusy() {
     busyUntilNs = nowNs + BUSY_DURATION_NS;
-    tickDeadlineNs = Math.min(tickDeadlineNs, monotonicNs + BUSY_TICK_NS);
+    tickDeadlineNs = Math.min(tickDeadlineNs, monotonicNs + busyTickNs);
   }
 }

@@ -46,9 +46,13 @@ public interface ReplicatedLog extends Agent {
   /** Makes the leader give up its view. Has no effect on other members. */
   void abdicate(String cause);
 
+  /** Like {@link #abdicate}, unless the next leader is still warming up on a slow machine. */
+  void offerHandover(String cause);
+
   /**
    * Excludes {@code slot} from leading as long as the other two members are responsive. An excluded
-   * leader abdicates. Every member should make this call when it applies a membership change.
+   * leader offers a handover. Every member should make this call when it applies a membership
+   * change.
    */
   void setExcluded(int slot, boolean excluded);
 

@@ -17,7 +17,7 @@ class MembersTest {
   private static final int PEER = 1;
 
   private final Simulation simulation = new Simulation(1);
-  private final ProtocolClock clock = new ProtocolClock(0);
+  private final ProtocolClock clock = new ProtocolClock(0, /* timerScale= */ 1);
   private VoteStore votes;
   private Members members;
 

@@ -116,6 +116,23 @@ class ViewChangeTest extends GroupScenario {
     assertGroupCommits();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "4, true"})
+  void restartedMemberAcceptsHandoverOnlyOnFastMachine(int timerScale, boolean keepsLeader)
+      throws IOException {
+    startGroup(TestGroup.NO_SNAPSHOTS, group.settings.withTimerScale(timerScale));
+    second.crash();
+    second.start();
+    assertGroupCommits();
+    int excludedSlot = group.members.indexOf(third);
+    group.members.forEach(member -> member.log.setExcluded(excludedSlot, true));
+
+    leader.log.offerHandover("the test requests it");
+    group.runForMillis(500);
+
+    assertThat(group.getLeader()).isSameAs(keepsLeader ? leader : second);
+  }
+
   @Test
   void memberBecomesActiveOnlyWhenItsCopyIsDurable() throws IOException {
     // With one writer, the copy takes longer than the vote.

@@ -23,6 +23,8 @@ public record NodeSettings(
   private static final int PIPELINED_BATCH_BYTES = 12_000;
 
   private static final int MAX_LINK_BATCHES = 1 << 20;
+  private static final int MAX_UNSCALED_NODES_PER_CORE = 2;
+  private static final int SLOW_MACHINE_TIMER_SCALE = 4;
 
   /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
   private static final int WINDOW_TO_RING_RATIO = 4;
@@ -35,6 +37,7 @@ public record NodeSettings(
   public static NodeSettings createDefault(
       ClusterConfig cluster, int partition, double nodesPerCore) {
     boolean hasFreeCores = nodesPerCore <= 0.5;
+    int timerScale = selectTimerScale(cluster, nodesPerCore);
     ResourceLimits limits = cluster.limits();
     int maxPayloadBytes = Limits.getMaxPayloadBytes(cluster.datagramBytes());
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
@@ -47,11 +50,12 @@ public record NodeSettings(
         new PartitionSettings(
             partition, cluster.getPartitionCount(), cluster.accountCount(), limits.maxOpenOrders());
     return new NodeSettings(
-        createLogSettings(cluster),
+        createLogSettings(cluster).withTimerScale(timerScale),
         SequencerSettings.createDefault(
             partitionSettings,
             hasFreeCores ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
             nodesPerCore,
+            timerScale,
             link,
             limits.checkpointIntervalRequests(),
             minFreeDiskBytes,
@@ -63,6 +67,16 @@ public record NodeSettings(
   public static LogSettings createLogSettings(ClusterConfig cluster) {
     return LogSettings.createDefault(Limits.getMaxPayloadBytes(cluster.datagramBytes()))
         .withRetentionBytes(cluster.limits().logRetentionMib() * MIB);
+  }
+
+  /**
+   * Where several nodes share a core, rounds and heartbeats at their full rate leave no processor
+   * time for a failover. Datagrams on loopback cost far less. See journal/one-core-failover.md.
+   */
+  private static int selectTimerScale(ClusterConfig cluster, double nodesPerCore) {
+    return nodesPerCore > MAX_UNSCALED_NODES_PER_CORE && !cluster.isSingleMachine()
+        ? SLOW_MACHINE_TIMER_SCALE
+        : 1;
   }
 
   private static LinkSettings createLinkSettings(ClusterConfig cluster) {

@@ -84,7 +84,11 @@ public final class SequencerService implements NodeService, LogListener {
     window = new FlowWindow(settings.getWindowSize());
     pacer =
         new RoundPacer(
-            settings.nodesPerCore(), settings.getWindowSize(), environment.getClock(), metrics);
+            settings.nodesPerCore(),
+            settings.timerScale(),
+            settings.getWindowSize(),
+            environment.getClock(),
+            metrics);
     emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits = new CommitHandler(committed, log, emitter, monitor, clients, metrics);
@@ -97,6 +101,7 @@ public final class SequencerService implements NodeService, LogListener {
             monitor,
             new LossProber(
                 self,
+                settings.timerScale(),
                 monitor,
                 node -> committed.getMembership().getCause(node),
                 new LossProbes(transport),
@@ -197,7 +202,7 @@ public final class SequencerService implements NodeService, LogListener {
     List<Policy> policies =
         List.of(
             replacer.startLeading(log::abdicate),
-            new HandoverPolicy(self, log::abdicate, monitor.getObservedNs()));
+            new HandoverPolicy(self, log::offerHandover, monitor.getObservedNs()));
     leader = new Leader(settings, environment, log, monitor, stamper, intake, pacer, policies);
   }
 

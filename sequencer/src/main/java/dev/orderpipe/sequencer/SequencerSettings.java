@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxPayloadBytes the largest batch; see {@link Limits#getMaxPayloadBytes}
  * @param nodesPerCore this machine's node count divided by its cores, which scales the round
  *     interval
+ * @param timerScale multiplies the longest round interval and the interval of loss probes
  * @param link the bounds of every link of the partition, into which the flow window must fit
  * @param checkpointIntervalRequests the most records between two checkpoints
  * @param checkpointInterval the longest time between two checkpoints, unless nothing was logged
@@ -26,6 +27,7 @@ public record SequencerSettings(
     PartitionSettings partition,
     int maxPayloadBytes,
     double nodesPerCore,
+    int timerScale,
     LinkSettings link,
     long checkpointIntervalRequests,
     Duration checkpointInterval,
@@ -40,6 +42,7 @@ public record SequencerSettings(
   public SequencerSettings {
     checkAtLeast(
         "maxPayloadBytes", maxPayloadBytes, Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES));
+    checkAtLeast("timerScale", timerScale, 1);
     checkAtLeast("checkpointIntervalRequests", checkpointIntervalRequests, 1);
     checkAtLeast("checkpointInterval in milliseconds", checkpointInterval.toMillis(), 1);
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
@@ -49,6 +52,7 @@ public record SequencerSettings(
       PartitionSettings partition,
       int maxPayloadBytes,
       double nodesPerCore,
+      int timerScale,
       LinkSettings link,
       long checkpointIntervalRequests,
       long minFreeDiskBytes,
@@ -57,6 +61,7 @@ public record SequencerSettings(
         partition,
         maxPayloadBytes,
         nodesPerCore,
+        timerScale,
         link,
         checkpointIntervalRequests,
         DEFAULT_CHECKPOINT_INTERVAL,

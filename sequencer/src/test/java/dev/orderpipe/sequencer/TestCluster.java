@@ -32,6 +32,7 @@ final class TestCluster {
           new PartitionSettings(0, 1, 10, 10),
           Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
           /* nodesPerCore= */ 1,
+          /* timerScale= */ 1,
           LINK,
           1_000_000,
           1 << 30,

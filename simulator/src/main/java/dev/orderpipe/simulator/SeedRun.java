@@ -6,6 +6,7 @@ import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.fault.FaultSchedules;
+import dev.orderpipe.workload.latency.LatencyReport;
 import dev.orderpipe.workload.load.LoadResult;
 import java.io.IOException;
 import java.util.List;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /** One simulated life of a cluster. The seed determines settings, load, faults and timing. */
 final class SeedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SeedRun.class);
+
+  private static final long DELAY_BUCKET_MS = 100;
+  private static final long LAST_DELAY_BUCKET_MS = 1000;
 
   private final Simulation simulation;
 
@@ -55,7 +59,15 @@ final class SeedRun {
             .sum());
     totals.put(
         "simulator_milliseconds_total", TimeUnit.NANOSECONDS.toMillis(simulation.getNowNs()));
+    totals.put(formatDelayCounterName(result.latency()), 1L);
     return totals;
+  }
+
+  /** Over many seeds, these counters are a histogram of the longest delay. */
+  private static String formatDelayCounterName(LatencyReport latency) {
+    long delayMs = TimeUnit.MICROSECONDS.toMillis(latency.decidedLatency().maxMicros());
+    long bucketMs = Math.min(delayMs - delayMs % DELAY_BUCKET_MS, LAST_DELAY_BUCKET_MS);
+    return "simulator_longest_delay_from_%04d_ms_total".formatted(bucketMs);
   }
 
   private static Scenario drawScenario(RandomGenerator random) {

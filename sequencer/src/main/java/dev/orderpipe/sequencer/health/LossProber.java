@@ -22,27 +22,35 @@ public final class LossProber {
   private static final int MAX_CONSECUTIVE_ROUNDS = 50;
 
   private final NodeId self;
+  private final int ticksPerRound;
   private final ClusterMonitor monitor;
   private final Function<NodeId, EjectionCause> ejectionCauses;
   private final LossProbes probes;
   private final AtomicLong roundCount;
+  private long tickCount;
   private long bucketFullNs;
   private long nextLossyRoundNs;
 
   public LossProber(
       NodeId self,
+      int timerScale,
       ClusterMonitor monitor,
       Function<NodeId, EjectionCause> ejectionCauses,
       LossProbes probes,
       Metrics metrics) {
     this.self = self;
+    ticksPerRound = timerScale;
     this.monitor = monitor;
     this.ejectionCauses = ejectionCauses;
     this.probes = probes;
     roundCount = metrics.register("sequencer_loss_probe_rounds_total");
   }
 
+  /** Runs on every heartbeat. */
   public void probeSuspects() {
+    if (++tickCount % ticksPerRound != 0) {
+      return;
+    }
     long nowNs = monitor.getObservedNs();
     NodeId receiver = keepIfEjectable(monitor.getLosses().findInboundSuspect());
     NodeId sender = keepIfEjectable(monitor.getLosses().findOutboundSuspect());

@@ -23,6 +23,7 @@ public final class RoundPacer {
 
   private final Clock clock;
   private final double intervalPerDelay;
+  private final long maxIntervalNs;
   private final AtomicLong intervalNs;
 
   /** The time of each recent batch's round, by index. */
@@ -34,8 +35,10 @@ public final class RoundPacer {
   private long lastIndex;
   private long lastRoundNs;
 
-  public RoundPacer(double nodesPerCore, WindowSize window, Clock clock, Metrics metrics) {
+  public RoundPacer(
+      double nodesPerCore, int timerScale, WindowSize window, Clock clock, Metrics metrics) {
     this.clock = clock;
+    maxIntervalNs = timerScale * MAX_INTERVAL_NS;
     intervalPerDelay = Math.min(nodesPerCore * nodesPerCore / 4, MAX_INTERVAL_PER_DELAY);
     intervalNs = metrics.register("sequencer_round_interval_nanoseconds");
     stampTimesNs = new long[2 * window.batches()];
@@ -45,8 +48,10 @@ public final class RoundPacer {
   public void restartAfter(long index) {
     lastIndex = index;
     Arrays.fill(stampTimesNs, clock.getMonotonicNs());
-    Arrays.fill(delaysNs, 0);
-    intervalNs.set(0);
+    // A failover saturates a slow machine before the first samples arrive.
+    long initialIntervalNs = maxIntervalNs - MAX_INTERVAL_NS;
+    Arrays.fill(delaysNs, (long) (initialIntervalNs / MAX_INTERVAL_PER_DELAY));
+    intervalNs.set(initialIntervalNs);
   }
 
   /** Records a round that ends with the batch at {@code index}. */
@@ -63,8 +68,7 @@ public final class RoundPacer {
     long ageNs = appliedIndex < lastIndex ? clock.getMonotonicNs() - stampNs : 0;
     long sampleNs = Math.min(ageNs, 2 * getMedianDelayNs() + MAX_SAMPLE_EXCESS_NS);
     delaysNs[slot] += Math.floorDiv(sampleNs - delaysNs[slot], SMOOTHING_DIVISOR);
-    intervalNs.setRelease(
-        Math.min((long) (intervalPerDelay * getMedianDelayNs()), MAX_INTERVAL_NS));
+    intervalNs.setRelease(Math.min((long) (intervalPerDelay * getMedianDelayNs()), maxIntervalNs));
   }
 
   /** Returns the time until which requests should accumulate. */

@@ -17,7 +17,7 @@ class RoundPacerTest {
 
   private final Simulation simulation = new Simulation(1);
   private final Clock clock = simulation.createProcess("leader").getClock();
-  private final RoundPacer pacer = new RoundPacer(2, new WindowSize(1, 4), clock, new Metrics());
+  private RoundPacer pacer = createPacer(/* timerScale= */ 1);
   private long lastIndex;
 
   @Test
@@ -50,6 +50,20 @@ class RoundPacerTest {
 
     pacer.restartAfter(lastIndex);
     assertThat(measureIntervalNs()).isZero();
+  }
+
+  @Test
+  void slowMachineStartsViewWithLongIntervalAndHasHigherBound() {
+    pacer = createPacer(/* timerScale= */ 4);
+    pacer.restartAfter(lastIndex);
+    assertThat(measureIntervalNs()).isEqualTo(3 * RoundPacer.MAX_INTERVAL_NS);
+
+    runRounds(SETTLING_ROUND_COUNT, Duration.ofSeconds(1), 3);
+    assertThat(measureIntervalNs()).isEqualTo(4 * RoundPacer.MAX_INTERVAL_NS);
+  }
+
+  private RoundPacer createPacer(int timerScale) {
+    return new RoundPacer(2, timerScale, new WindowSize(1, 4), clock, new Metrics());
   }
 
   /** {@code delay} after each round, {@code laggingCount} replicas report that they lack it. */

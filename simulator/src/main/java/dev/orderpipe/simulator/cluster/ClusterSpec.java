@@ -150,6 +150,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             sequencer.partition(),
             payloadBytes,
             /* nodesPerCore= */ random.nextInt(5),
+            sequencer.timerScale(),
             link,
             Draws.drawLogUniform(random, 50, 2000),
             Duration.ofMillis(Draws.drawLogUniform(random, 200, 10_000)),

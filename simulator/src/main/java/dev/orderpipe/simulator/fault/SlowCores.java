@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** Gives each machine the speed of a one-core VM. journal/scale-out.md has the measurements. */
+/** Gives each machine the speed of a one-core VM. journal/one-core-failover.md has the figures. */
 public final class SlowCores {
   private static final long MIN_DATAGRAM_COST_NS = 60_000;
   private static final long MAX_DATAGRAM_COST_NS = 100_000;

@@ -128,7 +128,7 @@ final class RequestSender {
     for (int messageCount = 0;
         messageCount < MAX_MESSAGES_PER_CYCLE
             && hasSendableBatch()
-            && (wasIdle || nowNs >= getNextDeadlineNs() || hasRoomForNextBatch(outbox));
+            && (wasIdle || nowNs >= getNextDeadlineNs() || hasCapacityForNextBatch(outbox));
         messageCount++) {
       sendMessage(session, outbox, nowNs);
     }
@@ -136,7 +136,7 @@ final class RequestSender {
   }
 
   /** A backlog of short batches would otherwise leave in one datagram per batch. */
-  private boolean hasRoomForNextBatch(Outbox outbox) {
+  private boolean hasCapacityForNextBatch(Outbox outbox) {
     return RequestsEncoder.BLOCK_LENGTH + backlog.getOldest().getRecordBytes()
         <= outbox.getRemainingLength();
   }

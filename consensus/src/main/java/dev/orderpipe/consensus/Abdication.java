@@ -50,6 +50,6 @@ final class Abdication {
     long stalledSinceNs = Math.max(diskCurrentNs, context.store().getLastProgressNs());
     return context.clock().getNowNs() - stalledSinceNs > DISK_STALL_NS
         || (log.getCommitIndex() == log.getLastIndex()
-            && !log.hasRoom(context.settings().getFollowerReserveBytes()));
+            && !log.hasCapacity(context.settings().getFollowerReserveBytes()));
   }
 }

@@ -35,7 +35,7 @@ final class Ordering {
    */
   boolean canAppend() {
     if (!isLeadingCurrentView()
-        || !log.hasRoom(settings.getFollowerReserveBytes())
+        || !log.hasCapacity(settings.getFollowerReserveBytes())
         || !context.congestionWindow().isOpen(log.getCommitIndex(), log.getLastIndex())) {
       return false;
     } else if (unflushedBytes > 0) {

@@ -68,7 +68,7 @@ final class EntryCache {
   }
 
   /** Returns whether {@code length} more bytes fit without evicting {@code retainedIndex}. */
-  boolean hasRoom(long retainedIndex, int length) {
+  boolean hasCapacity(long retainedIndex, int length) {
     long usedBytes = endPosition - getPosition(retainedIndex);
     return usedBytes + Math.max(length, MIN_ENTRY_BYTES) <= capacityBytes;
   }
@@ -94,7 +94,7 @@ final class EntryCache {
 
   /** Returns the offset of the new entry. */
   private int allocateEntry(int length) {
-    while (!hasRoom(firstIndex, length)) {
+    while (!hasCapacity(firstIndex, length)) {
       digestBeforeFirst = getDigest(firstIndex);
       firstIndex++;
     }

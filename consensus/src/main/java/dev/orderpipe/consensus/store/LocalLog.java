@@ -90,19 +90,19 @@ public final class LocalLog {
   }
 
   /** Returns whether entries of {@code length} bytes may be appended now. */
-  public boolean hasRoom(int length) {
-    return !frozen && cache.hasRoom(Math.min(commitIndex, getDurableIndex()) + 1, length);
+  public boolean hasCapacity(int length) {
+    return !frozen && cache.hasCapacity(Math.min(commitIndex, getDurableIndex()) + 1, length);
   }
 
-  /** Stamps a new entry. Requires {@link #hasRoom}. */
+  /** Stamps a new entry. Requires {@link #hasCapacity}. */
   public Entry appendNew(long view, Buffer payload, int offset, int length) {
-    check(hasRoom(Entry.HEADER_BYTES + length), "a new entry fits the cache");
+    check(hasCapacity(Entry.HEADER_BYTES + length), "a new entry fits the cache");
     return cache.appendNew(view, payload, offset, length);
   }
 
   /** Appends a peer's entry, unless there is no space for it. */
   public boolean tryAppend(Entry entry) {
-    if (!hasRoom(entry.getLength())) {
+    if (!hasCapacity(entry.getLength())) {
       return false;
     }
     check(

@@ -40,4 +40,8 @@
     <field name="totalLength" id="1" type="uint16" description="Of the compressed block"/>
     <field name="startOffset" id="2" type="uint16"/>
   </sbe:message>
+
+  <!-- Precedes the fragments of a block. The framed messages of that block follow, each truncated to
+       its header, so that a receiver that has all of them need not expand the block. -->
+  <sbe:message name="BlockSummary" id="98"/>
 </sbe:messageSchema>

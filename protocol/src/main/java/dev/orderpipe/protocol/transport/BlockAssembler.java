@@ -9,6 +9,8 @@ import dev.orderpipe.protocol.transport.codec.FragmentDecoder;
  * arrive in consecutive datagrams, so it never mixes the bytes of two blocks.
  */
 final class BlockAssembler {
+  private static final long NO_COUNTER = 0;
+
   private final FragmentDecoder fragment = new FragmentDecoder();
   private final Buffer compressed;
   private final Buffer block;
@@ -16,6 +18,9 @@ final class BlockAssembler {
   private long bootId;
   private long nextCounter;
   private int assembledLength;
+
+  /** The datagram in which a block of duplicates is about to start. */
+  private long duplicateCounter = NO_COUNTER;
 
   BlockAssembler(int blockBytes) {
     codec = new BlockCodec(blockBytes);
@@ -25,6 +30,11 @@ final class BlockAssembler {
 
   Buffer getBlock() {
     return block;
+  }
+
+  /** Takes the result of a summary, which applies to the next block in the same datagram. */
+  void announceBlock(EnvelopeDecoder envelope, boolean isDuplicate) {
+    duplicateCounter = isDuplicate ? envelope.counter() : NO_COUNTER;
   }
 
   /**
@@ -41,6 +51,12 @@ final class BlockAssembler {
     int end = start + length - FragmentDecoder.BLOCK_LENGTH;
     if (end > Math.min(fragment.totalLength(), compressed.capacity())) {
       return BlockCodec.MALFORMED;
+    }
+    boolean isDuplicate = envelope.counter() == duplicateCounter;
+    duplicateCounter = NO_COUNTER;
+    if (isDuplicate) {
+      assembledLength = 0; // The block's other fragments then continue nothing.
+      return 0;
     }
     boolean continuesBlock =
         start == assembledLength

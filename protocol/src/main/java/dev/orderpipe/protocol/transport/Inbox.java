@@ -6,6 +6,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.protocol.transport.codec.BlockSummaryDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.FragmentDecoder;
 import dev.orderpipe.protocol.transport.codec.FrameDecoder;
@@ -123,18 +124,30 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
         rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
       } else if (frame.messageType() == FragmentDecoder.TEMPLATE_ID && messages.equals(buffer)) {
         acceptFragment(frame.limit(), frame.bodyLength());
+      } else if (frame.messageType() == BlockSummaryDecoder.TEMPLATE_ID
+          && messages.equals(buffer)) {
+        acceptSummary(frame.limit(), frame.bodyLength());
       } else {
         handler.onMessage(this, frame.messageType(), messages, frame.limit(), frame.bodyLength());
       }
     }
   }
 
-  private void acceptFragment(int offset, int length) {
+  private BlockAssembler getAssembler() {
     BlockAssembler assembler = assemblers[envelope.source()];
     if (assembler == null) {
       assembler = new BlockAssembler(identity.settings().getBlockBytes());
       assemblers[envelope.source()] = assembler;
     }
+    return assembler;
+  }
+
+  private void acceptSummary(int offset, int length) {
+    getAssembler().announceBlock(envelope, areDuplicates(offset, offset + length));
+  }
+
+  private void acceptFragment(int offset, int length) {
+    BlockAssembler assembler = getAssembler();
     int blockLength = assembler.addFragment(envelope, offset, length);
     if (blockLength < 0) {
       rejections.record(Rejection.MALFORMED, sourceAddress);

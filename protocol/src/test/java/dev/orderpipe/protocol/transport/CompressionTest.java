@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import static dev.orderpipe.protocol.transport.TestEndpoint.appendText;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
@@ -57,6 +58,29 @@ class CompressionTest {
     byte[] secondOfNewBoot = sendBodies(createEndpoint(SENDER), createBodies(3)).get(1);
 
     assertThat(receiver.receive(List.of(firstOfOldBoot, secondOfNewBoot))).isEmpty();
+    assertThat(receiver.getRejectionCount(Rejection.MALFORMED)).isZero();
+  }
+
+  @Test
+  void skipsOnlyBlocksThatConsistOfDuplicates() {
+    List<String> bodies = createBodies(30);
+    List<String> duplicates = bodies.subList(0, 28);
+    receiver.transport.setDuplicateFilter(
+        (_, buffer, offset, length) -> {
+          String header = new String(buffer.byteArray(), offset, length, US_ASCII);
+          return duplicates.stream().anyMatch(body -> body.startsWith(header));
+        });
+    Outbox outbox = sender.transport.getGroupOutbox(Role.RISK);
+    for (String body : bodies) {
+      appendText(outbox, TYPE, body);
+      outbox.markSkippable();
+    }
+
+    List<Message> received = receiver.receive(sendBodies(sender, List.of("marks")));
+
+    assertThat(received)
+        .map(Message::body)
+        .containsExactly(bodies.get(27), bodies.get(28), bodies.get(29), "marks");
     assertThat(receiver.getRejectionCount(Rejection.MALFORMED)).isZero();
   }
 

@@ -40,6 +40,7 @@ final class PartitionQuery implements MessageHandler {
   private final boolean includeMetrics;
   private final long nonce;
   private boolean hasSentRequests;
+  private boolean hasNewOccupants;
 
   PartitionQuery(Transport transport, List<NodeConfig> nodes, boolean includeMetrics) {
     this.transport = transport;
@@ -55,6 +56,7 @@ final class PartitionQuery implements MessageHandler {
       transport.getSlotChannel().searchTable(nowNs);
     }
     hasSentRequests = true;
+    hasNewOccupants = false;
     for (NodeConfig node : nodes) {
       if (!getAnswer(node.id()).isComplete()) {
         Outbox outbox = transport.getOutbox(node.id());
@@ -67,6 +69,11 @@ final class PartitionQuery implements MessageHandler {
       }
     }
     transport.flush();
+  }
+
+  /** Returns whether a newer slot table has arrived since the last requests. */
+  boolean hasNewOccupants() {
+    return hasNewOccupants;
   }
 
   int receiveAnswers() {
@@ -124,6 +131,7 @@ final class PartitionQuery implements MessageHandler {
       }
     }
     channel.adoptTable(table);
+    hasNewOccupants = true;
   }
 
   private Answer getAnswer(NodeId node) {

@@ -59,6 +59,7 @@ public final class StatusQuery implements Agent {
     if (finished) {
       return workCount;
     }
+    queryNewOccupants(nowNs);
     boolean attemptExpired = workCount == 0 && nowNs >= nextAttemptNs;
     if (partitions.stream().allMatch(PartitionQuery::isComplete)
         || (attemptExpired && attemptCount == MAX_ATTEMPTS)) {
@@ -91,5 +92,15 @@ public final class StatusQuery implements Agent {
       partition.addReportsTo(reports, current);
     }
     return ClusterStatus.combineReports(current.getNodes(), reports);
+  }
+
+  /** The attempts that went to a slot's old address do not count against its new occupant. */
+  private void queryNewOccupants(long nowNs) {
+    for (PartitionQuery partition : partitions) {
+      if (partition.hasNewOccupants()) {
+        partition.sendRequests(nowNs);
+        attemptCount = 0;
+      }
+    }
   }
 }

@@ -132,4 +132,5 @@ second 3 to 12 ms. The load generator's own JVM is cold then, and its share was 
 The 4,096 accounts first began at `Long.MIN_VALUE`. A faulty client can send that value, and its requests were accepted
 and left out of the audit. They now begin at an arbitrary negative number. A gateway could still address them
 on purpose, so the risk stage now knows them only in operator sessions. The warm-up of `replay` keeps its gateway sessions,
-because their code is what it has to compile, and its requests are rejected.
+because their code is what it has to compile, and its requests are rejected. In three alternating runs at 400,000/s on 8 cores
+after `up`, the first second's p99 was 21, 26 and 27 ms before that change, and 30, 21 and 19 ms after it.

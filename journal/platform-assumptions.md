@@ -18,7 +18,7 @@ read the code for memory advice, CPU masks, write-back, preallocation and deleti
 | Doubling an array of 256 KB takes microseconds | ZGC puts it on a medium page, and commits all 32 MB in the allocating thread. A loop of 2 MB allocations paused at every 15th: 15 ms, or 120 to 160 ms on memory that the VM had not used | The risk tables keep no such array on the heap |
 | Heartbeats end a dead FIX connection | `Session.next` checks nothing if `HeartBtInt` is 0, and `AcceptorIoHandler` refuses a second connection meanwhile | A Logon must request heartbeats |
 | A page has 4 KiB | AArch64 kernels can have 16 or 64 KiB, and `madvise` rounds a length up (`PAGE_ALIGN(len_in)`). Discarding a buffer that ends inside such a page would zero the next allocation's start | `MemoryPages` asks for the page size. It was not run on such a kernel |
-| A CPU mask concerns only its thread | A child process inherits it, and HotSpot counts the calling thread's mask as the available processors. Nodes that `chaos` and `demo` restarted saw 7 of 8 cores, which is too few to spin. So did the load generator of every later scenario | Nodes start with the initial mask, and the processors are counted once |
+| A CPU mask concerns only its thread | A child process inherits it, and HotSpot counts the calling thread's mask as the available processors. On a machine with two disks, a node that `chaos` restarted had 6 of 8 cores, which is too few to spin. `demo` was not affected there | Nodes start with the initial mask, and the processors are counted once |
 | `parkNanos` pauses for its duration | It returns at once if the thread has a permit, and each job submission grants one. Write pacing and the delay before a repeated read could be skipped | `FileDisk.pause` sleeps |
 | Only other processes query a PID file | `FileLockTable` throws for any overlap within one JVM. The class archive's training runs nodes and `status` together, and failed if a node held its lock but did not answer yet | `PidFile` remembers the files that its process owns |
 | Only a dead process's write keeps a segment's `flock` | `open` follows the symbolic links of `audit`, which then waited for a running sequencer's lock | Linked files are not awaited |

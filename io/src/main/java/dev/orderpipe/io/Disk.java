@@ -1,6 +1,7 @@
 package dev.orderpipe.io;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,11 +39,10 @@ public interface Disk {
 
   /** Returns at most the first {@code maxBytes} of a file, or nothing if it does not exist. */
   default Optional<byte[]> readFileIfExists(String name, int maxBytes) throws IOException {
-    if (!listFiles(name).contains(name)) {
-      return Optional.empty();
-    }
     try (DiskFile file = open(name, Mode.READ)) {
       return Optional.of(file.readPrefix(maxBytes));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
     }
   }
 

@@ -8,7 +8,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -84,20 +83,17 @@ public final class FileDisk implements Disk, Closeable {
     return listFiles("");
   }
 
-  /**
-   * Unlike {@link Files#list}, this creates no path for the other files, of which there are many.
-   */
+  /** Reads the attributes of the matching files only. */
   @Override
   public List<String> listFiles(String prefix) throws IOException {
-    String[] names = directory.toFile().list();
-    if (names == null) {
-      throw new IOException("cannot list the directory " + directory);
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> String.valueOf(path.getFileName()))
+          .filter(name -> name.startsWith(prefix) && isValidName(name))
+          .filter(name -> Files.isRegularFile(directory.resolve(name)))
+          .sorted()
+          .toList();
     }
-    return Stream.of(names)
-        .filter(name -> name.startsWith(prefix) && isValidName(name))
-        .filter(name -> new File(directory.toFile(), name).isFile())
-        .sorted()
-        .toList();
   }
 
   @Override

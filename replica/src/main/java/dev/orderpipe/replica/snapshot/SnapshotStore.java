@@ -8,6 +8,7 @@ import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,11 +60,11 @@ public final class SnapshotStore {
   }
 
   Manifest readManifest(CheckpointId checkpoint) throws IOException {
-    String name = getManifestName(checkpoint);
-    if (!disk.listFiles(name).contains(name)) {
+    try {
+      return readManifest(getManifestName(checkpoint));
+    } catch (NoSuchFileException _) {
       throw new FileNotFoundException("no snapshot of " + checkpoint);
     }
-    return readManifest(name);
   }
 
   private Manifest readManifest(String name) throws IOException {

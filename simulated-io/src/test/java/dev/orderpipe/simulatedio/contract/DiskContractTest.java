@@ -73,6 +73,7 @@ class DiskContractTest extends IoContract {
     disk.rename("b", "c");
     disk.syncDirectory();
     assertThat(disk.listFiles()).containsExactly("a", "c");
+    assertThat(disk.listFiles("c")).containsExactly("c");
     assertThat(readFile("c")).isEqualTo(expected);
   }
 

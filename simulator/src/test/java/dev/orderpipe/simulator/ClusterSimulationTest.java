@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run throws at the first violation. {@code scripts/simulate SEED} traces a seed. */
 class ClusterSimulationTest {
@@ -55,9 +56,11 @@ class ClusterSimulationTest {
         .isPositive();
   }
 
-  @Test
-  void failsOverWithinOneSecondOnSmallMachines() throws IOException {
-    Map<String, Long> counts = new SeedRun(1).execute(new SmallMachineScenario());
+  /** Seed 25 has 200 gateways, and the only follower is the target of loss probes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 25})
+  void failsOverWithinOneSecondOnSmallMachines(long seed) throws IOException {
+    Map<String, Long> counts = new SeedRun(seed).execute(new SmallMachineScenario());
     assertThat(counts.get("simulator_checked_answers_total")).isPositive();
   }
 

@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.transport.Transport;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,9 +57,11 @@ public final class SlotOccupancy {
         new SlotOccupancy(node, transport, environment.getClock().getMonotonicNs());
     SlotTableFile file = new SlotTableFile(clusterId, node.partition());
     occupancy.loadTable(file, dataDisk, proofDisk);
-    Worker worker = environment.createWorker("slot-table", Environment.Priority.BACKGROUND);
+    // Peers repeat a table until it is stored, which would starve a background thread on one core.
+    Worker worker = environment.createWorker("slot-table", Environment.Priority.LATENCY_CRITICAL);
     SlotTableWriter writer = new SlotTableWriter(file, dataDisk, worker, environment.getClock());
-    occupancy.channel.setTableListener(table -> writer.storeTable(table, occupancy::adoptTable));
+    Consumer<SlotTable> onDurable = occupancy::adoptTable;
+    occupancy.channel.setTableListener(table -> writer.storeTable(table, onDurable));
     occupancy.warmUpExchange();
     return occupancy;
   }

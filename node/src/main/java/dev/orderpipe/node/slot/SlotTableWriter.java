@@ -5,8 +5,10 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.slot.SlotTableFile;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,18 +36,33 @@ final class SlotTableWriter {
       return;
     }
     nextWriteNs = Long.MAX_VALUE;
-    worker.submit(
-        () -> {
-          file.writeTable(disk, table);
-          return table;
-        },
-        written -> {
-          nextWriteNs = 0;
-          onDurable.accept(written);
-        },
-        failure -> {
-          nextWriteNs = clock.getMonotonicNs() + RETRY_DELAY_NS;
-          LOG.warn("Cannot write {}: {}", file.getName(), failure.toString());
-        });
+    worker.submit(new WriteJob(table, onDurable));
+  }
+
+  /** A class, because linking lambdas would stall all nodes of a partition at its first refill. */
+  private final class WriteJob implements Worker.Job {
+    private final SlotTable table;
+    private final Consumer<SlotTable> onDurable;
+
+    WriteJob(SlotTable table, Consumer<SlotTable> onDurable) {
+      this.table = table;
+      this.onDurable = onDurable;
+    }
+
+    @Override
+    public void run() throws IOException {
+      file.writeTable(disk, table);
+    }
+
+    @Override
+    public void complete(@Nullable IOException failure) {
+      if (failure == null) {
+        nextWriteNs = 0;
+        onDurable.accept(table);
+      } else {
+        nextWriteNs = clock.getMonotonicNs() + RETRY_DELAY_NS;
+        LOG.warn("Cannot write {}: {}", file.getName(), failure.toString());
+      }
+    }
   }
 }

@@ -30,7 +30,7 @@ public final class SlotChannel {
     void onSlotMessage(SlotMessage message, InetSocketAddress source);
   }
 
-  private static final long EXCHANGE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long EXCHANGE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long GATEWAY_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 

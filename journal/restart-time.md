@@ -81,3 +81,80 @@ for a [snapshot of over 100 MB](replica-recovery.md#rejoin-over-a-slow-network).
 **That combination was not timed.** The gain to expect is about 1 s, so a gap of 9 s remains marginal on 4 cores.
 
 Not built: while the partition is unavailable, a replica that catches up sends all its output, although a surviving peer may have it.
+
+## On separate machines
+
+Runs 12 to 14 still missed their gaps, so the restart was measured as the check does it: three 4-core VMs, MTU 1,500, and
+75,000 requests/s from `verification/generate.py`. One machine's nodes are killed for 5 s. Times run from `up` until all four
+are caught up; readmission adds 0.25 s. Each figure is one restart. The host's speed drifted by about 25% within minutes, and
+the state grows during a series, so only neighbouring runs are comparable. The goal was 6 s after 30,000,000 rows.
+
+### Roofline
+
+| Resource | Available | Needed at first, after 30,000,000 rows |
+|---|---|---|
+| CPU | 4 cores, of which the live stream and its tunnels take 2 | About 40 s, with the stream's share. The compilers take a third |
+| Network | 64 MB/s for one TCP connection on an idle machine | A risk snapshot of 192 MB, and an estimated 130 MB of log, index and repairs |
+
+Those rows leave 8,000,000 open orders. The fast restarts of the first section had far fewer.
+
+### Protocol and format changes
+
+These were built in two steps and **not timed alone**. Neither step shortened the typical restart by itself, because that
+is bound by CPU time. They remove the long cases.
+
+| Change | Observation that led to it | Effect on its phase |
+|---|---|---|
+| Risk values without leading zero bytes; hash tables sized exactly, not to a power of two | 192 MB are 3 s of an idle link | Load: 2.1 to 2.4 s of CPU before, 1.5 to 1.9 s after. A transfer under load still takes 4 s |
+| Log transfers are compressed | After a power loss a sequencer copied for 5 s | Not separated |
+| A risk replica replays from its own snapshot | Consecutive snapshots share nothing | 8.6 s against 10.6 s with a transfer, one run each |
+| An order replica takes a checkpoint that its peers hold, before it is stable | It waited 2 to 5 s for the risk stage's snapshot. Once it timed out, and took 21.6 s | It waits 0.3 to 1 s |
+| A second transfer only if the first outlasted the rings | After 2.3 s of transfer, the second round took another 2.3 s | No second round was seen |
+| Risk and reply use a checkpoint within 90% of the ring, not half | The risk replica waited 3 to 5 s for a new one | No such wait was seen |
+| A cold start loads the newest local snapshot at once | The risk load of 3 s began after the view change | The risk stage is loaded after 4.1 to 5.4 s, not 6.4 s |
+| Checkpoints every 5 s with small datagrams | A cold start replayed up to 15 s of requests | Estimated cost: 0.13 cores at 8,000,000 open orders |
+| Child nodes start without picocli | Its reflection took 0.4 s | First log line after 1.1 to 1.7 s, not 1.6 to 2.4 s |
+| File verification starts after the catch-up | 0.6 s of CPU time in a profile | Not separated |
+
+The eighth of the ring is gone with this. If the newest local snapshot is not the stable one, its load is wasted, and the
+risk replica's peak memory rises by about half.
+
+### Compiler options
+
+With the packed snapshots. The first series had 3,000,000 to 25,000,000 rows, and took the options in rotation.
+
+| Option | First series | After 30,000,000 rows |
+|---|---|---|
+| Defaults | 9.0, 7.5, 7.4 | 11.2 |
+| Ten times all thresholds | 8.1, 6.6, 8.9 | |
+| A hundred times C2's thresholds | 9.4, 6.8, 9.3 | 9.4 |
+| That, without type profiles | 9.4, 11.0, 8.3 | |
+| No profiling while C2 has a queue; one C2 thread | 7.8, 7.5, 10.0 | 10.4 |
+| C1 only | 8.0, 5.9, 7.5 | 8.1 |
+
+With higher thresholds, the time that C2 saves is spent in profiling code. C1 alone halves the time of a sequencer and a reply
+replica, but the index needs C2. So C2 is now excluded from all code that does not run per request or per byte.
+With all changes above:
+
+| Option | 2,000,000 to 9,000,000 rows | After 30,000,000 rows | Cores in user mode afterwards |
+|---|---|---|---|
+| Defaults | 9.3 | | 1.07 |
+| Twenty times the thresholds for start-up code | 8.8 | 10.9, 10.6 | 0.79 to 0.87 |
+| That, and C1 only for sequencer and reply | 5.9, 7.9 | 8.6 | 0.79 to 0.91 |
+| **That, and C2 only for per-request code** | 6.5, 8.0 | 8.0 | 0.84, 0.94 |
+
+The last row applies only on three or four cores, and not to loopback addresses, because it has a price on a saturated machine.
+With all 12 nodes on 4 cores at 100,000/s, the p99 went from 16 to 22 ms on one VM, and from 25 to 23 ms on another.
+At 250,000/s it was 36 ms without the directives, and 114 ms with them on another VM.
+
+### Failures and wrong guesses
+
+- **`Unsafe` instead of variable handles** in `Buffer` and the index. In profiling code a read took 8 to 14 ns instead of 36 to 44.
+  The restart took 11.6 and 13.1 s with it, and 11.8 s without. Removed.
+- **Holding the JVM at tier 2 until the node is active,** by writing `TieredStopAtLevel` through HotSpot's exported tables. It
+  should have matched C1 alone at no later cost. The sequencer needed 5.1 to 5.5 s, not 2.8 s, and the order replica over 20 s.
+- **Polling only every 3 ms during the recovery** changed nothing measurable.
+- **C2 at nice 19.** Each node has its own session, so Linux's autogroups share the CPU by process, and nice acts only within one.
+- **"No announcement within 350 ms means a cold start."** In a cold JVM the announcement was only queued behind batches. The
+  order replica then replayed from an old snapshot, and took 13.6 and 22 s. Waiting for any upstream message was not
+  enough (11.4 s): the socket had not been polled yet. The timeout now counts four separate steps.

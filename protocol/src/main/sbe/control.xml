@@ -136,6 +136,11 @@
     <field name="stableLogDigest" id="8" type="int64"/>
     <field name="divergedNonces" id="9" type="NodeNonces"/>
     <field name="fallbackIndex" id="10" type="int64"/>
+    <field name="fallbackDigests" id="11" type="StageDigests"/>
+    <!-- The newest checkpoint in the log if two order replicas hold it, and otherwise 0. -->
+    <field name="orderCheckpointIndex" id="12" type="int64"/>
+    <field name="orderCheckpointInputDigest" id="13" type="int64"/>
+    <field name="orderCheckpointOutputDigest" id="14" type="int64"/>
   </sbe:message>
 
   <!-- Sequencer to the other sequencers. checkpointIndex is its newest snapshot on disk. Bit i of

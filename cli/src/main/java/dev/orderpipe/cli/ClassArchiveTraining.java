@@ -1,10 +1,13 @@
 package dev.orderpipe.cli;
 
+import dev.orderpipe.cli.cluster.ChildNodeMain;
 import dev.orderpipe.cli.cluster.Cluster;
+import dev.orderpipe.cli.cluster.LaunchMode;
 import dev.orderpipe.cli.cluster.TemporaryCluster;
 import dev.orderpipe.cli.support.Polling;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.config.ResourceLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,17 +25,43 @@ final class ClassArchiveTraining {
   public static void main(String[] arguments) throws IOException {
     String directory = arguments[0];
     Cluster cluster =
-        Cluster.create(new ClusterDirectory(Path.of(directory)), TemporaryCluster.createConfig(1));
+        Cluster.create(
+            new ClusterDirectory(Path.of(directory)),
+            TemporaryCluster.createConfig(1).withLimits(createLimits()));
     for (NodeConfig node : cluster.config().getNodes()) {
-      Thread.ofPlatform().daemon().start(() -> runCommand("node", directory, node.name()));
+      Thread.ofPlatform().daemon().start(() -> runNode(cluster.directory(), node));
     }
     try {
       if (Polling.waitUntil(START_TIMEOUT, () -> runCommand("status", directory, "--json") == 0)) {
         runCommand("status", directory);
         runCommand("account", directory, "1");
+        runCommand("warm-up", directory, "--seconds=2");
       }
     } finally {
       cluster.clearSharedMemory(cluster.config().getNodes());
+    }
+  }
+
+  /** Frequent checkpoints, because a node's first one otherwise links its lambdas for 100 ms. */
+  private static ResourceLimits createLimits() {
+    ResourceLimits defaults = ResourceLimits.DEFAULT;
+    return new ResourceLimits(
+        defaults.maxOpenOrders(),
+        defaults.logRetentionMib(),
+        defaults.minFreeDiskMib(),
+        defaults.indexMemoryMib(),
+        /* checkpointIntervalRequests= */ 1000,
+        defaults.ringMib());
+  }
+
+  private static void runNode(ClusterDirectory directory, NodeConfig node) {
+    try {
+      ChildNodeMain.main(
+          ChildNodeMain.createArguments(
+                  directory, node, LaunchMode.FOREGROUND, /* injectFaults= */ false)
+              .toArray(String[]::new));
+    } catch (Exception e) {
+      throw new IllegalStateException(node.name() + " failed", e);
     }
   }
 

@@ -23,6 +23,9 @@ import dev.orderpipe.protocol.transport.Transport;
 public final class LinkReceiver implements Agent, MessageHandler {
   private static final long MARKS_REQUEST_INTERVAL_NS = 50_000_000;
 
+  /** A repair must start before the senders have filled the rest of their rings. */
+  private static final int MAX_RECENT_RING_PERCENT = 90;
+
   private final RepairEndDecoder repairEnd = new RepairEndDecoder();
   private final SenderRings rings = new SenderRings();
   private final Role senderRole;
@@ -117,14 +120,18 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return confirmation.isOutvoted();
   }
 
-  /**
-   * Returns whether the batches after {@code index} fill at most 1/{@code ringDivisor} of the
-   * senders' rings.
-   */
-  public boolean isRecent(long index, int ringDivisor) {
+  /** Returns whether a sender has evicted the batch after {@code index}. */
+  public boolean hasLeftRings(long index) {
+    return rings.countEvictions(index + 1) > 0;
+  }
+
+  /** Returns whether the batches after {@code index} fill at most 90% of the senders' rings. */
+  public boolean isRecent(long index) {
     long batchCount = rings.getHighestIndex() - index;
     long ringBatchCount = rings.getHighestIndex() - rings.getMedianOldestIndex();
-    return batchCount >= 0 && batchCount * ringDivisor <= ringBatchCount && index > 0;
+    return batchCount >= 0
+        && 100 * batchCount <= MAX_RECENT_RING_PERCENT * ringBatchCount
+        && index > 0;
   }
 
   /** Returns whether no live sender can supply the first missing batch any more. */

@@ -31,16 +31,15 @@ class LinkRepairTest {
     assertThat(pipeline.reply).map(node -> node.getMetric("link_sent_naks_total")).containsOnly(0L);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 8})
-  void indexIsRecentWithinAFractionOfTheRings(int ringDivisor) {
+  @Test
+  void indexIsRecentUnlessItIsAboutToLeaveTheRings() {
     pipeline.publishBatches(401);
     pipeline.assertAllDelivered();
     LinkReceiver receiver = pipeline.risk.getFirst().receiver;
-    int oldestRecentIndex = 401 - 400 / ringDivisor;
+    int oldestRecentIndex = 401 - 360;
 
-    assertThat(receiver.isRecent(oldestRecentIndex, ringDivisor)).isTrue();
-    assertThat(receiver.isRecent(oldestRecentIndex - 1, ringDivisor)).isFalse();
+    assertThat(receiver.isRecent(oldestRecentIndex)).isTrue();
+    assertThat(receiver.isRecent(oldestRecentIndex - 1)).isFalse();
   }
 
   @Property(tries = 30, seed = "1")

@@ -15,17 +15,7 @@ final class CheckpointRequest {
   /** Stalled or full disks can prevent a checkpoint although the partition is available. */
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final long MAX_FINAL_TRANSFER_NS = TimeUnit.SECONDS.toNanos(2);
-
-  private static final int RING_DIVISOR = 2;
-
-  /**
-   * The order stage replays slowest, and its snapshots are incremental. See
-   * journal/restart-time.md.
-   */
-  private static final int ORDER_RING_DIVISOR = 8;
-
-  private final int ringDivisor;
+  private final Role stage;
   private final ClusterView view;
   private final LinkReceiver link;
   private long minIndex;
@@ -33,9 +23,9 @@ final class CheckpointRequest {
   private long previousTransferNs = Long.MAX_VALUE;
 
   CheckpointRequest(Role stage, ClusterView view, LinkReceiver link, long nowNs) {
+    this.stage = stage;
     this.link = link;
     this.view = view;
-    ringDivisor = stage == Role.ORDER ? ORDER_RING_DIVISOR : RING_DIVISOR;
     renew(nowNs);
   }
 
@@ -46,11 +36,12 @@ final class CheckpointRequest {
 
   /**
    * Renews the request after a long transfer, because the next one copies only the new files.
-   * Returns false instead once the transfers are short, or no longer halve in duration.
+   * Returns false instead if the upstream rings still hold {@code startIndex}, the commit index at
+   * the start of the transfer, or if the transfers no longer halve in duration.
    */
-  boolean tryRenewAfterTransfer(long transferNs, long nowNs) {
+  boolean tryRenewAfterTransfer(long startIndex, long transferNs, long nowNs) {
     if (!view.isAvailable()
-        || transferNs <= MAX_FINAL_TRANSFER_NS
+        || !link.hasLeftRings(startIndex)
         || transferNs > previousTransferNs / 2) {
       return false;
     }
@@ -60,11 +51,21 @@ final class CheckpointRequest {
   }
 
   boolean isPending(long nowNs) {
-    long stableIndex = view.getStableCheckpoint().index();
     return view.isAvailable()
-        && stableIndex < minIndex
-        && !link.isRecent(stableIndex, ringDivisor)
-        && nowNs < deadlineNs;
+        && nowNs < deadlineNs
+        && view.getNewestCheckpoint().index() < minIndex
+        && !isReplayFasterThanCheckpoint();
+  }
+
+  /**
+   * The order stage replays slowest, and does not wait for the snapshots of the other stages. But
+   * the leader starts no checkpoint while another has yet to become stable.
+   */
+  private boolean isReplayFasterThanCheckpoint() {
+    long index = view.getNewestCheckpoint().index();
+    return stage == Role.ORDER
+        ? index > view.getStableCheckpoint().index() && !link.hasLeftRings(index)
+        : link.isRecent(index);
   }
 
   long getDeadlineNs() {

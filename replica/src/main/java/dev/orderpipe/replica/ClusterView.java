@@ -20,7 +20,9 @@ final class ClusterView {
   private boolean available;
   private int epoch;
   private CheckpointId stableCheckpoint = CheckpointId.INITIAL;
+  private CheckpointId orderCheckpoint = CheckpointId.INITIAL;
   private long fallbackIndex;
+  private long fallbackDigest;
 
   ClusterView(Role stage) {
     stageIndex = Role.STAGES.indexOf(stage);
@@ -35,8 +37,10 @@ final class ClusterView {
     viewNumber = Math.max(viewNumber, state.view());
     commitIndex = state.commitIndex();
     available = state.available() != 0;
+    updateOrderCheckpoint(state);
     epoch = state.epoch();
     fallbackIndex = state.fallbackIndex();
+    fallbackDigest = state.fallbackDigests(stageIndex);
     if (state.stableIndex() != stableCheckpoint.index()) {
       long inputDigest =
           stageIndex == 0 ? state.stableLogDigest() : state.stableDigests(stageIndex - 1);
@@ -45,6 +49,18 @@ final class ClusterView {
     }
     for (int i = 0; i < NodeId.COUNT; i++) {
       ejectionCauses[i] = EjectionCause.get(state.ejectionCauses(i));
+    }
+  }
+
+  /** Each sequencer derives it from the reports that it has received, so the newest is kept. */
+  private void updateOrderCheckpoint(ClusterStateDecoder state) {
+    if (stageIndex == 0
+        && (state.epoch() != epoch || state.orderCheckpointIndex() > orderCheckpoint.index())) {
+      orderCheckpoint =
+          new CheckpointId(
+              state.orderCheckpointIndex(),
+              state.orderCheckpointInputDigest(),
+              state.orderCheckpointOutputDigest());
     }
   }
 
@@ -76,6 +92,26 @@ final class ClusterView {
 
   CheckpointId getStableCheckpoint() {
     return stableCheckpoint;
+  }
+
+  /**
+   * Returns the newest checkpoint that two replicas computed from confirmed input. For the order
+   * stage, whose input is the committed log, it need not be stable yet.
+   */
+  CheckpointId getNewestCheckpoint() {
+    return available && orderCheckpoint.index() > stableCheckpoint.index()
+        ? orderCheckpoint
+        : stableCheckpoint;
+  }
+
+  /**
+   * Returns whether {@code checkpoint} is stable, or older and not contradicted by the fallback.
+   */
+  boolean permitsReplayFrom(CheckpointId checkpoint) {
+    return checkpoint.equals(stableCheckpoint)
+        || (checkpoint.index() < stableCheckpoint.index()
+            && (checkpoint.index() != fallbackIndex
+                || checkpoint.outputDigest() == fallbackDigest));
   }
 
   Retention createRetention() {

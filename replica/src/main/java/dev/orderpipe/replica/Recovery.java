@@ -1,7 +1,5 @@
 package dev.orderpipe.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Metrics;
@@ -25,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Obtains the state at the stable checkpoint, from the local disk or else from a peer, and retries
- * until it succeeds. Two replicas computed that state, so a copy never counts one computation
- * twice. Meanwhile the input link buffers and repairs the stream after the checkpoint.
+ * Obtains the state at a checkpoint that the sequencers name, from the local disk or else from a
+ * peer, and retries until it succeeds. Two replicas computed that state, so a copy never counts one
+ * computation twice. Meanwhile the input link buffers and repairs the stream after the checkpoint.
  *
  * <p>If the stable checkpoint is old and the peers serve requests, it first asks for a new one.
  *
@@ -42,12 +40,14 @@ final class Recovery implements Agent {
   private final Clock clock;
   private final LinkReceiver link;
   private final ClusterView view;
+  private final LocalCheckpoint localCheckpoint;
   private final RecoverySources sources;
   private final SnapshotLoader loader;
   private final SnapshotTransfer transfer;
   private final AtomicLong failedAttempts;
   private CheckpointId target = CheckpointId.INITIAL;
   private int attemptEpoch;
+  private long attemptStableIndex;
   private long nextAttemptNs;
 
   /**
@@ -70,12 +70,14 @@ final class Recovery implements Agent {
       LinkReceiver link,
       ClusterView view,
       Worker worker,
-      RecoveryThrottle throttle) {
+      RecoveryThrottle throttle)
+      throws IOException {
     this.link = link;
     this.view = view;
     self = context.self();
     clock = context.environment().getClock();
     Metrics metrics = context.getMetrics();
+    localCheckpoint = new LocalCheckpoint(context, view, link);
     sources = new RecoverySources(self, view);
     loader = new SnapshotLoader(context.snapshots(), worker, stageLoader, metrics);
     transfer =
@@ -91,6 +93,11 @@ final class Recovery implements Agent {
   /** Is called only while the replica has no state. */
   @Override
   public int doWork(long nowNs) {
+    CheckpointId local = localCheckpoint.takeIfUseful(nowNs);
+    if (local != null) {
+      startAttempt(local);
+      return 1;
+    }
     if (view.getEpoch() == 0 || nowNs < getAttemptTimeNs()) {
       return transfer.doWork(nowNs);
     }
@@ -101,7 +108,7 @@ final class Recovery implements Agent {
       awaitCheckpoint();
       return 0;
     }
-    startAttempt();
+    startAttempt(view.getNewestCheckpoint());
     return 1;
   }
 
@@ -111,7 +118,7 @@ final class Recovery implements Agent {
       return request.getDeadlineNs();
     }
     return view.getEpoch() == 0
-        ? NO_DEADLINE
+        ? localCheckpoint.getDeadlineNs()
         : Math.min(getAttemptTimeNs(), transfer.getNextDeadlineNs());
   }
 
@@ -121,7 +128,7 @@ final class Recovery implements Agent {
    */
   @Nullable LoadedStage takeResult() {
     LoadedStage loaded = result;
-    if (loaded == null) {
+    if (loaded == null || view.getEpoch() == 0) {
       return null;
     }
     result = null;
@@ -145,6 +152,11 @@ final class Recovery implements Agent {
     return awaitingCheckpoint || failing ? ReplicaState.EMPTY : ReplicaState.LOADING;
   }
 
+  /** Returns the index of the checkpoint that was stable at the start of the last attempt. */
+  long getAttemptStableIndex() {
+    return attemptStableIndex;
+  }
+
   String describeActivity() {
     return activity;
   }
@@ -161,10 +173,10 @@ final class Recovery implements Agent {
     }
   }
 
-  private void startAttempt() {
+  private void startAttempt(CheckpointId checkpoint) {
     awaitingCheckpoint = false;
     targetUnobtainable &= isTargetCurrent();
-    target = view.getStableCheckpoint();
+    target = checkpoint;
     nextAttemptNs = NO_DEADLINE;
     nextReloadNs = 0;
     sources.startAttempt();
@@ -174,6 +186,7 @@ final class Recovery implements Agent {
 
   private void positionLink() {
     attemptEpoch = view.getEpoch();
+    attemptStableIndex = view.getStableCheckpoint().index();
     link.reset(attemptEpoch, target.index(), target.inputDigest());
   }
 
@@ -182,13 +195,14 @@ final class Recovery implements Agent {
     loader.loadSnapshot(target, loaded -> result = loaded, this::onSourceFailed);
   }
 
-  private void onFetched(long startNs) {
+  private void onFetched(long startIndex, long startNs) {
     long nowNs = clock.getMonotonicNs();
     LOG.info(
         "{} has fetched {} in {} ms", self, target, TimeUnit.NANOSECONDS.toMillis(nowNs - startNs));
     // Consecutive snapshots of the risk stage share no files.
     if (self.role() != Role.RISK
-        && requireNonNull(request).tryRenewAfterTransfer(nowNs - startNs, nowNs)) {
+        && request != null
+        && request.tryRenewAfterTransfer(startIndex, nowNs - startNs, nowNs)) {
       nextAttemptNs = 0;
     } else {
       loadTarget();
@@ -198,7 +212,9 @@ final class Recovery implements Agent {
   private void onSourceFailed(IOException failure) {
     sources.recordFailure(failure);
     if (!isTargetCurrent()) {
-      requireNonNull(request).renew(clock.getMonotonicNs());
+      if (request != null) {
+        request.renew(clock.getMonotonicNs());
+      }
       nextAttemptNs = 0;
     } else if (sources.isExhausted()) {
       onAttemptFailed();
@@ -213,9 +229,14 @@ final class Recovery implements Agent {
       LOG.info("{} is {} after {}", self, activity, sources.getFailures().getLast());
     }
 
+    long startIndex = view.getCommitIndex();
     long startNs = clock.getMonotonicNs();
     transfer.fetchSnapshot(
-        target, source, view.createRetention(), () -> onFetched(startNs), this::onSourceFailed);
+        target,
+        source,
+        view.createRetention(),
+        () -> onFetched(startIndex, startNs),
+        this::onSourceFailed);
   }
 
   private void onAttemptFailed() {
@@ -229,6 +250,6 @@ final class Recovery implements Agent {
   }
 
   private boolean isTargetCurrent() {
-    return attemptEpoch == view.getEpoch() && target.equals(view.getStableCheckpoint());
+    return attemptEpoch == view.getEpoch() && target.equals(view.getNewestCheckpoint());
   }
 }

@@ -122,7 +122,9 @@ public final class ReplicaService implements NodeService {
     if (loaded == null) {
       return recovery.doWork(nowNs);
     }
-    running = new RunningStage(context, loaded, link, view, history, snapshotWorker);
+    running =
+        new RunningStage(
+            context, loaded, link, view, history, snapshotWorker, recovery.getAttemptStableIndex());
     return 1;
   }
 

@@ -50,6 +50,8 @@ final class RunningStage implements Agent, MessageHandler {
   private final SnapshotMonitor snapshotMonitor;
   private final ApplyMetrics metrics;
   private final boolean pipelinesBursts;
+  private final long initialStableIndex;
+  private boolean hasRestoredRedundancy;
   private boolean unreadable;
 
   /** {@code link} continues after the position of {@code loaded}, in the epoch of {@code view}. */
@@ -59,7 +61,9 @@ final class RunningStage implements Agent, MessageHandler {
       LinkReceiver link,
       ClusterView view,
       BatchHistory history,
-      Worker snapshotWorker) {
+      Worker snapshotWorker,
+      long initialStableIndex) {
+    this.initialStableIndex = initialStableIndex;
     this.link = link;
     this.view = view;
     this.history = history;
@@ -92,8 +96,7 @@ final class RunningStage implements Agent, MessageHandler {
     catchUp.setEjectedForSilence(view.isEjectedForSilence(self));
     long sentIndex = output.getSentIndex();
     int workCount = applyBatches(nowNs);
-    catchUp.recordProgress(
-        applier.getIndex(), Math.max(view.getCommitIndex(), link.getHighestIndex()), nowNs);
+    recordProgress(nowNs);
     workCount += output.doWork(nowNs);
     if (workCount > 0) {
       // Requests do not wait for the background work below.
@@ -106,7 +109,23 @@ final class RunningStage implements Agent, MessageHandler {
     if (holdsStableCheckpoint()) {
       snapshotMonitor.startCheckIfDue(checkpointer.getDurableCheckpoint(), nowNs);
     }
-    return workCount + machine.doWork(nowNs) + scrubber.doWork(nowNs);
+    return workCount + machine.doWork(nowNs) + (catchUp.isCaughtUp() ? scrubber.doWork(nowNs) : 0);
+  }
+
+  /**
+   * This disk may have lost one of the two copies of the checkpoint at {@code initialStableIndex}.
+   * So the recovery lasts until that is rewritten or superseded, unless the partition needs this
+   * replica.
+   */
+  private void recordProgress(long nowNs) {
+    hasRestoredRedundancy |=
+        getDurableCheckpoint().index() == initialStableIndex
+            || view.getStableCheckpoint().index() > initialStableIndex
+            || !view.isAvailable();
+    if (hasRestoredRedundancy) {
+      catchUp.recordProgress(
+          applier.getIndex(), Math.max(view.getCommitIndex(), link.getHighestIndex()), nowNs);
+    }
   }
 
   private boolean holdsStableCheckpoint() {
@@ -159,9 +178,9 @@ final class RunningStage implements Agent, MessageHandler {
 
   @Override
   public long getNextDeadlineNs() {
+    long scrubDeadlineNs = catchUp.isCaughtUp() ? scrubber.getNextDeadlineNs() : Long.MAX_VALUE;
     return Math.min(
-        output.getNextDeadlineNs(),
-        Math.min(machine.getNextDeadlineNs(), scrubber.getNextDeadlineNs()));
+        output.getNextDeadlineNs(), Math.min(machine.getNextDeadlineNs(), scrubDeadlineNs));
   }
 
   @Override

@@ -80,7 +80,7 @@ final class RejoinTest {
 
   @Test
   void restartBesideLivePeersLoadsARecentStableCheckpointAtOnce() {
-    pipeline.sequencer.announceAvailability();
+    pipeline.sequencer.setAvailable(true);
     replica.crash();
     replica.start();
     pipeline.sendBatches(50);
@@ -113,7 +113,7 @@ final class RejoinTest {
   @Test
   void slowTransferIsFollowedByOneOfTheNewFilesBeforeTheLoad() {
     TestReplica joiner = pipeline.getReplica(Role.ORDER, 0);
-    pipeline.sequencer.announceAvailability();
+    pipeline.sequencer.setAvailable(true);
     joiner.restartWithEmptyDisk();
     pipeline.waitUntil(() -> joiner.getFetchedBytes() > 0);
     joiner.disk.setStalled(true);
@@ -245,7 +245,7 @@ final class RejoinTest {
   }
 
   private void restartFarBehindTheStableCheckpoint() {
-    pipeline.sequencer.announceAvailability();
+    pipeline.sequencer.setAvailable(true);
     replica.crash();
     pipeline.sendBatches(300);
     replica.start();

@@ -19,6 +19,7 @@ import dev.orderpipe.protocol.record.CheckpointEncoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedtransport.SimulatedEndpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +45,7 @@ final class ScriptedSequencer implements Agent, MessageHandler {
   private final LinkSender sender;
   private Checkpoint stable = new Checkpoint(0, List.of(0L, 0L, 0L));
   private Checkpoint fallback = stable;
+  private Checkpoint orderCheckpoint = stable;
   private int epoch = 1;
   private long nextHeartbeatNs;
   private boolean available;
@@ -60,8 +62,18 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     return log.size();
   }
 
-  void announceAvailability() {
-    available = true;
+  SimulatedProcess getProcess() {
+    return node.process();
+  }
+
+  void announceOrderCheckpointOf(NodeId replica) {
+    ReplicaReportDecoder report = getReport(replica);
+    orderCheckpoint =
+        new Checkpoint(report.checkpointIndex(), List.of(report.checkpointOutputDigest()));
+  }
+
+  void setAvailable(boolean available) {
+    this.available = available;
   }
 
   void setCongested(boolean congested) {
@@ -127,6 +139,10 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     openEpoch();
   }
 
+  void replaceFallbackDigests() {
+    fallback = new Checkpoint(fallback.index(), stable.digests());
+  }
+
   void declareDiverged(NodeId replica) {
     divergedNonces[replica.index()] = getReport(replica).stateNonce();
   }
@@ -190,9 +206,13 @@ final class ScriptedSequencer implements Agent, MessageHandler {
             .epoch(epoch)
             .stableIndex(stable.index())
             .stableLogDigest(getDigest(stable.index()))
-            .fallbackIndex(fallback.index());
+            .fallbackIndex(fallback.index())
+            .orderCheckpointIndex(orderCheckpoint.index())
+            .orderCheckpointInputDigest(getDigest(orderCheckpoint.index()))
+            .orderCheckpointOutputDigest(orderCheckpoint.digests().getFirst());
     for (int i = 0; i < stable.digests().size(); i++) {
       state.stableDigests(i, stable.digests().get(i));
+      state.fallbackDigests(i, fallback.digests().get(i));
     }
     for (int i = 0; i < NodeId.COUNT; i++) {
       state.divergedNonces(i, divergedNonces[i]);

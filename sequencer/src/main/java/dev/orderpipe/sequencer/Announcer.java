@@ -11,8 +11,10 @@ import dev.orderpipe.protocol.control.SequencerReportDecoder;
 import dev.orderpipe.protocol.control.SequencerReportEncoder;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.health.ClusterMonitor;
+import dev.orderpipe.sequencer.health.StoredCheckpoint;
 import dev.orderpipe.sequencer.state.SequencerState;
 import dev.orderpipe.sequencer.state.StableCheckpoint;
+import java.util.Objects;
 
 /** Encodes and sends a member's periodic messages to the other nodes. */
 final class Announcer {
@@ -64,6 +66,11 @@ final class Announcer {
 
   void sendClusterState(boolean available) {
     StableCheckpoint stable = committed.getStableCheckpoint();
+    StableCheckpoint fallback = committed.getFallbackCheckpoint();
+    StoredCheckpoint order =
+        Objects.requireNonNullElse(
+            monitor.findMajorityCheckpoint(Role.ORDER, committed.getCheckpointIndex()),
+            StoredCheckpoint.NONE);
     clusterState
         .view(log.getView())
         .commitIndex(log.getCommitIndex())
@@ -73,7 +80,12 @@ final class Announcer {
         .stableLogDigest(stable.logDigest())
         .putStableDigests(
             stable.digests().order(), stable.digests().risk(), stable.digests().reply())
-        .fallbackIndex(committed.getFallbackCheckpoint().index());
+        .fallbackIndex(fallback.index())
+        .putFallbackDigests(
+            fallback.digests().order(), fallback.digests().risk(), fallback.digests().reply())
+        .orderCheckpointIndex(order.index())
+        .orderCheckpointInputDigest(order.inputDigest())
+        .orderCheckpointOutputDigest(order.outputDigest());
     for (NodeId node : NodeId.ALL) {
       clusterState.ejectionCauses(
           node.index(), (byte) committed.getMembership().getCause(node).value());

@@ -69,6 +69,19 @@ public record SequencerSettings(
         endOfDay);
   }
 
+  public SequencerSettings withCheckpointInterval(Duration interval) {
+    return new SequencerSettings(
+        partition,
+        maxPayloadBytes,
+        nodesPerCore,
+        timerScale,
+        link,
+        checkpointIntervalRequests,
+        interval,
+        minFreeDiskBytes,
+        endOfDay);
+  }
+
   WindowSize getWindowSize() {
     WindowSize linkShare =
         new WindowSize(Math.min(link.ringBytes(), link.windowBytes()), link.maxBatches())

@@ -11,7 +11,8 @@ import java.util.Arrays;
  */
 public final class FileHeader {
   public static final int LENGTH = 3 * Integer.BYTES;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
+  private static final int OLDEST_READABLE_VERSION = 1;
   private static final int MAGIC = 0x4f505346; // "OPSF"
 
   private FileHeader() {}
@@ -39,7 +40,7 @@ public final class FileHeader {
     if (!Arrays.equals(bytes, 0, LENGTH, encode(version), 0, LENGTH)) {
       throw new CorruptFileException(fileName, "invalid header");
     }
-    if (version != FORMAT_VERSION) {
+    if (version < OLDEST_READABLE_VERSION || version > FORMAT_VERSION) {
       throw new UnsupportedFormatException(fileName, version, FORMAT_VERSION);
     }
   }

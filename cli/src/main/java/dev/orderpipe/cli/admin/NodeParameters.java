@@ -1,13 +1,9 @@
 package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.cluster.Cluster;
-import dev.orderpipe.cli.support.CommandException;
 import dev.orderpipe.cli.support.DirectoryParameter;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
-import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -25,15 +21,7 @@ final class NodeParameters {
     return Cluster.open(directory.getDirectory());
   }
 
-  NodeConfig selectNode(ClusterConfig config) {
-    List<NodeConfig> nodes = config.getNodes();
-    for (NodeConfig node : nodes) {
-      if (node.name().equals(name)) {
-        return node;
-      }
-    }
-    List<String> examples = nodes.stream().limit(NodeId.COUNT).map(NodeConfig::name).toList();
-    throw CommandException.forBadInput(
-        "unknown node \"" + name + "\"; the names include " + String.join(", ", examples));
+  NodeConfig selectNode(Cluster cluster) {
+    return cluster.selectNode(name);
   }
 }

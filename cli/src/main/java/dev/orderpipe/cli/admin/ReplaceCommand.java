@@ -57,7 +57,7 @@ public final class ReplaceCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cluster cluster = parameters.openCluster();
-    NodeConfig node = parameters.selectNode(cluster.config());
+    NodeConfig node = parameters.selectNode(cluster);
     InetAddress host = HostOption.resolveHost(cluster.config(), hostName);
     OptionRanges.checkPositive("--timeout", timeoutSeconds);
     checkVerdict(node, requestMove(cluster, node, host));

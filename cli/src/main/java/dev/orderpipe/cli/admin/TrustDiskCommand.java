@@ -34,7 +34,7 @@ public final class TrustDiskCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cluster cluster = parameters.openCluster();
-    NodeConfig node = parameters.selectNode(cluster.config());
+    NodeConfig node = parameters.selectNode(cluster);
     if (node.id().role() != Role.SEQUENCER) {
       throw CommandException.forBadInput(node.name() + " is not a sequencer");
     }

@@ -38,14 +38,10 @@ public record ChildProcess(String name, Process process, Path outputFile) {
   static ChildProcess startNode(
       ClusterDirectory directory, NodeConfig node, LaunchMode mode, boolean injectFaults)
       throws IOException {
-    List<String> arguments =
-        List.of(
-            "node",
-            directory.path().toString(),
-            node.name(),
-            "--launch-mode=" + mode,
-            "--inject-faults=" + injectFaults);
-    return start(directory, node.getFileName(), JavaCommands.createNodeCommand(arguments));
+    List<String> arguments = ChildNodeMain.createArguments(directory, node, mode, injectFaults);
+    boolean hasRemotePeers = !node.address().getAddress().isLoopbackAddress();
+    return start(
+        directory, node.getFileName(), JavaCommands.createNodeCommand(arguments, hasRemotePeers));
   }
 
   boolean wasFenced() {
@@ -55,7 +51,10 @@ public record ChildProcess(String name, Process process, Path outputFile) {
   /** Describes why the process ended. */
   String describeExit() throws IOException {
     String output =
-        new String(Files.readAllBytes(outputFile), UTF_8).replace(ErrorHandler.PREFIX, "").strip();
+        new String(Files.readAllBytes(outputFile), UTF_8)
+            .replaceFirst("\\d+ compiler directives added", "")
+            .replace(ErrorHandler.PREFIX, "")
+            .strip();
     return name
         + " exited with code "
         + process.exitValue()

@@ -7,6 +7,7 @@ import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.StatusQuery;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.auth.Principals;
@@ -87,6 +88,19 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
     for (NodeConfig node : nodes) {
       FileTrees.deleteTree(NodeStorage.getProofDirectory(config, node));
     }
+  }
+
+  /** Fails unless a node has {@code name}. */
+  public NodeConfig selectNode(String name) {
+    List<NodeConfig> nodes = config.getNodes();
+    for (NodeConfig node : nodes) {
+      if (node.name().equals(name)) {
+        return node;
+      }
+    }
+    List<String> examples = nodes.stream().limit(NodeId.COUNT).map(NodeConfig::name).toList();
+    throw CommandException.forBadInput(
+        "unknown node \"" + name + "\"; the names include " + String.join(", ", examples));
   }
 
   public PidFile getPidFile(NodeConfig node) {

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * all nodes collect at once. Here the nodes of a partition take turns by the wall clock, so the
  * other two of a group hide the one that collects.
  */
-public final class CollectionSchedule {
+final class CollectionSchedule {
   private static final long TURN_MS = 5000;
 
   /** With a quarter of the live heap, the growth at which a node collects out of turn. */
@@ -28,7 +28,7 @@ public final class CollectionSchedule {
   }
 
   /** Checks the heap in the middle of every turn. */
-  public static void start(NodeId node) {
+  static void start(NodeId node) {
     CollectionSchedule schedule = new CollectionSchedule(node, CollectionSchedule::collectGarbage);
     long delayMs = Math.floorMod(TURN_MS / 2 - System.currentTimeMillis(), TURN_MS);
     var _ =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,25 +18,28 @@ public final class JavaCommands {
   public static final String CLASS_ARCHIVE_PROPERTY = "orderpipe.classArchive";
 
   private static final int MAX_SMALL_MACHINE_CORES = 2;
+  private static final int MAX_MEDIUM_MACHINE_CORES = 4;
 
   private JavaCommands() {}
 
   /** Returns the command line of a process that handles no stream of requests. */
   public static ProcessBuilder createToolCommand(List<String> arguments) throws IOException {
-    return createCommand(readOptions("tool"), arguments);
+    return createCommand(readOptions("tool"), MAIN_CLASS, arguments);
   }
 
-  static ProcessBuilder createNodeCommand(List<String> arguments) throws IOException {
-    return createCommand(readNodeOptions(), arguments);
+  static ProcessBuilder createNodeCommand(List<String> arguments, boolean hasRemotePeers)
+      throws IOException {
+    return createCommand(readNodeOptions(hasRemotePeers), ChildNodeMain.class.getName(), arguments);
   }
 
   /** Returns the JVM options of a node on this machine, separated by white space. */
-  static String readNodeOptions() throws IOException {
+  static String readNodeOptions(boolean hasRemotePeers) throws IOException {
     String extraOptions = System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "");
     boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
     return readOptions("node")
         + (isSmallMachine() ? readOptions("small-node") : "")
         + (hasOneCore ? readOptions("one-core-node") : "")
+        + (hasRemotePeers ? readMediumMachineOptions() : "")
         + extraOptions;
   }
 
@@ -43,7 +47,22 @@ public final class JavaCommands {
     return Runtime.getRuntime().availableProcessors() <= MAX_SMALL_MACHINE_CORES;
   }
 
-  private static ProcessBuilder createCommand(String jvmOptions, List<String> arguments) {
+  /** The directives are beside the class archive. An option cannot contain white space. */
+  private static String readMediumMachineOptions() throws IOException {
+    String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
+    if (classArchive == null
+        || isSmallMachine()
+        || Runtime.getRuntime().availableProcessors() > MAX_MEDIUM_MACHINE_CORES) {
+      return "";
+    }
+    Path directives = Path.of(classArchive).resolveSibling("compiler-directives.json");
+    boolean isUsable = Files.exists(directives) && directives.toString().matches("\\S+");
+    return readOptions("medium-node")
+        + (isUsable ? "-XX:CompilerDirectivesFile=" + directives + "\n" : "");
+  }
+
+  private static ProcessBuilder createCommand(
+      String jvmOptions, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(jvmOptions.strip().split("\\s+")));
@@ -52,7 +71,7 @@ public final class JavaCommands {
       command.add("-XX:SharedArchiveFile=" + classArchive);
       command.add("-D" + CLASS_ARCHIVE_PROPERTY + "=" + classArchive);
     }
-    command.add(MAIN_CLASS);
+    command.add(mainClass);
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     // On the command line, the class path would hide the arguments in process listings.

@@ -10,6 +10,6 @@ final class NodeOptionsPrinter {
   private NodeOptionsPrinter() {}
 
   public static void main(String[] arguments) throws IOException {
-    System.out.println(JavaCommands.readNodeOptions());
+    System.out.println(JavaCommands.readNodeOptions(/* hasRemotePeers= */ true));
   }
 }

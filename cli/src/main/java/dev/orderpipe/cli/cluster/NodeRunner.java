@@ -41,6 +41,7 @@ public final class NodeRunner {
 
   /** Returns only by an exception. */
   public void runNode(LaunchMode mode, boolean injectFaults) throws IOException {
+    CollectionSchedule.start(node.id());
     if (mode == LaunchMode.ATTACHED) {
       Thread.ofPlatform().name("parent-monitor").daemon().start(NodeRunner::exitAtEndOfInput);
     }

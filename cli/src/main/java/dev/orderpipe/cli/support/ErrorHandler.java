@@ -9,6 +9,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Objects;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.IExecutionExceptionHandler;
 import picocli.CommandLine.IParameterExceptionHandler;
@@ -33,6 +34,12 @@ public final class ErrorHandler implements IParameterExceptionHandler, IExecutio
   @Override
   public int handleExecutionException(Exception exception, CommandLine command, ParseResult parsed)
       throws Exception {
+    return reportFailure(exception, command.getErr()::println);
+  }
+
+  /** Prints an expected failure and returns its exit code. Rethrows any other {@code exception}. */
+  public static int reportFailure(Exception exception, Consumer<String> errorOutput)
+      throws Exception {
     Exception cause =
         exception instanceof UncheckedIOException unchecked
             ? Objects.requireNonNull(unchecked.getCause())
@@ -44,7 +51,7 @@ public final class ErrorHandler implements IParameterExceptionHandler, IExecutio
           case IOException _ -> CommandException.FAILURE;
           default -> throw exception;
         };
-    command.getErr().println(PREFIX + describeFailure(cause));
+    errorOutput.accept(PREFIX + describeFailure(cause));
     return exitCode;
   }
 

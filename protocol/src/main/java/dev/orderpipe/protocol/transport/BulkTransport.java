@@ -6,6 +6,7 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
@@ -25,9 +26,13 @@ public final class BulkTransport {
 
   /** The largest request or response. */
   public static final int MAX_MESSAGE_BYTES =
-      Network.MAX_BULK_MESSAGE_BYTES - BODY_OFFSET - Authenticator.TAG_BYTES;
+      Network.MAX_BULK_MESSAGE_BYTES
+          - BODY_OFFSET
+          - BulkCompression.TRAILER_BYTES
+          - Authenticator.TAG_BYTES;
 
   private final AtomicLong counter = new AtomicLong();
+  private final BulkCompression compression = new BulkCompression();
   private final Network network;
   private final Metrics metrics;
   private final InetSocketAddress localAddress;
@@ -48,6 +53,10 @@ public final class BulkTransport {
 
   /** Serves authentic requests on the TCP port that equals the node's UDP port. */
   public Closeable listen(Network.BulkHandler handler) throws IOException {
+    // The log compresses well, whereas the files of the stages are hashes or packed already.
+    boolean compresses =
+        identity.settings().compressesBursts()
+            && NodeId.ALL.get(identity.endpoint()).role() == Role.SEQUENCER;
     return network.listen(
         localAddress,
         (request, response) -> {
@@ -56,6 +65,7 @@ public final class BulkTransport {
           openMessage(body, REQUEST_PURPOSE);
           beginMessage(response, readEnvelope(request).source());
           handler.handle(body.toByteArray(), response);
+          compression.encodeBody(response, BODY_OFFSET, compresses);
           sealMessage(response, getResponsePurpose(request));
         });
   }
@@ -68,6 +78,7 @@ public final class BulkTransport {
     sealMessage(request, REQUEST_PURPOSE);
     network.exchange(directory.getAddress(target), request.toByteArray(), response);
     openMessage(response, getResponsePurpose(request.getArray()));
+    compression.decodeBody(response);
   }
 
   /** Returns the response in a new array. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Identity(
     TransportSettings settings, NodeDirectory directory, int endpoint, long bootId, Key key) {
-  static final short FORMAT_VERSION = 1;
+  static final short FORMAT_VERSION = 2;
 
   boolean isNode() {
     return Endpoints.isNode(endpoint);

@@ -3,6 +3,7 @@ package dev.orderpipe.protocol.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -11,9 +12,13 @@ import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BulkTransportTest {
   private static final NodeId SERVER = NodeId.of(Role.RISK, 0);
@@ -35,6 +40,33 @@ class BulkTransportTest {
   @Test
   void exchangesBodies() throws IOException {
     assertThat(sendRequest(client, SERVER)).containsExactly(9, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "1000000, false", "1000000, true"})
+  void compressesABodyIfThatShortensIt(int length, boolean isRandom) throws IOException {
+    byte[] expected = new byte[length];
+    if (isRandom) {
+      simulation.createRandom().nextBytes(expected);
+    }
+    BulkMessage message = new BulkMessage();
+    message.append(expected);
+    BulkCompression compression = new BulkCompression();
+
+    compression.encodeBody(message, 0, /* compresses= */ true);
+    assertThat(message.getLength())
+        .isLessThanOrEqualTo((isRandom ? length : 100) + BulkCompression.TRAILER_BYTES);
+    compression.decodeBody(message);
+    assertThat(message.toByteArray()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "01ffffffff", "01ffffff7f", "0105000000"})
+  void rejectsMalformedResponseBody(String hexBody) {
+    BulkMessage body = new BulkMessage();
+    body.append(HexFormat.of().parseHex(hexBody));
+    assertThatThrownBy(() -> new BulkCompression().decodeBody(body))
+        .isInstanceOf(IOException.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.orderpipe.sequencer.health;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.EjectionCause;
+import org.jspecify.annotations.Nullable;
 
 /** One sequencer's current assessment of the 12 nodes: the input of the leader's policies. */
 public interface ClusterHealth {
@@ -12,6 +13,17 @@ public interface ClusterHealth {
   EjectionCause getFault(NodeId node);
 
   StoredCheckpoint getStoredCheckpoint(NodeId node);
+
+  /** Returns the checkpoint at {@code index} if two nodes of a group hold it with equal digests. */
+  default @Nullable StoredCheckpoint findMajorityCheckpoint(Role role, long index) {
+    for (NodeId node : NodeId.getGroup(role)) {
+      StoredCheckpoint stored = getStoredCheckpoint(node);
+      if (stored.index() == index && stored.equals(getStoredCheckpoint(node.getPeer(0)))) {
+        return stored;
+      }
+    }
+    return null;
+  }
 
   default int countNodes(Role role, NodeCondition condition) {
     int nodeCount = 0;

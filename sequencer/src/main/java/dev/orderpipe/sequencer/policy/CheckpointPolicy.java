@@ -91,12 +91,12 @@ public final class CheckpointPolicy implements Policy {
   }
 
   private static @Nullable StageDigests findStableDigests(long index, ClusterHealth health) {
-    if (findMajority(Role.SEQUENCER, index, health) == null) {
+    if (health.findMajorityCheckpoint(Role.SEQUENCER, index) == null) {
       return null;
     }
-    StoredCheckpoint order = findMajority(Role.ORDER, index, health);
-    StoredCheckpoint risk = findMajority(Role.RISK, index, health);
-    StoredCheckpoint reply = findMajority(Role.REPLY, index, health);
+    StoredCheckpoint order = health.findMajorityCheckpoint(Role.ORDER, index);
+    StoredCheckpoint risk = health.findMajorityCheckpoint(Role.RISK, index);
+    StoredCheckpoint reply = health.findMajorityCheckpoint(Role.REPLY, index);
     if (order == null || risk == null || reply == null) {
       return null;
     }
@@ -106,16 +106,5 @@ public final class CheckpointPolicy implements Policy {
     return chained
         ? new StageDigests(order.outputDigest(), risk.outputDigest(), reply.outputDigest())
         : null;
-  }
-
-  private static @Nullable StoredCheckpoint findMajority(
-      Role role, long index, ClusterHealth health) {
-    for (NodeId node : NodeId.getGroup(role)) {
-      StoredCheckpoint stored = health.getStoredCheckpoint(node);
-      if (stored.index() == index && stored.equals(health.getStoredCheckpoint(node.getPeer(0)))) {
-        return stored;
-      }
-    }
-    return null;
   }
 }

@@ -17,15 +17,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts all 12 nodes on stored data directories. A sample must never be regenerated: a change of a
  * format needs a new version, and an additional sample from {@link SampleWriter}.
  */
 class DataDirectoryCompatibilityTest {
-  @Test
-  void opensFormatVersion1() throws IOException {
-    checkSample(Path.of("src/test/resources/data-format-1.zip"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void opensFormatVersion(int version) throws IOException {
+    checkSample(Path.of("src/test/resources/data-format-" + version + ".zip"));
   }
 
   @Test

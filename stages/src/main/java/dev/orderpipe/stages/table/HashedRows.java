@@ -14,17 +14,19 @@ import java.nio.IntBuffer;
 final class HashedRows {
   private static final int ROW_MASK = ROW_COUNT - 1;
   private static final int MAX_SEGMENT_SIZE = ROW_COUNT * 5 / 8;
-  private static final int MAX_INITIAL_SEGMENT_SIZE = MAX_SEGMENT_SIZE * 7 / 8;
+  private static final int MEAN_INITIAL_SEGMENT_SIZE = MAX_SEGMENT_SIZE * 3 / 4;
 
   private final Segments segments;
   private final TableSnapshot snapshot;
 
   /**
-   * Has {@code 1 << directoryDepth} elements. A segment of depth d fills a 2^-d part of it. It is
-   * off the heap, where ZGC would commit 32 MB for an array of more than 256 KB.
+   * Has {@code initialSegmentCount << directoryDepth} elements. Each split halves the part that a
+   * segment fills. It is off the heap, where ZGC would commit 32 MB for an array of more than 256
+   * KB.
    */
   private IntBuffer directory = allocateDirectory(0);
 
+  private int initialSegmentCount;
   private int directoryDepth;
 
   HashedRows(Segments segments, TableSnapshot snapshot) {
@@ -34,8 +36,9 @@ final class HashedRows {
 
   /** Starts with new segments for {@code expectedSize} keys. Must precede the other methods. */
   void reset(long expectedSize) {
-    directoryDepth = Long.SIZE - Long.numberOfLeadingZeros(expectedSize / MAX_INITIAL_SEGMENT_SIZE);
-    directory = allocateDirectory(directoryDepth);
+    initialSegmentCount = 1 + (int) (expectedSize / MEAN_INITIAL_SEGMENT_SIZE);
+    directoryDepth = 0;
+    directory = allocateDirectory(initialSegmentCount);
     for (int i = 0; i < directory.capacity(); i++) {
       directory.put(i, addSegment(directoryDepth));
     }
@@ -119,14 +122,15 @@ final class HashedRows {
 
   private void doubleDirectory() {
     IntBuffer previous = directory;
-    directory = allocateDirectory(++directoryDepth);
+    directory = allocateDirectory(2 * previous.capacity());
+    directoryDepth++;
     for (int i = 0; i < directory.capacity(); i++) {
       directory.put(i, previous.get(i / 2));
     }
   }
 
-  private static IntBuffer allocateDirectory(int depth) {
-    return ByteBuffer.allocateDirect(Integer.BYTES << depth)
+  private static IntBuffer allocateDirectory(int length) {
+    return ByteBuffer.allocateDirect(Integer.BYTES * length)
         .order(ByteOrder.nativeOrder())
         .asIntBuffer();
   }
@@ -151,8 +155,9 @@ final class HashedRows {
     return (row & ~ROW_MASK) | ((row + distance) & ROW_MASK);
   }
 
-  private static int getPrefix(long hash, int bitCount) {
-    return (int) ((hash >>> Integer.SIZE) >>> (Integer.SIZE - bitCount));
+  /** Returns the index of {@code hash} in a directory of {@code depth}. */
+  private int getPrefix(long hash, int depth) {
+    return (int) (((hash >>> Integer.SIZE) * initialSegmentCount) >>> (Integer.SIZE - depth));
   }
 
   private static long hashKey(long key) {

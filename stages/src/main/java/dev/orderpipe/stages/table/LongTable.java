@@ -96,13 +96,17 @@ public final class LongTable {
     contentHash = 0;
   }
 
-  /** Like {@link #insertRow}, but evicts nothing, so a snapshot loads in the order of memory. */
-  int loadRow(long key) {
+  /**
+   * Adds the key and values at {@code offset}. It evicts nothing, so a snapshot loads in the order
+   * of memory.
+   */
+  void loadRow(long[] source, int offset) {
+    long key = source[offset];
     int row =
         segments.isOccupied(getDirectRow(key)) ? hashedRows.findVacantRow(key) : getDirectRow(key);
-    segments.occupyRow(row, key);
+    segments.loadRow(row, source, offset);
+    contentHash += hasher.hashRow(row);
     size++;
-    return row;
   }
 
   int getDirectRow(long key) {

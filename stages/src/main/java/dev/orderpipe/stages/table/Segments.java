@@ -119,12 +119,18 @@ final class Segments {
     return getKey(row) + getValue(row, getColumnCount() - 1);
   }
 
-  /** Gives the vacant {@code row} a key, and sets its values to 0. */
+  /** Gives the empty {@code row} a key, and sets its values to 0. */
   void occupyRow(int row, long key) {
     long[] slab = getSlab(row);
     int offset = getOffset(row);
     slab[offset] = key;
     Arrays.fill(slab, offset + 1, offset + rowWidth, 0);
+    toggleOccupancy(row);
+  }
+
+  /** Gives the empty {@code row} the key and values at {@code sourceOffset}. */
+  void loadRow(int row, long[] source, int sourceOffset) {
+    System.arraycopy(source, sourceOffset, getSlab(row), getOffset(row), rowWidth);
     toggleOccupancy(row);
   }
 

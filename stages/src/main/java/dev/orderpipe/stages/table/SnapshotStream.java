@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * worker drains. It never blocks, so a slow disk makes the pool grow, up to the length of one file.
  */
 final class SnapshotStream implements AutoCloseable {
-  private static final int CHUNK_LONGS = 8192;
-  private static final int PREFERRED_QUEUED_CHUNKS = 2;
+  private static final int PREFERRED_QUEUED_CHUNKS = 4;
 
   private final FileStore store;
   private final Worker worker;
@@ -26,7 +25,8 @@ final class SnapshotStream implements AutoCloseable {
   private @Nullable Chunk currentChunk;
   private int queuedChunkCount;
 
-  // Only worker jobs use these two fields.
+  // Only worker jobs use these three fields.
+  private final PackedLongs packer = new PackedLongs();
   private @Nullable StoredFileWriter writer;
   private @Nullable IOException writeFailure;
 
@@ -41,7 +41,10 @@ final class SnapshotStream implements AutoCloseable {
     return queuedChunkCount < PREFERRED_QUEUED_CHUNKS;
   }
 
-  /** Appends the first {@code count} elements of {@code values}, which must fit a chunk. */
+  /**
+   * Appends the first {@code count} elements of {@code values}, which must fit a chunk and stay in
+   * one block.
+   */
   void writeLongs(long[] values, int count) {
     if (currentChunk != null && currentChunk.values.remaining() < count) {
       submitChunk();
@@ -86,6 +89,7 @@ final class SnapshotStream implements AutoCloseable {
   private StoredFileWriter getWriter() throws IOException {
     if (writer == null) {
       writer = store.createWriter(fileName);
+      writer.writeLong(PackedLongs.FILE_MARKER);
     }
     return writer;
   }
@@ -103,13 +107,13 @@ final class SnapshotStream implements AutoCloseable {
   }
 
   private final class Chunk implements Worker.Job {
-    final LongBuffer values = LongBuffer.allocate(CHUNK_LONGS);
+    final LongBuffer values = LongBuffer.allocate(PackedLongs.MAX_BLOCK_VALUES);
 
     @Override
     public void run() {
       try {
-        for (int i = 0; writeFailure == null && i < values.position(); i++) {
-          getWriter().writeLong(values.get(i));
+        if (writeFailure == null) {
+          packer.writeBlock(values.array(), values.position(), getWriter());
         }
       } catch (IOException e) {
         writeFailure = e;

@@ -53,22 +53,9 @@ public final class TableSet implements Agent, AutoCloseable {
     return hash;
   }
 
-  /**
-   * Replaces all rows by those of a verified snapshot file, which starts with each table's size.
-   */
+  /** Replaces all rows by those of a verified snapshot file. */
   public void readSnapshot(StoredFileReader input) throws IOException {
-    for (LongTable table : tables) {
-      table.reset(input.readLong());
-    }
-    while (input.getRemainingBytes() > 0) {
-      LongTable table = tables.get((int) input.readLong());
-      for (long rowCount = input.readLong(); rowCount > 0; rowCount--) {
-        int row = table.loadRow(input.readLong());
-        for (int column = 0; column < table.getSegments().getColumnCount(); column++) {
-          table.setValue(row, column, input.readLong());
-        }
-      }
-    }
+    new SnapshotReader(tables, input).readRows();
   }
 
   /** Starts a snapshot of the current rows, which {@link #doWork} completes. */

@@ -1,0 +1,76 @@
+package dev.orderpipe.replica;
+
+import dev.orderpipe.multicast.LinkReceiver;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.replica.snapshot.CheckpointId;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a process first loads the newest checkpoint that it found on its disk. */
+final class LocalCheckpoint {
+  private static final long WAIT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * Together they exceed the interval between announcements. The timeout counts steps, because one
+   * cycle of a cold JVM can outlast it before the socket is first polled.
+   */
+  private static final int WAIT_STEP_COUNT = 4;
+
+  private final Role stage;
+  private final ClusterView view;
+  private final LinkReceiver link;
+  private long deadlineNs;
+  private int waitStepCount;
+  private @Nullable CheckpointId checkpoint;
+
+  /** Blocking. */
+  LocalCheckpoint(ReplicaContext context, ClusterView view, LinkReceiver link) throws IOException {
+    this.view = view;
+    this.link = link;
+    stage = context.self().role();
+    checkpoint =
+        context.snapshots().listCheckpoints().stream()
+            .max(Comparator.comparingLong(CheckpointId::index))
+            .orElse(null);
+  }
+
+  /**
+   * Returns the checkpoint at most once. Without an announcement the sequencers are starting too,
+   * and will probably name it as the stable one.
+   */
+  @Nullable CheckpointId takeIfUseful(long nowNs) {
+    CheckpointId local = checkpoint;
+    if (local == null || (view.getEpoch() == 0 && !advanceTimeout(nowNs))) {
+      return null;
+    }
+    checkpoint = null;
+    return view.getEpoch() == 0 || isReplayFasterThanTransfer(local) ? local : null;
+  }
+
+  /** Returns whether the timeout has expired. */
+  private boolean advanceTimeout(long nowNs) {
+    if (nowNs >= getDeadlineNs()) {
+      deadlineNs = nowNs + WAIT_STEP_NS;
+      waitStepCount++;
+    }
+    return waitStepCount > WAIT_STEP_COUNT;
+  }
+
+  /** If batches arrive, an announcement is only queued behind them. */
+  long getDeadlineNs() {
+    return checkpoint == null || link.getHighestIndex() > 0 ? Long.MAX_VALUE : deadlineNs;
+  }
+
+  /**
+   * Consecutive snapshots of the risk stage share no files. An old one is like the state of a
+   * paused replica: its input must continue the digest chain, and two live peers can outvote it.
+   */
+  private boolean isReplayFasterThanTransfer(CheckpointId local) {
+    return stage == Role.RISK
+        && view.isAvailable()
+        && view.permitsReplayFrom(local)
+        && link.isRecent(local.index());
+  }
+}

@@ -36,8 +36,9 @@ public record NodeSettings(
    */
   public static NodeSettings createDefault(
       ClusterConfig cluster, int partition, double nodesPerCore) {
-    boolean hasFreeCores = nodesPerCore <= 0.5;
     int timerScale = selectTimerScale(cluster, nodesPerCore);
+    boolean pipelinesBursts =
+        nodesPerCore <= 0.5 || SharedCores.isApplicable(cluster, nodesPerCore);
     ResourceLimits limits = cluster.limits();
     int maxPayloadBytes = Limits.getMaxPayloadBytes(cluster.datagramBytes());
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
@@ -53,14 +54,14 @@ public record NodeSettings(
         createLogSettings(cluster).withTimerScale(timerScale),
         SequencerSettings.createDefault(
             partitionSettings,
-            hasFreeCores ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
+            pipelinesBursts ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
             nodesPerCore,
             timerScale,
             link,
             limits.checkpointIntervalRequests(),
             minFreeDiskBytes,
             cluster.endOfDay()),
-        new ReplicaSettings(link, transfer, minFreeDiskBytes, hasFreeCores),
+        new ReplicaSettings(link, transfer, minFreeDiskBytes, pipelinesBursts),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB));
   }
 

@@ -44,7 +44,7 @@ final class GradualDeleter implements AutoCloseable {
           1,
           TimeUnit.MINUTES,
           new ArrayBlockingQueue<>(MAX_QUEUED_FILES),
-          Thread.ofPlatform().name("file-deleter").daemon().factory());
+          Threads.createDaemonFactory("file-deleter"));
 
   /** Deletes {@code path} if it exists. Open handles and hard links keep the whole content. */
   void deleteFile(Path path) throws IOException {

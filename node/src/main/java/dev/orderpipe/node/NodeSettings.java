@@ -10,6 +10,7 @@ import dev.orderpipe.replica.snapshot.TransferSettings;
 import dev.orderpipe.sequencer.SequencerSettings;
 import dev.orderpipe.sequencer.state.PartitionSettings;
 import dev.orderpipe.storage.StorageSettings;
+import java.time.Duration;
 
 /** The settings of all modules. A node uses those of its role. */
 public record NodeSettings(
@@ -21,6 +22,11 @@ public record NodeSettings(
 
   /** A stage emits whole batches, so smaller ones let the stages work on a burst in parallel. */
   private static final int PIPELINED_BATCH_BYTES = 12_000;
+
+  /** A replay costs per batch, so it is slowest with these. See journal/restart-time.md. */
+  private static final int MAX_SMALL_DATAGRAM_BYTES = 1500;
+
+  private static final Duration SMALL_DATAGRAM_CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
   private static final int MAX_LINK_BATCHES = 1 << 20;
   private static final int MAX_UNSCALED_NODES_PER_CORE = 2;
@@ -50,8 +56,7 @@ public record NodeSettings(
     PartitionSettings partitionSettings =
         new PartitionSettings(
             partition, cluster.getPartitionCount(), cluster.accountCount(), limits.maxOpenOrders());
-    return new NodeSettings(
-        createLogSettings(cluster).withTimerScale(timerScale),
+    SequencerSettings sequencer =
         SequencerSettings.createDefault(
             partitionSettings,
             pipelinesBursts ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
@@ -60,7 +65,12 @@ public record NodeSettings(
             link,
             limits.checkpointIntervalRequests(),
             minFreeDiskBytes,
-            cluster.endOfDay()),
+            cluster.endOfDay());
+    return new NodeSettings(
+        createLogSettings(cluster).withTimerScale(timerScale),
+        cluster.datagramBytes() <= MAX_SMALL_DATAGRAM_BYTES
+            ? sequencer.withCheckpointInterval(SMALL_DATAGRAM_CHECKPOINT_INTERVAL)
+            : sequencer,
         new ReplicaSettings(link, transfer, minFreeDiskBytes, pipelinesBursts),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB));
   }

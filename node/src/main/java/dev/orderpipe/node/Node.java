@@ -20,9 +20,14 @@ public final class Node implements Agent {
   private final NodeService service;
   private final MessageHandler handler;
   private final SlotOccupancy occupancy;
+  private final int maxPollsPerCycle;
 
   private Node(
-      Transport transport, NodeService service, MessageHandler handler, SlotOccupancy occupancy) {
+      Transport transport,
+      NodeService service,
+      MessageHandler handler,
+      SlotOccupancy occupancy,
+      int maxPollsPerCycle) {
     this.transport = transport;
     this.service = service;
     LossProbes probes = new LossProbes(transport);
@@ -32,6 +37,7 @@ public final class Node implements Agent {
           handler.onMessage(sender, type, buffer, offset, length);
         };
     this.occupancy = occupancy;
+    this.maxPollsPerCycle = maxPollsPerCycle;
   }
 
   /** Binds the node's ports and opens its disks. Blocking. */
@@ -70,16 +76,26 @@ public final class Node implements Agent {
         transport,
         service,
         new StatusResponder(service, transport, environment.getMetrics(), identity.pid()),
-        occupancy);
+        occupancy,
+        /* maxPollsPerCycle= */ settings.sequencer().timerScale());
   }
 
   @Override
   public int doWork(long nowNs) {
-    int workCount = transport.poll(handler);
+    int workCount = pollTransport();
     workCount += service.doWork(nowNs);
     occupancy.checkContact(nowNs);
     transport.flush();
     return workCount;
+  }
+
+  /** A node that waits for its core between cycles must read more per cycle to keep up. */
+  private int pollTransport() {
+    int datagramCount = transport.poll(handler);
+    for (int i = 1; i < maxPollsPerCycle && datagramCount > 0; i++) {
+      datagramCount += transport.poll(handler);
+    }
+    return datagramCount;
   }
 
   @Override

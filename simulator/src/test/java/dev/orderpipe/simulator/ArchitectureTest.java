@@ -20,6 +20,7 @@ import dev.orderpipe.io.system.MemoryPages;
 import dev.orderpipe.io.system.NativeFunction;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import java.nio.file.NoSuchFileException;
 import java.util.Random;
 import java.util.Timer;
 import java.util.concurrent.Executor;
@@ -71,10 +72,12 @@ class ArchitectureTest {
     assertNoAccessTo("java\\..*\\.(random|randomUUID|identityHashCode)");
   }
 
+  /** Real and simulated disks report a missing file by {@link NoSuchFileException}. */
   @Test
   void protocolCodeUsesNoSocketsOrFiles() {
     assertNoDependencyOn(
-        resideInAnyPackage("java.nio.channels..", "java.nio.file..", "java.net.http"));
+        resideInAnyPackage("java.nio.channels..", "java.nio.file..", "java.net.http")
+            .and(not(belongToAnyOf(NoSuchFileException.class))));
     assertNoDependencyOn(nameMatching("java\\.net\\.\\w*Socket"));
     assertNoDependencyOn(
         nameMatching("java\\.io\\.(RandomAccess)?File(\\w+Stream|Reader|Writer)?"));

@@ -6,6 +6,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.node.slot.SlotOccupancy;
 import dev.orderpipe.node.status.StatusResponder;
 import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.transport.LossProbes;
 import dev.orderpipe.protocol.transport.MessageHandler;
@@ -54,6 +55,9 @@ public final class Node implements Agent {
     TransportSettings transportSettings = identity.cluster().getTransportSettings(node.partition());
     Transport transport =
         Transport.forNode(environment, socket, transportSettings, node.id(), identity.nodeKey());
+    if (node.id().role() == Role.SEQUENCER || node.id().role() == Role.REPLY) {
+      transport.deriveGatewayKeys(identity.cluster().gatewayCount());
+    }
     SlotOccupancy occupancy =
         SlotOccupancy.open(
             identity.cluster().clusterId(),

@@ -122,6 +122,11 @@ public final class SlotChannel {
     output.accept(target, encodeMessage(principal, message));
   }
 
+  /** Signs a table for {@code principal} without sending it, which caches that client's key. */
+  void prepareTableUpdate(int principal) {
+    encodeMessage(principal, new TableUpdate(getTable()));
+  }
+
   /** Reacts to an authentic envelope whose table version differs from the local one. */
   void exchangeTable(int peer, int peerVersion, InetSocketAddress address, long nowNs) {
     boolean peerIsNewer = peerVersion > directory.getVersion();
@@ -130,7 +135,8 @@ public final class SlotChannel {
         requestTableAsGateway(peer, address, nowNs);
       }
     } else if (nowNs >= nextExchangeNs[peer]
-        && (peerIsNewer || (identity.isNode() && !isGateway(peer)))) {
+        && !isGateway(peer)
+        && (peerIsNewer || identity.isNode())) {
       nextExchangeNs[peer] = nowNs + EXCHANGE_INTERVAL_NS;
       sendMessage(
           peerIsNewer ? new TableRequest(directory.getVersion()) : new TableUpdate(getTable()),

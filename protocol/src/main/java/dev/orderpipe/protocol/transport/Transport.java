@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
  */
 public final class Transport {
   private final SlotChannel slotChannel;
+  private final PeerTags tags;
   private final DatagramVerifier verifier;
   private final Inbox inbox;
   private final Outboxes outboxes;
@@ -28,7 +29,7 @@ public final class Transport {
     NodeDirectory directory = identity.directory();
     slotChannel =
         new SlotChannel((target, data) -> socket.send(target, data, 0, data.length), identity);
-    PeerTags tags = new PeerTags(environment, identity);
+    tags = new PeerTags(environment, identity);
     verifier = new DatagramVerifier(identity, tags, directory, new OverflowFilter(socket));
     inbox = new Inbox(environment, socket, identity, verifier, slotChannel);
     outboxes = new Outboxes(socket, identity, tags, directory, environment.getMetrics());
@@ -64,6 +65,17 @@ public final class Transport {
             bootId,
             clientKey);
     return new Transport(environment, socket, identity);
+  }
+
+  /**
+   * Derives the keys of the gateways 1 to {@code gatewayCount} in advance. All are first needed at
+   * once, which would stall a saturated one-core machine for over 500 ms. Nodes only.
+   */
+  public void deriveGatewayKeys(int gatewayCount) {
+    for (int gatewayId = 1; gatewayId <= gatewayCount; gatewayId++) {
+      tags.getTags(Endpoints.ofClient(gatewayId));
+      slotChannel.prepareTableUpdate(gatewayId);
+    }
   }
 
   /** Delivers the messages of a bounded number of datagrams, and returns that number. */

@@ -87,6 +87,16 @@ class SlotChannelTest {
   }
 
   @Test
+  void nodeRequestsNoTableFromAGateway() {
+    TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
+    gateway.transport.getSlotChannel().adoptTable(TABLE);
+    risk.transport.deriveGatewayKeys(/* gatewayCount= */ 1);
+
+    assertThat(risk.receive(gateway.createDatagram(RISK, TYPE))).hasSize(1);
+    assertThat(risk.flushDatagrams()).isEmpty();
+  }
+
+  @Test
   void clientFindsTheTableBySearching() {
     TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
     channel.adoptTable(TABLE);

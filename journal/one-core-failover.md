@@ -1,5 +1,9 @@
 # Failover on one-core machines
 
+A failover may delay a request by at most 1 s, and must refuse none. [Faults in a fleet](../docs/fleet-faults.md) has the
+current figures. All machines were VMs on shared hosts, whose speeds differ by up to a factor of two, with a tunnelled
+network that runs on the VM's own core. Each figure is one run unless it lists more.
+
 ## 100 machines
 
 A rehearsal with 324 nodes had the large run's load per machine. It passed its check, and showed two problems:
@@ -98,10 +102,112 @@ Run B and further seeds led to these changes, which were not measured one by one
 After run C, two seeds left a node ejected for loss in an idle cluster. Another suspect took all of the leader's probes,
 and probes from the node's own slot cannot clear it. Every sequencer now probes an ejected node, on a separate timer.
 
-299 of seeds 1 to 300 then passed. **Seed 25 fails**, with a delay of 1,074 ms and 5 refusals. It has 200 gateways, one
-lossy machine, and the other two fail 2.4 s apart. The lossy follower took 0.3 s to join the first new view, probably
-behind the first second of loss probes. An earlier build failed seed 162 instead, where a lossy leader handed over to a
-member that was warming up. That remains possible.
+299 of seeds 1 to 300 then passed. Seed 25 failed, with a delay of 1,074 ms and 5 refusals: its lossy follower took 0.3 s
+to join the new view. An earlier build failed seed 162 instead, where a lossy leader handed over to a member that was
+warming up.
 
-Not tried: a second socket that gives node messages priority over those of clients, and only the C1 compiler. Slow first
-packets occur only in clusters of hundreds of machines, so their part in the large run is still unknown.
+## Margin below 1 s
+
+Any change shifts a seed's schedule, so the rest was judged by the distribution of each seed's longest delay.
+
+### Two limits
+
+**Datagrams.** A slowed machine handles 5,000 per second. At 1,600 requests/s the leader's machine needs 3,200 for requests
+and replies. Counted from the timers, 100 rounds per second, their heartbeats and the reports add about 6,800. Loss
+probes add up to 4,800 on a suspect's machine, and the retries of 200 stalled gateways 2,400 on every machine.
+
+**Consecutive losses.** With fewer datagrams, the longest delays clustered at 280, 530 and 780 ms, which are multiples
+of the retry budget's 250 ms. A retry needs up to three datagrams, so at 1% loss it fails 3% of the time, and some session
+fails several times in a row. The budget that had ended the collapse now set the tail. Retries had to become more
+frequent, and therefore cheaper: [each repairs only the likely loss](../docs/client-library.md).
+
+### Simulation
+
+Before these changes, 14 of 2,000 seeds failed, and the longest delays had a median of 440 ms and a maximum of 1,289.
+After them none failed, and all stayed under 800 ms.
+
+Each row lacks one change. The first two and the last ran seeds 1 to 800, and the others 1 to 400. All passed.
+
+| Longest delay of a seed, ms | Median | p90 | p99 | Maximum | Mean p50 of all requests |
+|---|--:|--:|--:|--:|--:|
+| All changes | 229 | 363 | 470 | 580 | 18 |
+| Without selective retries every 83 ms | 333 | 514 | 671 | 799 | 19 |
+| Without a quarter of the loss probes | 287 | 447 | 712 | 781 | 23 |
+| Without omitting link heartbeats in a steady stream | 247 | 380 | 491 | 660 | 21 |
+| Without reports every 50 ms in a slow stream | 242 | 374 | 497 | 657 | 16 |
+| Without rounds of 30 to 40 ms after a failover | 239 | 369 | 542 | 721 | 15 |
+| Without a log status every 20 ms instead of 5 | 236 | 359 | 478 | 773 | 19 |
+| Without keeping a lossy leader while its successor warms up | 235 | 371 | 468 | 526 | 19 |
+| **Without repeating a view's first status to silent sessions** | 237 | 346 | 467 | 512 | 18 |
+
+The repeated status gained nothing and was removed. The rule for a lossy leader gains nothing here either. It stays,
+because the model has no interpreter, and run A shows what a cold leader costs.
+
+A second socket for node messages was not built. Its cheap equivalent, reading 256 datagrams per cycle instead of 64,
+had no gain before the selective retries: a median of 312 against 323 ms in 160 seeds.
+
+Fewer probes exposed a defect in 2 or 3 of 160 seeds. A gateway knew of the availability only through one member, whose
+first status after a restart then made it refuse requests. A positive status now replaces the other members' older ones.
+
+### Real machines
+
+Eight clusters of three one-core VMs ran side by side, each with 1,555 requests/s from 100 gateways and 1% loss on the
+servers. Each machine was paused, killed and restarted as soon as the previous one's nodes were readmitted. So from the
+third failure on, both survivors had just started. Each figure is one cluster. No request was refused.
+
+| Servers | Failures | p50, ms | p99, ms | Maximum, ms | Sequencer's restart, s |
+|---|--:|---|---|---|---|
+| Start | 12 | 52; 38 | 261; 212 | 610; 810 | 16 to 33 |
+| Fewer loss probes and link heartbeats | 6 | 34 | 199 | 611 | 19 to 26 |
+| Also longer rounds, statuses and reports | 15 | 27; 26 | 182; 217 | 590; 593 | 10 to 27 |
+| Fewer loss probes and link heartbeats, C1 only | 3 | 21 | 92 | 398 | 12 to 22 |
+| All, C1 only | 13 | 17; 16 | 67; 104 | 335; 463 | 7 to 21 |
+| **The same, with the gateways' selective retries** | Not counted | 20; 17 | 117; 85 | 285; 296 | |
+| The same, without the longer reports | Not counted | 18; 22 | 86; 115 | 334; 374 | |
+
+The runs took 154 s, and those of the last two rows 114 s. With both compilers, a restarted machine had no idle time for
+15 to over 35 s, and C2 took up to half of the core. With C1 alone it was idle again within 6 s of its readmission.
+
+The price is capacity. With 12 gateways and the same loss, two clusters with C1 began to refuse at 75,000 requests/s, and
+decided 68,000 to 82,000 of 100,000. Two with C2 decided 81,000 to 86,000, and all. A promise outranks that fifth, so one
+core gets C1 only. Two cores keep C2.
+
+An earlier round tried C1 at nice 0 with C2 at nice 15, and a fixed round interval of 20 ms. The maxima were 407 to 832 ms,
+against 562 without either. That round's check is incomplete, because the script stopped the servers too early. It also
+once paused a machine while another's order replica was still catching up, which correctly caused refusals.
+
+Not tried: C1 only for sequencers, a lower priority for recovering replicas, and more warm-up of the leader's code.
+In the logs that were read, a cold member took 30 to 70 ms from its vote to the active view.
+
+Larger machines are unaffected. On one 8-core machine at 100,000 requests/s, alternating the builds, the median longest
+delay was 50 ms before and after for a killed leader (nine runs each), and 90 and 92 ms for a paused one (three each).
+
+## Four runs on 100 machines
+
+27 partitions find a slower machine than eight do. Each run checked 9,030,000 answers, and none was wrong.
+[The manual](../docs/fleet-faults.md) has the last run's schedule. The first run's was up to 14 s tighter, and the second
+destroyed no machine.
+
+| Run | Event | Delay, ms | Refused | Change |
+|--:|---|--:|--:|---|
+| 1 | A fault at a fixed time hit a partition whose previous machine needed 28 s to restart, so it had no majority | 15,786 | About 17,400 | Longer gaps in the schedule |
+| 1 | At a partition's first refill, a reply replica was silent for over 500 ms | 1,009 | A few | The table is stored at normal priority, and repeated every 200 ms instead of 20 |
+| 2 | One of two survivors lost 20 to 57% of its time to its host, and paused for over 500 ms | 2,049 | 67 | None: it is a second faulty machine |
+| 2 | A machine that was 8% idle as a follower became the leader. It applied entries 330 ms after its follower | 1,281 | 0 | C1 at normal priority, and up to 256 datagrams per cycle. Not measured one by one |
+| 3 | The first refill again, in two of 13 partitions | 952 | 3 | See below |
+| 4 | A spare with five nodes was saturated, and the next fault came before three of them had caught up | 12,410 | 50,238 | None |
+
+The starved writer was a wrong guess, or not the whole cause. A node whose table was older than a gateway's asked that
+gateway for it, although gateways never answer. Each such request derived two keys, so a reply replica that was a moment
+late derived 200 in its interpreter. The first replies after a start derived keys in the same way. Nodes no longer ask
+gateways, and derive all gateways' keys when they start. In run 4 no refill made a partition unavailable.
+
+A node's first checkpoint links dozens of lambdas, which delayed requests by 100 ms even on a fast idle core. The class data
+archive's training now includes checkpoints. That was not measured alone.
+
+Open:
+
+- The saturated spare's nodes caught up only when their partitions had stopped. Nothing slows a partition down, or moves a
+  slot again, for a new occupant that cannot keep up.
+- On the slowest machines a restarted sequencer's handshake took 11 s, probably behind the backlog in its socket.
+- Under general loss, nodes are still ejected for loss just after a peer's readmission, about 100 times in run 1.

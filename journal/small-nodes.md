@@ -34,7 +34,7 @@ core while interpreted, so their compilers never run.
 | C1 only | 31%, 30% | About 20 s |
 
 C1 alone also saves 13 MB per node, but stays a third slower for good. Late C2 keeps the code in its slow,
-profiling form. The compilers now run at nice 5; see [the failover runs](one-core-failover.md#delays-of-seconds-on-one-core).
+profiling form. Two cores now compile at nice 5, and one core gets C1 only; see [the failover runs](one-core-failover.md#delays-of-seconds-on-one-core).
 
 ## Spinning
 

@@ -43,23 +43,79 @@ suffice. It was not adopted: one run gained no step of the table, and a lagging 
 A relay tier was not built. With 20 gateways instead of 200, one partition's p50 halves, but it still holds only
 150,000/s under 200 ms. So at the limit the cost is per request, and a relay would not raise it.
 
+## One partition at its limit
+
+The leader's machine saturates first. At 150,000 requests/s it spent 38% of its time in the kernel and the tunnel, 26% in
+Java, 14% in Zstandard and 6% on the index files, and was idle for 11%. The largest Java entry was the risk tables' cache misses, at 4%.
+The host also steals 10 to 15% from a machine that is nearly saturated.
+
+Two sets of three machines ran side by side, with steps of 10 s. A cell is the highest step, in thousands of requests/s, in which
+the median second had a p99 under 200 ms and nothing was refused. Repeated runs differ by up to 20%.
+
+| Change | Set 1 | Set 2 | Adopted |
+|---|--:|--:|---|
+| None (from sampled seconds; set 2 with huge pages) | 175 | 150 | |
+| Stage replicas at nice 5, and 512 datagrams per poll | 170 | | No: the replicas were ejected for lag again and again |
+| Zstandard level -1, and 512 datagrams per poll | | 155 | No: a quarter more bytes cost what the level saved |
+| **Full request datagrams**; from here on the fastest machine of set 2 leads | | 220 | Yes |
+| That, with 512 datagrams per poll, rounds of up to 20 ms and 400 KiB, 8,192 records per cycle, and blocks of 7 datagrams | 260, the last step | | No, see below |
+| **Full request datagrams and skipped late copies** (set 1 with 512 datagrams per poll) | 240 | 200 | Yes |
+| That, with 512 datagrams per poll and the longer rounds | 200 | 185 | No |
+
+**Full request datagrams.** In overload the leader received 21,000 to 26,000 datagrams per second, although a T of 100 ms allows
+2,000. A gateway sends early when its backlog would fill a datagram. But it sent only the oldest batch, which spans 5 ms, and
+restarted T. So a session that had once fallen behind sent a small datagram every 5 ms, and kept the leader slow. It now fills the
+datagram, and the leader's machine receives 6,000 to 8,000 per second in overload.
+
+**Skipped late copies.** A receiver used to decompress all three copies of a block. A summary of the block's headers now lets it skip
+two. The order replica's thread fell from about 28% to 24% of a core at 220,000/s, which is below the resolution of the table.
+
+The run with 260,000/s had a quiet host. To separate that from the settings, 16 partitions ran independently twice, and half of them
+had the larger poll and cycle in the second run. The median change was 0 with them and 0 without. Larger blocks saved about 2% of a core,
+but lose more batches with each datagram.
+
+### Withholding the redundant copies
+
+Each machine sends every batch to the two other machines, which have computed it too. `benchmarks/withheld-copies.patch`, for commit
+`cdb913e`, sends batches only to the sender's own slot under load, uncompressed, and marks to all three.
+
+| Without the two adopted changes | Set 1 | Set 2 | A follower's machine sends |
+|---|--:|--:|--:|
+| Every copy | 175 | 150 | 15 MB/s |
+| Withheld copies (set 2 with the longer rounds) | 250 | 200 | 2 MB/s |
+| Withheld copies (set 1 with huge pages, set 2 with nice 5) | 325 | 200 | 2 MB/s |
+
+This was the largest gain, and was rejected. The design requires that every replica sends its output to every receiver, because that is
+why a crash causes no pause. With the patch, a crash stops the rest of its slot for 100 ms, so a second failure before the ejection would pause
+the partition. The patch was only benchmarked, and has not passed the fault tests.
+
 ## Why 16 partitions are not 16 times one
 
 One partition is 6% of the requests, so the slowest partition sets the p99 of all. Two effects select it:
 
-- The busiest of 16 partitions decided 22% more requests than the mean.
-- Four runs of one partition, on different machines, held between 125,000 and 200,000/s.
+- The busiest of 16 partitions gets about 20% more requests than the mean. Each run hashes 16 accounts with 7% of a partition's load
+  each to random partitions, so this varies with the seed.
+- Sixteen independent partitions on the same 48 machines held between 165,000 and 300,000/s, with medians of 230,000 and 210,000.
 
-The slowest of those machines with the busiest partition gives 125,000 / 1.22, which is the 100,000/s per partition
-that was measured. The mean CPU use of a server at that rate is the same with 1 and with 16 partitions, 1.3 to
-1.4 cores.
+So the roofline is 1 / 1.2 = 0.83 of linear on identical machines, and 165 / 230 = 0.72 on these with even traffic. If the busiest
+partition is also the slowest, it is 0.60. One run measured 0.52, and another less than 0.57. In both, two leaders' machines were saturated at
+the first step that failed, with 15 to 18% of their time stolen. 32 partitions reached 0.69, so the draw matters more than the count.
 
-So with this traffic the roofline is 1 / 1.22 = 0.82 of linear even on identical machines, against a target of 0.8 and
-0.73 measured. A slowest machine at 125,000/s, against the median of 137,500, lowers it to 0.75. The steps of the
-measurement are coarse too: the next one, 125,000/s per partition, would be 0.91. The attempts were the longer T and the
-lower priority above. What remains is the balance, and not the cost per partition.
+| 16 partitions on the same machines | Held at a p99 of 200 ms | Most decided |
+|---|--:|--:|
+| Before the two adopted changes | 1,760,000 | 2,460,000 of 2,880,000 offered |
+| After | 1,920,000, and less in a second run | 3,470,000 and 3,450,000 of 4,000,000 |
 
-Not tried: handing leadership to the fastest of the three machines, and placing accounts by their load.
+The wrong guess was that a faster partition would improve the ratio. An earlier table had 0.73, from 1,600,000/s and four single runs with
+a median of 137,500/s. The median partition has gained far more since than the worst of 16.
+
+Three more runs do not count, because of the measuring script. It ended the check of one run with 16 partitions and of one with 32 too early,
+when 14 and 2 of their 16 shares had passed. In the third, new nodes met a surviving machine of the previous cluster with the same keys.
+
+| Not built | Assessment |
+|---|---|
+| Handing leadership to the fastest of the three machines | The most promising: the followers of a saturated leader are often a quarter idle. But speeds change within minutes, and a view change near the limit caused seconds of refusals |
+| Placing accounts by their load | It needs accounts to move between partitions |
 
 ## Load from several machines
 

@@ -52,3 +52,8 @@ A polling thread used to spin if it had two cores. On a 2-core gateway machine t
 
 These runs still had the lowered compiler priority. Connected gateways are not free: 100 idle ones raise a
 sequencer to 3 or 4% of a core. A node does not return memory after load.
+
+The measurement was repeated with only the C1 compiler and the slower timers; [Deployment](../docs/deployment.md#sizing) has it.
+The p99 at 30,000 requests/s rose to 339 ms. Idle sequencers took 1.6, 2.1 and 2.7% of a core on three machines, and 1.8 to 3.0%
+after the load. Their profile is flat, with 55% in Java and 36% in the kernel. The machines differed from those above, so the compiler's
+part in this is not known.

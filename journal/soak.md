@@ -72,7 +72,18 @@ loop, log write time, cache misses and reclaimed pages.
 minutes had the slowest log writes, and one of them the most steal. A single run cannot show that the changes caused the gain.
 
 Three roles are flat. The order replicas grew by 35 MiB from minute 2, of which 21 are heap, against 83 MiB before. The
-suspect is the snapshot cleanup, whose garbage per minute is proportional to the file count. That was not verified.
+suspect is the snapshot cleanup, whose garbage per minute is proportional to the file count. A loop over a store with
+700 files, as at the end of that run, then counted the bytes that each operation allocates. Each runs every 5 to 10 s.
+
+| Code | Cleanup | Check of the stable snapshot | Commit of a snapshot |
+|---|--:|--:|--:|
+| Before | 1,614 KB | 900 KB | 849 KB |
+| Files keyed by their hash instead of its text, and listings by `File.list` with a prefix | 603 KB | 243 KB | 155 KB |
+| **The same with `Files.list`, and no listing to find one file** | 976 KB | 158 KB | 155 KB |
+
+The first row is 20 to 30 MB a minute, which matches the growth of the heap. The second was a mistake: `File.list` ends
+silently at a read error, and a cleanup deletes the files of a manifest that it does not see. The third removes 62% of the
+garbage. The rest is still proportional to the file count, and the 15-minute run was not repeated for this change.
 
 ## Idle nodes on 8 cores
 
@@ -87,11 +98,22 @@ The limits are 150 MB and 2% of a core. In the fourth minute after `up`, RSS and
 In the first minute the leader took 1.6 to 2.0%, because the compilers were still working. The machine was
 busy; on an idle one each wake-up costs more, and 2 to 4% had been seen.
 
-Sequencers and order replicas still miss the limit by RSS. The JVM's files, class data, code and native heap
-take about 90 MB, and the warm-up leaves about 80 bytes per request in the ring and the index.
+Sequencers and order replicas still missed the limit by RSS. The JVM's files, class data, code and native heap
+take about 90 MB, and the warm-up left about 80 bytes per request in the ring and the index.
 
-| Option, not built | Reason |
+Two options had been rejected on a guess, and both were then built. In this table, MB are 10^6 bytes:
+
+| Change | Warm-up requests | Sequencers | Order replicas |
+|---|--:|---|---|
+| None; with native memory tracking | 404,000 | 170-177 | 159-163 |
+| After 30 s without a batch, a ring releases what the stable checkpoint covers | 618,000 | 130-133 | 152-156 |
+| **That, and a warm-up at 50,000/s instead of 100,000/s**, on another machine | 319,000 | 134-139 | 146-148 |
+
+| Objection | Finding |
 |---|---|
-| Release the ring after some silence | The first second of load would fault it in again, at up to 0.5 ms per 128 KiB. A replica that restarts meanwhile could not catch up from the ring |
-| A shorter warm-up | It leaves the request path uncompiled |
-| The serial collector | Its pauses under load are 30 to 40 ms |
+| A replica that restarts could not catch up from a released ring | It starts from the stable checkpoint, and the later batches stay. Only a replica that missed that checkpoint needs a transfer |
+| The first second of load would fault the ring in again | A worker does that, as for a new ring. After four idle minutes, 10 s at 400,000/s had a p99 of 11.0 ms |
+| A shorter warm-up leaves the request path uncompiled | In eight alternating pairs, the p99 of the first 10 s at 400,000/s had a median of 12.5 ms before and 10.9 ms after. The worst runs were 23 and 71 ms, in minutes with a busy host. The builds differed in other commits too |
+
+The serial collector remains rejected, because its pauses under load are 30 to 40 ms. An order replica's recent index
+entries, 36 bytes per request up to 108 MiB, are state, and stay resident after real load.

@@ -71,7 +71,7 @@ datagram, and the leader's machine receives 6,000 to 8,000 per second in overloa
 two. The order replica's thread fell from about 28% to 24% of a core at 220,000/s, which is below the resolution of the table.
 
 The run with 260,000/s had a quiet host. To separate that from the settings, 16 partitions ran independently twice, and half of them
-had the larger poll and cycle in the second run. The median change was 0 with them and 0 without. Larger blocks saved about 2% of a core,
+had the larger poll and cycle in the second run. The median change was 0 with them and -7,500/s without. Larger blocks saved about 2% of a core,
 but lose more batches with each datagram.
 
 ### Withholding the redundant copies

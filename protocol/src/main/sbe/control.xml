@@ -141,6 +141,9 @@
     <field name="orderCheckpointIndex" id="12" type="int64"/>
     <field name="orderCheckpointInputDigest" id="13" type="int64"/>
     <field name="orderCheckpointOutputDigest" id="14" type="int64"/>
+    <!-- The fallback that this member announced before the current one, or the initial state. -->
+    <field name="formerFallbackIndex" id="15" type="int64"/>
+    <field name="formerFallbackDigests" id="16" type="StageDigests"/>
   </sbe:message>
 
   <!-- Sequencer to the other sequencers. checkpointIndex is its newest snapshot on disk. Bit i of

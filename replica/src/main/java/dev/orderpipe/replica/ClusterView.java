@@ -23,6 +23,8 @@ final class ClusterView {
   private CheckpointId orderCheckpoint = CheckpointId.INITIAL;
   private long fallbackIndex;
   private long fallbackDigest;
+  private long formerFallbackIndex;
+  private long formerFallbackDigest;
 
   ClusterView(Role stage) {
     stageIndex = Role.STAGES.indexOf(stage);
@@ -41,6 +43,8 @@ final class ClusterView {
     epoch = state.epoch();
     fallbackIndex = state.fallbackIndex();
     fallbackDigest = state.fallbackDigests(stageIndex);
+    formerFallbackIndex = state.formerFallbackIndex();
+    formerFallbackDigest = state.formerFallbackDigests(stageIndex);
     if (state.stableIndex() != stableCheckpoint.index()) {
       long inputDigest =
           stageIndex == 0 ? state.stableLogDigest() : state.stableDigests(stageIndex - 1);
@@ -104,14 +108,14 @@ final class ClusterView {
         : stableCheckpoint;
   }
 
-  /**
-   * Returns whether {@code checkpoint} is stable, or older and not contradicted by the fallback.
-   */
+  /** Returns whether {@code checkpoint} is the stable one, or one of its two predecessors. */
   boolean permitsReplayFrom(CheckpointId checkpoint) {
-    return checkpoint.equals(stableCheckpoint)
-        || (checkpoint.index() < stableCheckpoint.index()
-            && (checkpoint.index() != fallbackIndex
-                || checkpoint.outputDigest() == fallbackDigest));
+    long index = checkpoint.index();
+    long digest = checkpoint.outputDigest();
+    boolean wasStable =
+        (index == fallbackIndex && digest == fallbackDigest)
+            || (index == formerFallbackIndex && digest == formerFallbackDigest);
+    return checkpoint.equals(stableCheckpoint) || (wasStable && index < stableCheckpoint.index());
   }
 
   Retention createRetention() {

@@ -63,10 +63,7 @@ final class LocalCheckpoint {
     return checkpoint == null || link.getHighestIndex() > 0 ? Long.MAX_VALUE : deadlineNs;
   }
 
-  /**
-   * Consecutive snapshots of the risk stage share no files. An old one is like the state of a
-   * paused replica: its input must continue the digest chain, and two live peers can outvote it.
-   */
+  /** Consecutive snapshots of the risk stage share no files. */
   private boolean isReplayFasterThanTransfer(CheckpointId local) {
     return stage == Role.RISK
         && view.isAvailable()

@@ -119,21 +119,18 @@ final class CheckpointSelectionTest {
   }
 
   @Test
-  void miscomputedLocalCheckpointIsDiscardedOnceItIsOutvoted() {
+  void miscomputedLocalCheckpointIsNeverLoaded() {
     risk.machine.corruptSum();
-    long miscomputedIndex = pipeline.sequencer.appendCheckpoint();
+    pipeline.sequencer.appendCheckpoint();
     pipeline.sendBatches(30);
     risk.crash();
     pipeline.createStableCheckpoint();
     long stableIndex = pipeline.createStableCheckpoint();
     startRiskReplicaWithKnownRings();
-    pipeline.sendBatches(30);
-    pipeline.sequencer.declareDiverged(risk.id);
-    pipeline.sendBatchesUntil(() -> risk.loadedIndexes.size() == 2);
     risk.stageDigests.keySet().removeIf(sequence -> sequence <= stableIndex);
 
     pipeline.assertConverges();
-    assertThat(risk.loadedIndexes).containsExactly(miscomputedIndex, stableIndex);
+    assertThat(risk.loadedIndexes).containsExactly(stableIndex);
   }
 
   /** As under load, the order replicas' marks arrive before the first announcement. */

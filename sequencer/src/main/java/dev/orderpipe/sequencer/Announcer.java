@@ -14,6 +14,7 @@ import dev.orderpipe.sequencer.health.ClusterMonitor;
 import dev.orderpipe.sequencer.health.StoredCheckpoint;
 import dev.orderpipe.sequencer.state.SequencerState;
 import dev.orderpipe.sequencer.state.StableCheckpoint;
+import dev.orderpipe.sequencer.state.StageDigests;
 import java.util.Objects;
 
 /** Encodes and sends a member's periodic messages to the other nodes. */
@@ -34,6 +35,8 @@ final class Announcer {
   private final ReplicatedLog log;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
+  private StableCheckpoint fallback = StableCheckpoint.INITIAL;
+  private StableCheckpoint formerFallback = StableCheckpoint.INITIAL;
 
   Announcer(
       NodeId self,
@@ -66,7 +69,7 @@ final class Announcer {
 
   void sendClusterState(boolean available) {
     StableCheckpoint stable = committed.getStableCheckpoint();
-    StableCheckpoint fallback = committed.getFallbackCheckpoint();
+    encodeFallbacks();
     StoredCheckpoint order =
         Objects.requireNonNullElse(
             monitor.findMajorityCheckpoint(Role.ORDER, committed.getCheckpointIndex()),
@@ -80,9 +83,6 @@ final class Announcer {
         .stableLogDigest(stable.logDigest())
         .putStableDigests(
             stable.digests().order(), stable.digests().risk(), stable.digests().reply())
-        .fallbackIndex(fallback.index())
-        .putFallbackDigests(
-            fallback.digests().order(), fallback.digests().risk(), fallback.digests().reply())
         .orderCheckpointIndex(order.index())
         .orderCheckpointInputDigest(order.inputDigest())
         .orderCheckpointOutputDigest(order.outputDigest());
@@ -94,6 +94,21 @@ final class Announcer {
     for (Role stage : Role.STAGES) {
       sendToGroup(stage, ClusterStateEncoder.TEMPLATE_ID, stateMessage);
     }
+  }
+
+  private void encodeFallbacks() {
+    if (committed.getFallbackCheckpoint().index() != fallback.index()) {
+      formerFallback = fallback;
+    }
+    fallback = committed.getFallbackCheckpoint();
+    StageDigests digests = fallback.digests();
+    StageDigests formerDigests = formerFallback.digests();
+    clusterState
+        .fallbackIndex(fallback.index())
+        .putFallbackDigests(digests.order(), digests.risk(), digests.reply())
+        .formerFallbackIndex(formerFallback.index())
+        .putFormerFallbackDigests(
+            formerDigests.order(), formerDigests.risk(), formerDigests.reply());
   }
 
   void sendCongestion() {

@@ -5,7 +5,8 @@ import java.nio.ByteBuffer;
 /** A checkpoint that two nodes of every group have stored with equal digests. */
 public record StableCheckpoint(long index, long logDigest, StageDigests digests) {
   /** The empty state before the first batch, which needs no files. */
-  static final StableCheckpoint INITIAL = new StableCheckpoint(0, 0, new StageDigests(0, 0, 0));
+  public static final StableCheckpoint INITIAL =
+      new StableCheckpoint(0, 0, new StageDigests(0, 0, 0));
 
   static StableCheckpoint readFrom(ByteBuffer input) {
     return new StableCheckpoint(

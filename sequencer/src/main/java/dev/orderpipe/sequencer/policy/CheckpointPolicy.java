@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues one checkpoint at a time, and declares it stable once two nodes of each group hold it. */
 public final class CheckpointPolicy implements Policy {
-  /** A checkpoint that too many replicas skipped or lost is superseded after this time. */
-  private static final long STABILITY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+  /**
+   * A checkpoint that too many replicas skipped or lost is superseded after this time. It must
+   * exceed the duration of a large snapshot, because a replica that still writes skips the next.
+   */
+  private static final long STABILITY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
 
   /** The time in which an empty replica can report that it loads a new stable checkpoint. */
   private static final long REQUEST_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);

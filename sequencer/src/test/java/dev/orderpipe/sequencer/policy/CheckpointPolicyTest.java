@@ -69,10 +69,20 @@ class CheckpointPolicyTest {
   }
 
   @Test
+  void waitsForTheSnapshotOfALargeState() {
+    long index = issueCheckpoint();
+    assertThat(runner.runForMillis(6000)).isEmpty();
+    storeOnMajorities(index);
+
+    assertThat(runner.runForMillis(10))
+        .containsExactly(new CheckpointStable(index, new StageDigests(2, 3, 4)));
+  }
+
+  @Test
   void supersedesUnstableCheckpointWithBackoff() {
     issueCheckpoint();
 
-    for (long timeoutMillis : new long[] {4000, 8000, 16_000}) {
+    for (long timeoutMillis : new long[] {8000, 16_000, 32_000}) {
       assertThat(runner.runForMillis(timeoutMillis - 10)).isEmpty();
       assertThat(runner.runForMillis(10)).containsExactly(new Checkpoint());
     }

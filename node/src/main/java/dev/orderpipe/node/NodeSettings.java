@@ -42,9 +42,8 @@ public record NodeSettings(
    */
   public static NodeSettings createDefault(
       ClusterConfig cluster, int partition, double nodesPerCore) {
+    boolean hasFreeCores = nodesPerCore <= 0.5;
     int timerScale = selectTimerScale(cluster, nodesPerCore);
-    boolean pipelinesBursts =
-        nodesPerCore <= 0.5 || SharedCores.isApplicable(cluster, nodesPerCore);
     ResourceLimits limits = cluster.limits();
     int maxPayloadBytes = Limits.getMaxPayloadBytes(cluster.datagramBytes());
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
@@ -59,7 +58,7 @@ public record NodeSettings(
     SequencerSettings sequencer =
         SequencerSettings.createDefault(
             partitionSettings,
-            pipelinesBursts ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
+            hasFreeCores ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
             nodesPerCore,
             timerScale,
             link,
@@ -71,7 +70,7 @@ public record NodeSettings(
         cluster.datagramBytes() <= MAX_SMALL_DATAGRAM_BYTES
             ? sequencer.withCheckpointInterval(SMALL_DATAGRAM_CHECKPOINT_INTERVAL)
             : sequencer,
-        new ReplicaSettings(link, transfer, minFreeDiskBytes, pipelinesBursts),
+        new ReplicaSettings(link, transfer, minFreeDiskBytes, hasFreeCores),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB));
   }
 

@@ -14,7 +14,6 @@ import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
-import dev.orderpipe.node.SharedCores;
 import dev.orderpipe.node.slot.FencedException;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
@@ -31,9 +30,6 @@ import org.slf4j.LoggerFactory;
 /** Runs one node in this process. A node has no shutdown procedure: every exit is a crash. */
 public final class NodeRunner {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
-
-  /** Read before a thread is pinned, which changes the JVM's answer. */
-  private final int coreCount = Runtime.getRuntime().availableProcessors();
 
   private final Cluster cluster;
   private final NodeConfig node;
@@ -69,9 +65,6 @@ public final class NodeRunner {
               node.id().role(),
               cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
         }
-        if (SharedCores.isApplicable(cluster.config(), getNodesPerCore())) {
-          environment.pinThreads(SharedCores.getCoreIndex(node.id()));
-        }
         cluster.syncConfiguration();
         environment.run(
             openNode(identity, environment, addArchive(storage.getDisks()), injectFaults));
@@ -103,15 +96,14 @@ public final class NodeRunner {
     return node.generation() > 0 ? Math.max(count, Role.ALL.size()) : count;
   }
 
-  private double getNodesPerCore() {
-    return (double) countLocalNodes() / coreCount;
-  }
-
   private Node openNode(
       NodeIdentity identity, Environment environment, NodeDisks disks, boolean injectFaults)
       throws IOException {
     NodeSettings settings =
-        NodeSettings.createDefault(cluster.config(), node.partition(), getNodesPerCore());
+        NodeSettings.createDefault(
+            cluster.config(),
+            node.partition(),
+            (double) countLocalNodes() / Runtime.getRuntime().availableProcessors());
     if (!injectFaults) {
       return Node.open(identity, settings, environment, disks, NodeHooks.NONE);
     }

@@ -30,7 +30,7 @@ final class BulkServer implements Closeable {
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
   private final Queue<BulkMessage> freeMessages = new ArrayBlockingQueue<>(MAX_CONNECTIONS);
   private final ExecutorService connectionThreads =
-      Executors.newCachedThreadPool(Threads.createDaemonFactory("bulk-server"));
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("bulk-server").factory());
   private final ServerSocketChannel listener;
   private final BulkHandler handler;
   private final Thread acceptThread;

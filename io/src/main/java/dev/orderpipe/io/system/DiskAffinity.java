@@ -2,8 +2,13 @@ package dev.orderpipe.io.system;
 
 import static dev.orderpipe.io.system.ThreadAffinity.CURRENT_THREAD;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps threads off the processor that completes a disk's requests. While a thread computes there,
@@ -11,6 +16,8 @@ import java.util.BitSet;
  * journal/log-storage.md.
  */
 final class DiskAffinity {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskAffinity.class);
+
   /** With fewer, the workers would lose too much of a small machine. */
   private static final int MIN_PROCESSOR_COUNT = 3;
 
@@ -26,21 +33,15 @@ final class DiskAffinity {
    * Includes the JVM's compiler and collector threads. New threads inherit their creator's mask.
    */
   static void excludeOtherThreads() {
-    int currentId = ProcessThreads.getCurrentThreadId();
-    ProcessThreads.listThreadIds().stream()
-        .filter(id -> id != currentId)
-        .forEach(DiskAffinity::excludeThread);
-  }
-
-  static BitSet getDiskProcessors() {
-    return (BitSet) DISK_PROCESSORS.clone();
-  }
-
-  /** Returns {@code allowed} without the disks' processors, unless too few would remain. */
-  static BitSet removeDiskProcessors(BitSet allowed) {
-    BitSet remaining = (BitSet) allowed.clone();
-    remaining.andNot(DISK_PROCESSORS);
-    return remaining.cardinality() >= MIN_PROCESSOR_COUNT ? remaining : allowed;
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      int currentId = parseThreadId(Files.readSymbolicLink(Path.of("/proc/thread-self")));
+      threads
+          .mapToInt(DiskAffinity::parseThreadId)
+          .filter(id -> id != currentId)
+          .forEach(DiskAffinity::excludeThread);
+    } catch (IOException e) {
+      LOG.debug("Cannot list the threads of this process", e);
+    }
   }
 
   /** Moves the calling thread, if exactly one of the disks' processors is open to it. */
@@ -54,7 +55,15 @@ final class DiskAffinity {
     return true;
   }
 
+  private static int parseThreadId(Path threadDirectory) {
+    return Integer.parseInt(String.valueOf(threadDirectory.getFileName()));
+  }
+
   private static void excludeThread(int threadId) {
-    ThreadAffinity.setMask(threadId, removeDiskProcessors(ThreadAffinity.getMask(threadId)));
+    BitSet allowed = ThreadAffinity.getMask(threadId);
+    allowed.andNot(DISK_PROCESSORS);
+    if (allowed.cardinality() >= MIN_PROCESSOR_COUNT) {
+      ThreadAffinity.setMask(threadId, allowed);
+    }
   }
 }

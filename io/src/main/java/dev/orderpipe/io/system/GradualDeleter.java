@@ -44,7 +44,7 @@ final class GradualDeleter implements AutoCloseable {
           1,
           TimeUnit.MINUTES,
           new ArrayBlockingQueue<>(MAX_QUEUED_FILES),
-          Threads.createDaemonFactory("file-deleter"));
+          Thread.ofPlatform().name("file-deleter").daemon().factory());
 
   /** Deletes {@code path} if it exists. Open handles and hard links keep the whole content. */
   void deleteFile(Path path) throws IOException {

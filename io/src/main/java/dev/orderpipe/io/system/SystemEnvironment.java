@@ -43,7 +43,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final Poller poller;
   private final Network network;
   private final UringWriterFactory uringWriters;
-  private volatile @Nullable CorePinner pinner;
   private boolean hasStarted;
   private boolean hadWork;
   private volatile boolean isStopRequested;
@@ -62,18 +61,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     poller = usesNativeCalls ? new LinuxPoller(failedSends) : new NioPoller(failedSends);
     network = new SystemNetwork(poller, metrics);
     uringWriters = new UringWriterFactory(hasFreeCores);
-  }
-
-  /**
-   * Pins the threads of this process if they spin, as {@link CorePinner} describes. Call it once,
-   * on the polling thread, before {@link #run}.
-   *
-   * @param sharedCoreIndex 0 to 5; processes with equal indexes poll on the same core
-   */
-  public void pinThreads(int sharedCoreIndex) {
-    if (usesNativeCalls && isSpinning && Processors.INITIAL.count() >= CoreLayout.MIN_CORE_COUNT) {
-      pinner = CorePinner.start(sharedCoreIndex, metrics.register("poller_pinned"));
-    }
   }
 
   /** Drives {@code agent} until {@link #stop}. An exception of the agent or of a job propagates. */
@@ -122,9 +109,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void close() {
     workers.forEach(ThreadWorker::terminate);
     uringWriters.close();
-    if (pinner != null) {
-      pinner.close();
-    }
     try {
       poller.close();
     } catch (IOException e) {
@@ -215,9 +199,6 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
     if (usesNativeCalls) {
       DiskAffinity.excludeCurrentThread();
-    }
-    if (pinner != null && priority != Priority.BACKGROUND) {
-      pinner.exemptCurrentThread();
     }
   }
 

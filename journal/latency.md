@@ -130,7 +130,8 @@ continues from here.
 
 **On 8 cores every step has a tail,** because 13 polling threads share the cores and a burst of 1,600
 requests passes the stages one after the other. Halving the datagrams, pinning, scheduler classes and
-smaller batches each left the p99 where it was.
+smaller batches each left the p99 where it was. [A core for the background threads](core-pinning.md) halved it, but only
+in a warm cluster.
 
 ## What stands in the way
 

@@ -1,0 +1,65 @@
+# Pinning threads on 8 cores
+
+## Problem
+
+With 12 nodes and the load generator on 8 cores, the p99 at 400,000 requests/s is about 11 ms, against 1.5 to 3 on 32.
+[Earlier attempts](idle-strategy.md) blamed bursts and CPU time. But about a third of the machine's time went into
+spinning, while each polling thread spent 7 to 14% of its time in waits of over 0.5 ms for a core.
+
+Eight slow requests were traced batch by batch. In most, two replicas of a stage, the leader or the generator made no
+progress for 3 to 8 ms. A trace of context switches put those waits mostly behind other polling threads. Every core looks
+busy to Linux, so it moves no waiting thread to one that only spins.
+
+## Roofline
+
+A relay with our topology and syncs has [a p99 of 2 ms](latency.md#roofline) on 8 cores.
+
+## A warm cluster
+
+A script changed affinity masks and scheduler settings every 2 s in one checked run per group of rows, on each of two VMs.
+A cell is the median second's p50 / p99 in ms, of five to seven. Compare only within a group and a column.
+
+| Scheduler | VM 1 | VM 2 |
+|---|---|---|
+| As built | 3.3 / 11.1 | 3.3 / 12.5 |
+| All nodes in one scheduling group | 2.9 / 12.3 | 3.6 / 10.6 |
+| Blocking | 4.3 / 9.7 | 4.8 / 11.5 |
+| Blocking, with a yielding `SCHED_IDLE` loop per core | 3.3 / 10.8 | 3.3 / 12.8 |
+| Blocking in `SCHED_FIFO`, with a busy loop per core | 5.2 / 13.0 | 4.8 / 19.5 |
+| Time slices of 100 us | 4.4 / 10.7 | 3.3 / 10.8 |
+
+No scheduler setting helped. In the next table, two polling threads share each of six cores, and bursts are pipelined.
+
+| Layout | VM 1 | VM 2 |
+|---|---|---|
+| As built, unpinned | 1.6 / 6.1 | 2.4 / 8.7 |
+| Background threads and the generator anywhere but on the disk's core | 2.0 / 9.1 | 2.6 / 11.4 |
+| The generator has a core of its own | 1.3 / 6.2 | 1.8 / 8.4 |
+| That, spinning for only 100 us, with slices of 300 us | 1.3 / 6.4 | 2.1 / 7.8 |
+| Background threads on the cores of one chain | 1.3 / 5.2 | 1.8 / 9.3 |
+| **All background threads on one core; one pair uses the disk's core** | 1.2 / 3.1 | 1.7 / 4.3 |
+
+So pinning gains only if no background thread can reach a polling thread's core. The earlier attempts had missed that.
+
+## Whole runs
+
+The last layout was then built into the nodes. Its gain did not survive a cold start. Each figure is one run of 25 to 60 s.
+
+| Version | p99 at 400,000/s, ms | Unpinned, on the same VMs | Other effects |
+|---|---|---|---|
+| Always pinned | Over 80% refused, in three runs | | Probably the compilers and index writers of 12 JVMs starved on the one core |
+| Unpinned while that core is saturated | 10.3, 12.9, 15.9 | 12.3, 19.2 | Many seconds had 3 to 4 ms, but compilation and checkpoints set the p99 |
+| That, tolerating one saturated second | 12.0 | 13.3 | p50 2.1 against 3.6 ms. At 700,000/s it refused 1 and 3%, and the unpinned build none |
+| Unpinned at once, and compilers never pinned | 11.5, 13.1, 16.9 | 13.3, 12.6, 16.4 | No refusal at 700,000/s |
+
+The last row omits pairs in which the host withheld 10 s or more of CPU time from either run.
+
+## Choice
+
+Nothing is pinned. The version that was safe at high rates gained nothing, and the one that gained refused requests.
+Commit `e8a8660` has the former.
+
+The wrong step was to choose a layout from median seconds of a warm cluster, when the target is the tail of a whole run.
+
+Not tried: pinning only after the compilers have become idle, a longer warm-up in `up`, and writing index runs and
+snapshots at different times in the three replicas. A layout that confines the compilers needs one of the first two.

@@ -101,7 +101,7 @@ Those rows leave 8,000,000 open orders. The fast restarts of the first section h
 ### Protocol and format changes
 
 These were built in two steps and **not timed alone**. Neither step shortened the typical restart by itself, because that
-is bound by CPU time. They remove the long cases.
+is bound by CPU time. They address the long cases.
 
 | Change | Observation that led to it | Effect on its phase |
 |---|---|---|
@@ -110,7 +110,7 @@ is bound by CPU time. They remove the long cases.
 | A risk replica replays from its own snapshot | Consecutive snapshots share nothing | 8.6 s against 10.6 s with a transfer, one run each |
 | An order replica takes a checkpoint that its peers hold, before it is stable | It waited 2 to 5 s for the risk stage's snapshot. Once it timed out, and took 21.6 s | It waits 0.3 to 1 s |
 | A second transfer only if the first outlasted the rings | After 2.3 s of transfer, the second round took another 2.3 s | No second round was seen |
-| Risk and reply use a checkpoint within 90% of the ring, not half | The risk replica waited 3 to 5 s for a new one | No such wait was seen |
+| Risk and reply use a checkpoint within 90% of the ring, not half | The risk replica waited 3 to 5 s for a new one | One wait of 2 s was seen afterwards |
 | A cold start loads the newest local snapshot at once | The risk load of 3 s began after the view change | The risk stage is loaded after 4.1 to 5.4 s, not 6.4 s |
 | Checkpoints every 5 s with small datagrams | A cold start replayed up to 15 s of requests | Estimated cost: 0.13 cores at 8,000,000 open orders |
 | Child nodes start without picocli | Its reflection took 0.4 s | First log line after 1.1 to 1.7 s, not 1.6 to 2.4 s |
@@ -145,7 +145,7 @@ With all changes above:
 
 The last row applies only on three or four cores, and not to loopback addresses, because it has a price on a saturated machine.
 With all 12 nodes on 4 cores at 100,000/s, the p99 went from 16 to 22 ms on one VM, and from 25 to 23 ms on another.
-At 250,000/s it was 36 ms without the directives, and 114 ms with them on another VM.
+At 250,000/s it went from 36 to 47 ms, and stayed at 114 ms; the p50 rose by 22 and 33%.
 
 ### Failures and wrong guesses
 
@@ -158,3 +158,28 @@ At 250,000/s it was 36 ms without the directives, and 114 ms with them on anothe
 - **"No announcement within 350 ms means a cold start."** In a cold JVM the announcement was only queued behind batches. The
   order replica then replayed from an old snapshot, and took 13.6 and 22 s. Waiting for any upstream message was not
   enough (11.4 s): the socket had not been polled yet. The timeout now counts four separate steps.
+- **"A replica's own snapshot is like the state of a paused replica."** An old disk can hold a miscomputed one, as
+  [seed 508,997](simulator.md#seed-508997-a-miscomputed-snapshot-on-an-old-disk) showed. Only announced digests count now.
+- **A cold page cache** costs the order replica about 50,000 random reads, at 6,000 per second. Prefetching only on the workers
+  took 13.5 and 9.9 s, and reading the newest 16 or 32 run files ahead took 14.8, 9.1, 9.8 and 10.3 s. Without either it took
+  10.6 and 8.8 s, so neither was kept.
+
+### Result on separate machines
+
+**The goal of 6 s was missed.** A power loss was emulated by deleting the proof files and evicting the data files from the
+page cache. The last commit, which restricts the risk replica's choice of snapshot, was not timed here.
+
+| Rows | Stability timeout | Killed | Power loss | Cold start |
+|---|---|---|---|---|
+| Up to 9,000,000 | 4 s | 7.1, 7.3, 6.7 | 5.2, 7.6, 6.4 | 6.1 |
+| 30,000,000 to 40,000,000 | 4 s | 6.9, 15.8, 18.3 | 10.6, 11.9 | 12.9 |
+| The same, while the host stole 6 to 13% of the CPU time, not 2 to 3% | 8 s | 10.9, 12.9, 12.6 | 20.1, 21.6 | 11.7 |
+| Over 50,000,000 | 8 s | 15.6, over 22 | 17.3, over 22 | 17.6 |
+
+In the last three cold starts one machine was about 5 s late, and the time runs from its start.
+
+In the kills of over 15 s with the 4 s timeout, a quarter of the machine was idle. The likely cause: a risk snapshot takes
+2 to 4.7 s, the leader superseded it after 4 s, and the risk replicas then skipped its successor. The order replica
+waits for a stable checkpoint meanwhile. The timeout is now 8 s, but no counter or comparable run has confirmed this.
+
+Not built: incremental risk snapshots. They would shorten the checkpoint, its age and its transfer, which all grow with the open orders.

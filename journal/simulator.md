@@ -91,6 +91,7 @@ Eight single-threaded JVMs on an 8-core VM take 12 minutes for 20,000 seeds: 0.2
 | 9d9e354 | 200,001 to 220,000 | 1 |
 | 3787556 | 300,001 to 320,000 | 1 |
 | fe02f2e | 400,001 to 420,001 | 1 |
+| aa7d9d6 | 500,000 to 519,999 | 1 |
 
 The first run covered 38 simulated hours, 1,119,000 faults, 209,000 ejections as counted by the three
 sequencers, 59,000 snapshot transfers, 27,700,000 checked answers and 289,000,000 digest comparisons. Its
@@ -131,3 +132,10 @@ The final audit found an account without its five open orders. The cluster was r
 while the gateways received nothing. The checker took their last known day as an upper bound, but a reply can
 overtake the status that announces a new day. It now sends a dated request after such an answer, and accepts the
 answer only if that proves a later day. The seed has the same history up to there, and passes.
+
+### Seed 508,997: a miscomputed snapshot on an old disk
+
+risk-1 made a wrong decision, wrote a checkpoint, was outvoted and recovered. It later returned with an old disk, and
+replayed from that disk's newest checkpoint, whose digest no sequencer had announced. Its digests then differed from its
+peers'. A risk replica now replays only from the last three stable checkpoints, whose digests the sequencers announce.
+The seed has the same history up to there, and passes. `CheckpointSelectionTest` constructs the case.

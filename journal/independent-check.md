@@ -16,7 +16,7 @@ and ran them on separate machines.
 - **Answers.** Every decision is compared with a model in sequence order. Afterwards every unknown row
   and every 23rd other row is retried through another gateway, which tests durability and that a refused
   row was not applied. Account states and digests are sampled about once a second.
-- **The checker's own test** rejects 29 corruptions of a correct record, and 7 empty records.
+- **The checker's own test** rejects 32 corruptions of a correct record, and 7 empty records.
 - **Not covered:** several partitions, the FIX and HTTP gateway, and faults at 400,000 requests/s.
   Memory and replacement are covered from run 4 on.
 
@@ -282,3 +282,91 @@ A model that wrote none of them found no safety defect, and compared each change
 | `SingleFaultScenario`, loss tests, system tests | No existing assertion or limit changed |
 | `GatewayDeliveryTest` | Its bound rose from 200 to 400 messages, as the shorter coalescing intends. It injects no fault |
 | `FinalStateAudit` | Lost orders still fail, unless the day closes before the probe. No test shows that failure |
+
+## Second review of the checker
+
+A further model that wrote no product code closed three gaps before run 15. The checker had accepted:
+
+- a dated request that was executed on another day;
+- a replica that diverged and was rebuilt between two digest samples;
+- a lossy machine of which only some nodes were ejected, as in run 13.
+
+## Runs 15 to 20: 4-core servers and spares, MTU 1,500
+
+Each pair ran both schedules in full and at the same time, on separate machines, with 8 cores for each set of gateways.
+All pairs used the same eight servers; the last had new gateway machines. The MTU was set on the tunnels' interfaces.
+No answer, order, retry or digest was wrong, and memory was within its limits. No new random schedule was run.
+
+| Run | Build | Schedule | Decisions | Final retries | Account states | Digests | Verdict |
+|--:|---|---|--:|--:|--:|--:|---|
+| 15 | A draft of fe61a06 | Short gaps | 33,151,750 | 1,813,752 | 712 | 14,380 | `fail` |
+| 16 | | Random 2 | 32,649,984 | 1,784,785 | 624 | 9,972 | `fail` |
+| 17 | aa7d9d6 with the changes of 2ace311 and d421d0b | Short gaps | 33,918,532 | 1,821,980 | 647 | 15,508 | `pass` |
+| 18 | | Random 2 | 33,149,902 | 1,746,538 | 587 | 12,341 | `pass` |
+| 19 | b09c7fc | Short gaps | 33,923,022 | 1,824,493 | 529 | 12,750 | **`fail`** |
+| 20 | | Random 2 | 33,780,556 | 1,692,210 | 593 | 11,912 | **`fail`** |
+
+Runs 19 and 20 followed a fix of P3. Nothing in their logs points to that fix, so **the passes of runs 17 and 18 had
+too little margin to clear the failure on 4 cores**.
+
+The table has the recoveries with the shortest gaps, in seconds. Misses are bold, and their times are from the logs.
+The others include up to 1.4 s until the next status sample, which is also why a miss can be below the limit.
+
+| Schedule | Fault | Permitted | Runs 15, 16 | Runs 17, 18 | Runs 19, 20 |
+|---|---|--:|--:|--:|--:|
+| Short gaps | `kill-replicas` | 10 | 9.2 | 8.9 | 6.3 |
+| | First `kill-machine` | 11 | 8.3 | 6.5 | 7.7 |
+| | First `power-loss` | 11 | **13.6** | 7.3 | 8.5 |
+| | `power-loss-all` | 11 | **11.0** | 10.3 | **11.4** |
+| | Second `kill-machine` | 11 | **14.2** | 8.5 | 9.5 |
+| Random 2 | `kill-machine` | 11 | 7.5 | 5.9 | 6.3 |
+| | `power-loss` | 11 | **Over 11** | 10.2 | **10.3** |
+| | `kill-replicas` | 9 | **8.0** | 6.4 | **11.7** |
+| | `kill-other-machines` | 11 | 9.0 | 8.8 | 8.4 |
+| | `power-loss-all` | 15 | 13.7 | 9.6 | 9.5 |
+
+Only run 15's first miss cost requests: the next fault took the majority, and 156,454 were refused.
+
+### The violations of runs 19 and 20
+
+1. **`end-of-day` delayed requests by 560 ms and refused 3,038, without any fault. This is not fixed.** Two risk replicas
+   were ejected for silence 0.5 s after the close. The code shows a cause, which no test has confirmed yet: during a
+   snapshot, `LongTable.clear` first copies all remaining rows on the polling thread. That code is old, but checkpoints are
+   now 5 s apart and a large snapshot takes 2 to 5 s. In runs 15 and 17 the close delayed nothing by more than 24 ms.
+2. **`power-loss-all`.** The third order replica had loaded after 6.0 s, and then caught up for 5.5 s. Meanwhile its machine
+   was partly idle and read 60 MB/s, so the likely cause is index lookups with a cold page cache.
+3. **`power-loss`.** The order replica fetched its checkpoint for 4.2 s, and was readmitted after the last status sample.
+4. **`kill-replicas`.** The host stole 30 to 48% of that machine's CPU time before the restart, and 11 to 17% during it.
+
+Faults of one machine refused nothing, and delayed a request by at most 290 ms. The longest delay under P6 was 94 ms,
+against 44 ms in runs 17 and 18; the interval without a fault had 83 ms against 42 ms. During the final retries of runs 17,
+19 and 20, an order replica was ejected for lag.
+
+### The delay of 170 ms in run 14
+
+It did not recur in 12 kills and pauses of replicas. Run 14 also had delays of 130 and 154 ms, 2 and 4 s later.
+A short run of 31e9db8 had ten allocating processes at nice 19 on the gateways' machine. After they exited, requests
+were delayed by 130 to 430 ms every 2 to 3 s, without any fault, and so were pings. Without those processes the longest delay
+was 50 ms. So such stalls arise outside the product, but their mechanism is unknown. The return of freed memory to the
+host was a guess that a test did not support: freeing 6 GiB on an idle machine delayed no ping.
+
+## Review of the changes from 31e9db8 to b09c7fc
+
+No changed fault test is less strict than before. A reading of the log's files, the view change, the verification of
+stored files, slot replacement and rewind found no safety defect.
+
+| Change | Finding |
+|---|---|
+| Replay from a risk replica's own older checkpoint | **The review wrongly accepted it.** It could not cause a wrong answer, but it could reload a miscomputed state, which P3 forbids. Simulator seed 508997 found that. Only checkpoints with an announced digest are loaded now |
+| Compressed bulk responses | A draft kept the wire format's version, so an older sequencer would have parsed them as entries. The version is now 2 |
+| Directory listings | `File.list` ends silently at a read error, so a slot table or manifest could have counted as absent. Fixed |
+| `status` after replacements | In run 16 it reported a healthy node as down once. Its timeout included the search for the slot table. Fixed |
+| Scratch accounts | Gateway requests for them are now rejected. An older log that has such requests, as from `replay`, no longer reproduces its digests. This was not tested |
+| `CheckpointPolicyTest` | Its expected timeouts doubled with the product's. It injects no fault |
+| A full disk during an index flush | The replica recovers, but logs and counts the cause as `corrupt_state`. Not changed |
+
+Every fuzz target ran on b09c7fc for 5 minutes in two or four processes, without a failure:
+
+| `stages` | `datagrams` | `messages` | `files` | `manifests` |
+|--:|--:|--:|--:|--:|
+| 32,316 inputs | 23,677 | 1,845 | 3,708 | 112,443,895 |

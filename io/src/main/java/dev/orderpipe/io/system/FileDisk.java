@@ -90,7 +90,8 @@ public final class FileDisk implements Disk, Closeable {
       return paths
           .map(path -> String.valueOf(path.getFileName()))
           .filter(name -> name.startsWith(prefix) && isValidName(name))
-          .filter(name -> Files.isRegularFile(directory.resolve(name)))
+          // A file whose attributes are unreadable must not appear deleted.
+          .filter(name -> !Files.isDirectory(directory.resolve(name)))
           .sorted()
           .toList();
     }

@@ -23,7 +23,7 @@ public final class LongTable {
     this.directRowCount = directRowCount;
     segments = new Segments(columnCount);
     hasher = new RowHasher(tableId, segments);
-    snapshot = new TableSnapshot(tableId, segments, hasher, snapshotOutput);
+    snapshot = new TableSnapshot(tableId, segments, snapshotOutput);
     hashedRows = new HashedRows(segments, snapshot);
     clear();
   }
@@ -79,14 +79,14 @@ public final class LongTable {
     size--;
   }
 
-  /** Removes all rows. It visits only the direct-mapped ones, unless a snapshot is in progress. */
+  /** Removes all rows. It visits only the direct-mapped ones. */
   public void clear() {
     reset(0);
   }
 
   /** Removes all rows, and allocates capacity for {@code expectedSize}. */
   void reset(long expectedSize) {
-    snapshot.sweepSegments(Integer.MAX_VALUE);
+    snapshot.preserveAllRows(directRowCount);
     segments.clear();
     while (segments.getCount() * Segments.ROW_COUNT < directRowCount) {
       segments.addSegment();

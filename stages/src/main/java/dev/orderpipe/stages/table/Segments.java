@@ -79,6 +79,26 @@ final class Segments {
     segmentCount = 0;
   }
 
+  /** Returns the number of segments in the slabs that hold the first {@code rowCount} rows. */
+  static int countSlabSegments(int rowCount) {
+    return Math.ceilDiv(rowCount, SEGMENTS_PER_SLAB * ROW_COUNT) * SEGMENTS_PER_SLAB;
+  }
+
+  /**
+   * Moves all segments to the result. This object keeps only the slabs of the first {@code
+   * sharedRowCount} rows, which both then share.
+   */
+  Segments detachSlabs(int sharedRowCount) {
+    Segments detached = new Segments(getColumnCount());
+    detached.slabs = slabs;
+    detached.slabCount = slabCount;
+    detached.segmentCount = segmentCount;
+    slabCount = countSlabSegments(sharedRowCount) / SEGMENTS_PER_SLAB;
+    slabs = Arrays.copyOf(slabs, slabCount);
+    segmentCount = 0;
+    return detached;
+  }
+
   boolean isOccupied(int row) {
     return (getOccupiedMask(getSegment(row)) & (1L << row)) != 0;
   }

@@ -12,22 +12,26 @@ final class TableSnapshot {
 
   private final int tableId;
   private final Segments segments;
-  private final RowHasher hasher;
   private final SnapshotStream output;
   private final long[] group;
   private int groupSize;
+
+  /** The table's segments, or those that it had when it was cleared during this snapshot. */
+  private Segments source;
+
+  private RowHasher hasher;
 
   /** Only so many segments, from the first on, have rows still to copy. */
   private int unsweptCount;
 
   private long uncopiedHash;
 
-  TableSnapshot(int tableId, Segments segments, RowHasher hasher, SnapshotStream output) {
+  TableSnapshot(int tableId, Segments segments, SnapshotStream output) {
     this.tableId = tableId;
     this.segments = segments;
-    this.hasher = hasher;
     this.output = output;
     group = new long[getGroupLength(MAX_GROUP_SIZE)];
+    setSource(segments);
   }
 
   /** Starts a snapshot of the current rows, whose hash is {@code contentHash}. */
@@ -40,20 +44,36 @@ final class TableSnapshot {
   /** Must precede every change, move and removal of {@code row}. */
   void preserveRow(int row) {
     int segment = Segments.getSegment(row);
-    if (segment < unsweptCount && (getUncopiedMask(segment) & (1L << row)) != 0) {
+    if (segment < unsweptCount
+        && (segments.getHeaderField(segment, Segments.UNCOPIED_MASK) & (1L << row)) != 0) {
       copyRow(row);
     }
+  }
+
+  /**
+   * Must precede the clearing of the table. It copies only the first {@code reusedRowCount} rows,
+   * and takes over the memory of the others, because copying millions would stall every replica.
+   */
+  void preserveAllRows(int reusedRowCount) {
+    if (unsweptCount == 0 || !source.equals(segments)) {
+      return;
+    }
+    int reusedCount = Math.min(unsweptCount, Segments.countSlabSegments(reusedRowCount));
+    for (int segment = 0; segment < reusedCount; segment++) {
+      copySegment(segment);
+    }
+    setSource(segments.detachSlabs(reusedRowCount));
   }
 
   /** Copies at most {@code segmentLimit} segments, and returns whether the snapshot is complete. */
   boolean sweepSegments(int segmentLimit) {
     for (int i = 0; i < segmentLimit && unsweptCount > 0; i++) {
-      int segment = --unsweptCount;
-      while (getUncopiedMask(segment) != 0) {
-        copyRow(segment * ROW_COUNT + Long.numberOfTrailingZeros(getUncopiedMask(segment)));
-      }
+      copySegment(--unsweptCount);
     }
     flushGroup();
+    if (unsweptCount == 0 && !source.equals(segments)) {
+      setSource(segments);
+    }
     return unsweptCount == 0;
   }
 
@@ -62,19 +82,29 @@ final class TableSnapshot {
     return uncopiedHash == 0;
   }
 
+  private void setSource(Segments newSource) {
+    source = newSource;
+    hasher = new RowHasher(tableId, newSource);
+  }
+
+  private void copySegment(int segment) {
+    while (getUncopiedMask(segment) != 0) {
+      copyRow(segment * ROW_COUNT + Long.numberOfTrailingZeros(getUncopiedMask(segment)));
+    }
+  }
+
   private void copyRow(int row) {
     int segment = Segments.getSegment(row);
-    segments.setHeaderField(
-        segment, Segments.UNCOPIED_MASK, getUncopiedMask(segment) & ~(1L << row));
+    source.setHeaderField(segment, Segments.UNCOPIED_MASK, getUncopiedMask(segment) & ~(1L << row));
     uncopiedHash -= hasher.hashRow(row);
-    segments.copyRow(row, group, getGroupLength(groupSize));
+    source.copyRow(row, group, getGroupLength(groupSize));
     if (++groupSize == MAX_GROUP_SIZE) {
       flushGroup();
     }
   }
 
   private long getUncopiedMask(int segment) {
-    return segments.getHeaderField(segment, Segments.UNCOPIED_MASK);
+    return source.getHeaderField(segment, Segments.UNCOPIED_MASK);
   }
 
   private void flushGroup() {

@@ -61,6 +61,23 @@ class TableSetTest {
   }
 
   @Test
+  void clearingLeavesHashedRowsToTheSweep() throws IOException {
+    for (int round = 0; round < 3; round++) {
+      assertSnapshotDuringChanges(
+          () -> {
+            for (int clearCount = 0; clearCount < 2; clearCount++) {
+              changeRandomRows(2000);
+              table.clear();
+              model.clear();
+              assertThat(table.getSnapshot().sweepSegments(1)).isFalse();
+              changeRandomRows(30_000);
+            }
+          });
+      assertContent(table, model);
+    }
+  }
+
+  @Test
   void fullDiskFailsOneSnapshotAndNotTheNext() throws IOException {
     changeRandomRows(20_000);
     disk.setCapacityBytes(10_000);

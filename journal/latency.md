@@ -133,12 +133,27 @@ requests passes the stages one after the other. Halving the datagrams, pinning, 
 smaller batches each left the p99 where it was. [A core for the background threads](core-pinning.md) halved it, but only
 in a warm cluster.
 
+## The worst second after the restart and fleet changes
+
+Worst second's p99 in ms on 32 cores, per run of 60 s. Each row is another VM, apart from the two that alternated.
+
+| Commit | Runs | Steal per run (s) |
+|---|---|---|
+| `7f2ed1c` | 2.6 to 9.5, with a median of 3.7 | |
+| That code, alternating with the next row | 12.6, 27.0, and one run with refusals | 52, 24, 581 |
+| `aa7d9d6` | 5.5, 5.4, 4.3 | 40, 7, 2 |
+| `b09c7fc` | 4.1, 22.6, 5.5 | 0.4 to 1.4 |
+| `ee9b044` | 7.5, 3.9, 22.4 | 0.2 to 0.3 |
+
+The two seconds of 22 ms were not traced, and steal does not explain them. They may be a regression. The warm-up in `up`
+now sends half as much, and risk snapshots are packed.
+
 ## What stands in the way
 
 | Target | Obstacle |
 |---|---|
 | p99 of 1 ms, p99.9 of 2 ms, and 0.33 times Aeron's p99 | A request waits for the write in progress and for its own. With three writers on the one disk that gives [a floor of about 1.2 ms](disk-stalls.md#roofline) |
-| 3 ms in the worst second, 32 cores | Single pauses of 7 to 18 ms, in at most 2 of 60 seconds. They were not traced. The disk alone had a worst second of 0.5 ms, so it does not rule the target out |
+| 3 ms in the worst second, 32 cores | Single pauses of 7 to 30 ms. They were not traced. The disk alone had a worst second of 0.5 ms, so it does not rule the target out |
 | Aeron's rate on 32 cores, and 4,000,000/s | The order stage's one thread needs 0.43 us per request. Hashing the IDs on a second thread has not been tried |
 | 3 ms in the first second after `up` | The client's JVM is cold. With a warm one, that second had a p99 of 2.9 ms |
 | 1 ms for a lone request | Idle threads block, so it waits for about ten halted cores in turn |

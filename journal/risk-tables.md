@@ -78,3 +78,15 @@ array of occupancy masks had passed 256 KB. ZGC puts such an object on a medium 
 32 MB of it in the allocating thread, which took 120 to 160 ms on memory that the host had not backed.
 All three replicas did so at the same request. The masks and depths are now in the slabs, and the
 directory is off the heap. No unit test can show this pause; the independent check's limit for P6 does.
+
+## Closing a day during a snapshot
+
+Clearing the open orders first copied all that a running snapshot had not reached, on the polling thread of all three
+replicas. With millions of orders, the [independent check](independent-check.md) saw a stall of 559 ms and 3,038 refusals.
+A comment had named that case, but no test had closed a day during a large snapshot.
+
+| Option | Assessment |
+|---|---|
+| Abort the snapshot | Not built: all replicas would skip that checkpoint |
+| The snapshot takes all of the table's memory | Not built: 6 MB of new direct-mapped rows would fault on the polling thread |
+| **Copy the direct-mapped rows, and give the other slabs to the snapshot** | At most 262,144 rows are copied at once. The table then grows again as on its first day |

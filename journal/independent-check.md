@@ -291,10 +291,10 @@ A further model that wrote no product code closed three gaps before run 15. The 
 - a replica that diverged and was rebuilt between two digest samples;
 - a lossy machine of which only some nodes were ejected, as in run 13.
 
-## Runs 15 to 20: 4-core servers and spares, MTU 1,500
+## Runs 15 to 22: 4-core servers and spares, MTU 1,500
 
 Each pair ran both schedules in full and at the same time, on separate machines, with 8 cores for each set of gateways.
-All pairs used the same eight servers; the last had new gateway machines. The MTU was set on the tunnels' interfaces.
+All pairs used the same eight servers; the last two had new gateway machines. The MTU was set on the tunnels' interfaces.
 No answer, order, retry or digest was wrong, and memory was within its limits. No new random schedule was run.
 
 | Run | Build | Schedule | Decisions | Final retries | Account states | Digests | Verdict |
@@ -305,52 +305,62 @@ No answer, order, retry or digest was wrong, and memory was within its limits. N
 | 18 | | Random 2 | 33,149,902 | 1,746,538 | 587 | 12,341 | `pass` |
 | 19 | b09c7fc | Short gaps | 33,923,022 | 1,824,493 | 529 | 12,750 | **`fail`** |
 | 20 | | Random 2 | 33,780,556 | 1,692,210 | 593 | 11,912 | **`fail`** |
+| 21 | ee9b044 | Short gaps | 33,759,068 | 1,822,435 | 571 | 13,819 | **`fail`** |
+| 22 | | Random 2 | 33,202,471 | 1,722,190 | 589 | 11,966 | **`fail`** |
 
-Runs 19 and 20 followed a fix of P3. Nothing in their logs points to that fix, so **the passes of runs 17 and 18 had
-too little margin to clear the failure on 4 cores**.
+Runs 19 and 20 followed a fix of P3, and runs 21 and 22 a fix of the end of day. Both pairs missed the same three
+rejoins, so **the failure on 4 cores is not cleared**, although runs 17 and 18 passed. Nothing in the logs points to either
+fix as the cause.
 
 The table has the recoveries with the shortest gaps, in seconds. Misses are bold, and their times are from the logs.
 The others include up to 1.4 s until the next status sample, which is also why a miss can be below the limit.
 
-| Schedule | Fault | Permitted | Runs 15, 16 | Runs 17, 18 | Runs 19, 20 |
-|---|---|--:|--:|--:|--:|
-| Short gaps | `kill-replicas` | 10 | 9.2 | 8.9 | 6.3 |
-| | First `kill-machine` | 11 | 8.3 | 6.5 | 7.7 |
-| | First `power-loss` | 11 | **13.6** | 7.3 | 8.5 |
-| | `power-loss-all` | 11 | **11.0** | 10.3 | **11.4** |
-| | Second `kill-machine` | 11 | **14.2** | 8.5 | 9.5 |
-| Random 2 | `kill-machine` | 11 | 7.5 | 5.9 | 6.3 |
-| | `power-loss` | 11 | **Over 11** | 10.2 | **10.3** |
-| | `kill-replicas` | 9 | **8.0** | 6.4 | **11.7** |
-| | `kill-other-machines` | 11 | 9.0 | 8.8 | 8.4 |
-| | `power-loss-all` | 15 | 13.7 | 9.6 | 9.5 |
+| Schedule | Fault | Permitted | Runs 15, 16 | Runs 17, 18 | Runs 19, 20 | Runs 21, 22 |
+|---|---|--:|--:|--:|--:|--:|
+| Short gaps | `kill-replicas` | 10 | 9.2 | 8.9 | 6.3 | 5.0 |
+| | First `kill-machine` | 11 | 8.3 | 6.5 | 7.7 | 6.3 |
+| | First `power-loss` | 11 | **13.6** | 7.3 | 8.5 | 8.1 |
+| | `power-loss-all` | 11 | **11.0** | 10.3 | **11.4** | **11.3** |
+| | Second `kill-machine` | 11 | **14.2** | 8.5 | 9.5 | 10.1 |
+| Random 2 | `kill-machine` | 11 | 7.5 | 5.9 | 6.3 | 10.0 |
+| | `power-loss` | 11 | **Over 11** | 10.2 | **10.3** | **10.2** |
+| | `kill-replicas` | 9 | **8.0** | 6.4 | **11.7** | **9.9** |
+| | `kill-other-machines` | 11 | 9.0 | 8.8 | 8.4 | 9.1 |
+| | `power-loss-all` | 15 | 13.7 | 9.6 | 9.5 | 12.5 |
 
 Only run 15's first miss cost requests: the next fault took the majority, and 156,454 were refused.
 
-### The violations of runs 19 and 20
-
-1. **`end-of-day` delayed requests by 560 ms and refused 3,038, without any fault. This is not fixed.** Two risk replicas
-   were ejected for silence 0.5 s after the close. The code shows a cause, which no test has confirmed yet: during a
-   snapshot, `LongTable.clear` first copies all remaining rows on the polling thread. That code is old, but checkpoints are
-   now 5 s apart and a large snapshot takes 2 to 5 s. In runs 15 and 17 the close delayed nothing by more than 24 ms.
-2. **`power-loss-all`.** The third order replica had loaded after 6.0 s, and then caught up for 5.5 s. Meanwhile its machine
-   was partly idle and read 60 MB/s, so the likely cause is index lookups with a cold page cache.
-3. **`power-loss`.** The order replica fetched its checkpoint for 4.2 s, and was readmitted after the last status sample.
-4. **`kill-replicas`.** The host stole 30 to 48% of that machine's CPU time before the restart, and 11 to 17% during it.
-
-Faults of one machine refused nothing, and delayed a request by at most 290 ms. The longest delay under P6 was 94 ms,
-against 44 ms in runs 17 and 18; the interval without a fault had 83 ms against 42 ms. During the final retries of runs 17,
+In runs 21 and 22, faults of one machine refused nothing and delayed a request by at most 167 ms, and the longest delay
+under P6 was 38 ms. In run 19 the latter was 94 ms, with 83 ms before any fault. During the final retries of runs 17,
 19 and 20, an order replica was ejected for lag.
+
+### The three late rejoins, which are not fixed
+
+| Fault | Where the time went in runs 19 to 22 |
+|---|---|
+| `power-loss-all` | The third order replica had loaded after 5.4 to 6.0 s, and then caught up for 5.5 to 5.9 s. Meanwhile its machine was partly idle and read 60 MB/s, so the likely cause is index lookups with a cold page cache |
+| `power-loss` | The order replica started to fetch a new checkpoint after 3.2 to 4.1 s, and the transfer took 2.7 to 4.2 s. It was readmitted after the last status sample |
+| `kill-replicas` | Order and risk replica were both late, on a machine without idle time. In run 20 the host stole 11 to 17% of its CPU time, which looked like the cause. But run 22 was late with at most 8% |
+
+### A pause at the end of day
+
+In run 19, `end-of-day` delayed requests by 560 ms and refused 3,038, without any fault. Two risk replicas were ejected for
+silence. During a snapshot, `LongTable.clear` first copied all remaining rows on the polling thread, in all replicas at once.
+That code was old, but checkpoints are now 5 s apart and a large snapshot takes 2 to 5 s.
+
+The snapshot now takes over the table's memory instead. Clearing 7,000,000 rows during a snapshot took 612, 631 and
+856 ms before that, and 15, 15 and 20 ms afterwards. In run 21 the close delayed a request by at most 38 ms, but whether a
+snapshot was running is unknown.
 
 ### The delay of 170 ms in run 14
 
-It did not recur in 12 kills and pauses of replicas. Run 14 also had delays of 130 and 154 ms, 2 and 4 s later.
+It did not recur in 16 kills and pauses of replicas. Run 14 also had delays of 130 and 154 ms, 2 and 4 s later.
 A short run of 31e9db8 had ten allocating processes at nice 19 on the gateways' machine. After they exited, requests
 were delayed by 130 to 430 ms every 2 to 3 s, without any fault, and so were pings. Without those processes the longest delay
 was 50 ms. So such stalls arise outside the product, but their mechanism is unknown. The return of freed memory to the
 host was a guess that a test did not support: freeing 6 GiB on an idle machine delayed no ping.
 
-## Review of the changes from 31e9db8 to b09c7fc
+## Review of the changes from 31e9db8 to ee9b044
 
 No changed fault test is less strict than before. A reading of the log's files, the view change, the verification of
 stored files, slot replacement and rewind found no safety defect.
@@ -365,8 +375,9 @@ stored files, slot replacement and rewind found no safety defect.
 | `CheckpointPolicyTest` | Its expected timeouts doubled with the product's. It injects no fault |
 | A full disk during an index flush | The replica recovers, but logs and counts the cause as `corrupt_state`. Not changed |
 
-Every fuzz target ran on b09c7fc for 5 minutes in two or four processes, without a failure:
+Every fuzz target ran without a failure, in two to eight processes. The table counts inputs.
 
-| `stages` | `datagrams` | `messages` | `files` | `manifests` |
-|--:|--:|--:|--:|--:|
-| 32,316 inputs | 23,677 | 1,845 | 3,708 | 112,443,895 |
+| Build, time | `stages` | `datagrams` | `messages` | `files` | `manifests` |
+|---|--:|--:|--:|--:|--:|
+| b09c7fc, 300 s | 32,316 | 23,677 | 1,845 | 3,708 | 112,443,895 |
+| ee9b044, 150 s | 39,829 | 6,692 | 792 | 1,068 | 80,078,020 |

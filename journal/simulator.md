@@ -139,3 +139,6 @@ risk-1 made a wrong decision, wrote a checkpoint, was outvoted and recovered. It
 replayed from that disk's newest checkpoint, whose digest no sequencer had announced. Its digests then differed from its
 peers'. A risk replica now replays only from the last three stable checkpoints, whose digests the sequencers announce.
 The seed has the same history up to there, and passes. `CheckpointSelectionTest` constructs the case.
+
+That was the only failure in seeds 500,000 to 519,999 on `aa7d9d6`. Seeds 600,000 to 619,999 then passed on `b09c7fc`, and
+700,000 to 719,999 on `ee9b044`.

@@ -195,7 +195,7 @@ destroyed no machine.
 | 2 | One of two survivors lost 20 to 57% of its time to its host, and paused for over 500 ms | 2,049 | 67 | None: it is a second faulty machine |
 | 2 | A machine that was 8% idle as a follower became the leader. It applied entries 330 ms after its follower | 1,281 | 0 | C1 at normal priority, and up to 256 datagrams per cycle. Not measured one by one |
 | 3 | The first refill again, in two of 13 partitions | 952 | 3 | See below |
-| 4 | A spare with five nodes was saturated, and the next fault came before three of them had caught up | 12,410 | 50,238 | None |
+| 4 | A spare with five nodes was saturated, and the next fault came before three of them had caught up | 12,509 | 50,238 | None |
 
 The starved writer was a wrong guess, or not the whole cause. A node whose table was older than a gateway's asked that
 gateway for it, although gateways never answer. Each such request derived two keys, so a reply replica that was a moment
@@ -205,9 +205,30 @@ gateways, and derive all gateways' keys when they start. In run 4 no refill made
 A node's first checkpoint links dozens of lambdas, which delayed requests by 100 ms even on a fast idle core. The class data
 archive's training now includes checkpoints. That was not measured alone.
 
-Open:
+## Two runs of the final build
 
-- The saturated spare's nodes caught up only when their partitions had stopped. Nothing slows a partition down, or moves a
+Both runs of `ee9b044` were planned before either started, and neither was repeated. They used new VMs and run 4's
+schedule, which was reconstructed from that run's logs to within about 2 s. Run 6 had 21 spares for 13 lost machines,
+which is the ratio of the first run on 1,000 machines. It is the easier set-up, and could not have cleared a failure of run 5.
+
+| Run | Spares | Most nodes on a spare | Slowest refill after its move, s | Highest mean steal time | Longest delay, ms | Refused |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4 | 13 | 5 | 57 | 29% | 12,509 | 50,238 |
+| 5 | 13 | 4 | 20 | 18% | 856 | 0 |
+| 6 | 21 | 3 | 11 | 16% | 569 | 0 |
+
+All 9,030,000 answers of each run were right, and no sequencer logged its partition as unavailable in runs 5 and 6.
+
+Run 5 does not show that run 4's failure is fixed, because no change addressed it. These VMs had less steal time, no spare
+got a fifth node, and all refills had ended about 20 s before the last fault.
+
+Run 5's longest delay came at second 169, when no machine was failed. It coincides with a view change in partition 22,
+whose followers found the running leader silent. That machine had 18% steal time and was 14% idle. All 12 nodes had caught
+up. The load's records name no partition, so that attribution rests on the time alone. No other second exceeded 451 ms.
+
+## Open
+
+- In run 4, the saturated spare's nodes caught up only when their partitions had stopped. Nothing slows a partition down, or moves a
   slot again, for a new occupant that cannot keep up.
 - On the slowest machines a restarted sequencer's handshake took 11 s, probably behind the backlog in its socket.
 - Under general loss, nodes are still ejected for loss just after a peer's readmission, about 100 times in run 1.

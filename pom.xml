@@ -11,24 +11,30 @@
   <description>A replicated order pipeline</description>
 
   <modules>
-    <module>io</module>
-    <module>simulated-io</module>
-    <module>protocol</module>
-    <module>simulated-transport</module>
-    <module>multicast</module>
-    <module>consensus</module>
-    <module>sequencer</module>
-    <module>storage</module>
-    <module>replica</module>
-    <module>stages</module>
-    <module>node</module>
-    <module>client</module>
-    <module>gateway</module>
-    <module>examples</module>
-    <module>workload</module>
-    <module>cli</module>
-    <module>simulator</module>
-    <module>system-tests</module>
+    <module>core/io</module>
+    <module>core/protocol</module>
+    <module>core/transport</module>
+    <module>core/config</module>
+    <module>core/multicast</module>
+    <module>core/consensus</module>
+    <module>core/control</module>
+    <module>core/sequencer</module>
+    <module>core/storage</module>
+    <module>core/replica</module>
+    <module>core/stages</module>
+    <module>server/node</module>
+    <module>server/supervisor</module>
+    <module>server/monitor</module>
+    <module>server/audit</module>
+    <module>server/cli</module>
+    <module>clients/client</module>
+    <module>clients/gateway</module>
+    <module>clients/examples</module>
+    <module>testing/simulated-io</module>
+    <module>testing/workload</module>
+    <module>testing/chaos</module>
+    <module>testing/simulator</module>
+    <module>testing/system-tests</module>
     <module>benchmarks</module>
   </modules>
 
@@ -55,7 +61,37 @@
       </dependency>
       <dependency>
         <groupId>dev.orderpipe</groupId>
-        <artifactId>orderpipe-simulated-transport</artifactId>
+        <artifactId>orderpipe-transport</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-supervisor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-monitor</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-audit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

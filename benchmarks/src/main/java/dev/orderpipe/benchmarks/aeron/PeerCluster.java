@@ -1,6 +1,6 @@
 package dev.orderpipe.benchmarks.aeron;
 
-import dev.orderpipe.cli.support.FileTrees;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;

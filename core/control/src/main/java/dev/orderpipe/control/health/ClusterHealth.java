@@ -1,0 +1,47 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.EjectionCause;
+import org.jspecify.annotations.Nullable;
+
+/** One sequencer's current assessment of the 12 nodes: the input of the leader's policies. */
+public interface ClusterHealth {
+  NodeCondition getCondition(NodeId node);
+
+  /** Returns the most severe cause for which the node could be ejected now. */
+  EjectionCause getFault(NodeId node);
+
+  StoredCheckpoint getStoredCheckpoint(NodeId node);
+
+  /** Returns the checkpoint at {@code index} if two nodes of a group hold it with equal digests. */
+  default @Nullable StoredCheckpoint findMajorityCheckpoint(Role role, long index) {
+    for (NodeId node : NodeId.getGroup(role)) {
+      StoredCheckpoint stored = getStoredCheckpoint(node);
+      if (stored.index() == index && stored.equals(getStoredCheckpoint(node.getPeer(0)))) {
+        return stored;
+      }
+    }
+    return null;
+  }
+
+  default int countNodes(Role role, NodeCondition condition) {
+    int nodeCount = 0;
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      if (getCondition(NodeId.of(role, slot)) == condition) {
+        nodeCount++;
+      }
+    }
+    return nodeCount;
+  }
+
+  /** Returns whether a majority of every group is live. */
+  default boolean isAvailable() {
+    for (Role role : Role.ALL) {
+      if (countNodes(role, NodeCondition.LIVE) < NodeId.MAJORITY) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,226 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.control.ReplicaReportDecoder;
+import dev.orderpipe.protocol.control.ReplicaState;
+import dev.orderpipe.protocol.control.SequencerReportDecoder;
+import dev.orderpipe.protocol.control.SessionProbeDecoder;
+import dev.orderpipe.protocol.record.EjectionCause;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The failure detector. Every member runs it on the reports of all nodes, its own included, so a
+ * new leader starts with current knowledge.
+ */
+public final class ClusterMonitor implements ClusterHealth, StageProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMonitor.class);
+
+  /**
+   * The silence timeout of a node that has not reported yet: processes start at different times.
+   */
+  private static final long STARTUP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final NodeId self;
+  private final ObserverClock clock;
+  private final TrackerTable trackers = new TrackerTable();
+  private final LossMatrix losses = new LossMatrix();
+  private final DigestTable digests = new DigestTable(this::applyVerdict);
+  private final AdaptiveTimeout adaptiveTimeout = new AdaptiveTimeout();
+  private final Reachability reachability;
+  private final AtomicLong timeoutNs;
+  private final AtomicLong divergenceCount;
+  private int epoch = 1;
+  private long nowNs;
+
+  public ClusterMonitor(NodeId self, Clock clock, Metrics metrics) {
+    this.self = self;
+    this.clock = new ObserverClock(clock);
+    reachability = new Reachability(self);
+    timeoutNs = metrics.register("sequencer_ejection_timeout_nanoseconds");
+    divergenceCount = metrics.register("sequencer_diverged_replicas_total");
+    timeoutNs.set(adaptiveTimeout.computeTimeoutNs());
+  }
+
+  /** Sets the committed epoch. Replicas count as loading until they report it. */
+  public void setEpoch(int epoch) {
+    if (this.epoch == epoch) {
+      return;
+    }
+    this.epoch = epoch;
+    digests.clear();
+    for (Role stage : Role.STAGES) {
+      NodeId.getGroup(stage).forEach(node -> trackers.getTracker(node).leaveEpoch(nowNs));
+    }
+  }
+
+  /** Discards the reports of a slot's replaced occupant. */
+  public void resetNode(NodeId node) {
+    trackers.resetNode(node);
+  }
+
+  public void onReplicaReport(NodeId node, long bootId, ReplicaReportDecoder report) {
+    if (report.stateRaw() < ReplicaState.EMPTY.value()
+        || report.stateRaw() > ReplicaState.LIVE.value()) {
+      return;
+    }
+    NodeTracker tracker = trackers.getTracker(node);
+    boolean inCurrentEpoch = report.epoch() == epoch;
+    tracker.getDigestStatus().setStateNonce(report.stateNonce());
+    tracker.recordCheckpoint(
+        report.checkpointIndex(), report.checkpointInputDigest(), report.checkpointOutputDigest());
+    recordReport(
+        node, inCurrentEpoch, report.state(), report.appliedIndex(), report.lowDisk() != 0);
+    for (int i = 0; inCurrentEpoch && i < ReplicaReportDecoder.sampleIndexesLength(); i++) {
+      long index = report.sampleIndexes(i);
+      if (index > 0) {
+        digests.addSample(
+            node,
+            report.stateNonce(),
+            index,
+            report.sampleInputDigests(i),
+            report.sampleOutputDigests(i));
+      }
+    }
+    losses
+        .getNodeCounters(node)
+        .updateTotals(bootId, report::receivedCounts, report::lostCounts, nowNs);
+  }
+
+  public void onSequencerReport(NodeId node, long bootId, SequencerReportDecoder report) {
+    ReplicaState state = report.recovering() == 0 ? ReplicaState.LIVE : ReplicaState.LOADING;
+    trackers.getTracker(node).recordCheckpoint(report.checkpointIndex(), 0, 0);
+    recordReport(
+        node, /* inCurrentEpoch= */ true, state, report.commitIndex(), report.lowDisk() != 0);
+    reachability.setReachableNodes(node, report.reachableNodes());
+    losses
+        .getNodeCounters(node)
+        .updateTotals(bootId, report::receivedCounts, report::lostCounts, nowNs);
+  }
+
+  /** Reads a gateway's counters for the reply replicas, which send little to other nodes. */
+  public void onGatewayProbe(int gatewayId, long bootId, SessionProbeDecoder probe) {
+    losses
+        .getGatewayCounters(gatewayId)
+        .updateTotals(bootId, probe::receivedCounts, probe::lostCounts, nowNs);
+  }
+
+  private void recordReport(
+      NodeId node, boolean inCurrentEpoch, ReplicaState state, long appliedIndex, boolean lowDisk) {
+    nowNs = clock.readNs();
+    NodeTracker tracker = trackers.getTracker(node);
+    if (tracker.hasReported()) {
+      adaptiveTimeout.addInterval(node, tracker.getSilenceNs(nowNs));
+    }
+    tracker.recordReport(inCurrentEpoch, state, appliedIndex, lowDisk, nowNs);
+    tracker.compareWithPeers(
+        trackers.getValidIndex(node.getPeer(0)), trackers.getValidIndex(node.getPeer(1)));
+  }
+
+  private void applyVerdict(NodeId node, int stateNonce, long index, DigestVerdict verdict) {
+    if (trackers
+        .getTracker(node)
+        .getDigestStatus()
+        .applyVerdict(stateNonce, index, verdict, nowNs)) {
+      divergenceCount.incrementAndGet();
+      LOG.warn("{} diverged at or before batch {}: {}", node, index, verdict);
+    }
+  }
+
+  /** Returns the time of the latest report or assessment, without the pauses of this process. */
+  public long getObservedNs() {
+    return nowNs;
+  }
+
+  /** Advances the timeouts and attributes the measured loss. */
+  public void updateAssessment() {
+    nowNs = clock.readNs();
+    timeoutNs.set(adaptiveTimeout.computeTimeoutNs());
+    for (NodeId node : NodeId.ALL) {
+      // The nodes of a slot may share a machine, whose link the transfers of a recovery congest.
+      if (getCondition(node) != NodeCondition.LIVE
+          || trackers.isSlotRecovering(node.slot(), nowNs)) {
+        losses.clearNode(node);
+      }
+      if (node.role() == Role.SEQUENCER && (getReachableNodes() & Reachability.getBit(node)) == 0) {
+        reachability.setReachableNodes(node, 0);
+      }
+    }
+    losses.classifyNodes();
+  }
+
+  @Override
+  public NodeCondition getCondition(NodeId node) {
+    return trackers.getTracker(node).getCondition(nowNs);
+  }
+
+  @Override
+  public EjectionCause getFault(NodeId node) {
+    NodeTracker tracker = trackers.getTracker(node);
+    if (tracker.getDigestStatus().hasMismatch(nowNs)) {
+      return EjectionCause.DIGEST_MISMATCH;
+    }
+    long silenceTimeoutNs = tracker.hasReported() ? timeoutNs.get() : STARTUP_TIMEOUT_NS;
+    if (tracker.getSilenceNs(nowNs) >= silenceTimeoutNs && !reachability.isReachedByPeer(node)) {
+      return EjectionCause.SILENCE;
+    }
+    EjectionCause loss = losses.getFault(node);
+    return loss == EjectionCause.NONE && tracker.getLagNs() >= timeoutNs.get()
+        ? EjectionCause.LAG
+        : loss;
+  }
+
+  @Override
+  public StoredCheckpoint getStoredCheckpoint(NodeId node) {
+    NodeTracker tracker = trackers.getTracker(node);
+    return tracker.isResponsive(nowNs) ? tracker.getCheckpoint() : StoredCheckpoint.NONE;
+  }
+
+  @Override
+  public long getMajorityIndex(Role stage) {
+    return trackers.getMajorityIndex(stage);
+  }
+
+  /** Returns the nonce of the latest state of {@code node} that must be discarded, or 0. */
+  public int getDivergedNonce(NodeId node) {
+    return trackers.getTracker(node).getDigestStatus().getDivergedNonce();
+  }
+
+  /** Returns whether the majority of some group depends on a node that is low on disk space. */
+  public boolean hasLowDisk() {
+    return trackers.hasLowDisk(nowNs);
+  }
+
+  /**
+   * Returns the bit set for this member's report. With half the timeout, a failed node leaves the
+   * peers' sets before the leader finds it unresponsive.
+   */
+  public int getReachableNodes() {
+    return trackers.getNodesReportedWithin(NodeTracker.RESPONSE_TIMEOUT_NS / 2, nowNs);
+  }
+
+  /** Returns a stage whose majority another sequencer can reach, but this one cannot. */
+  public @Nullable Role findStageReachedOnlyByPeer() {
+    if (nowNs < NodeTracker.RESPONSE_TIMEOUT_NS) {
+      return null;
+    }
+    return reachability.findStageReachedOnlyByPeer(
+        trackers.getNodesReportedWithin(NodeTracker.RESPONSE_TIMEOUT_NS, nowNs));
+  }
+
+  /** Returns whether both other sequencers are unreachable, so that silence proves nothing. */
+  public boolean isIsolated() {
+    int peerSet = Reachability.getBit(self.getPeer(0)) | Reachability.getBit(self.getPeer(1));
+    return (getReachableNodes() & peerSet) == 0;
+  }
+
+  LossMatrix getLosses() {
+    return losses;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The digests that the replicas reported for one batch index. */
+final class DigestRow {
+  private static final int ABSENT = 0;
+
+  private final int[] stateNonces = new int[NodeId.COUNT];
+  private final long[] inputDigests = new long[NodeId.COUNT];
+  private final long[] outputDigests = new long[NodeId.COUNT];
+  private long index;
+
+  long getIndex() {
+    return index;
+  }
+
+  void reset(long index) {
+    this.index = index;
+    Arrays.fill(stateNonces, ABSENT);
+  }
+
+  /** Stores a sample, and returns whether it is new. */
+  boolean putSample(NodeId node, int stateNonce, long inputDigest, long outputDigest) {
+    boolean added = stateNonces[node.index()] != stateNonce;
+    stateNonces[node.index()] = stateNonce;
+    inputDigests[node.index()] = inputDigest;
+    outputDigests[node.index()] = outputDigest;
+    return added;
+  }
+
+  /**
+   * Compares from upstream to downstream. A replica votes only if it consumed the upstream
+   * majority's output: otherwise two consumers of a wrong copy would outvote the correct replica.
+   */
+  void compareSamples(DigestTable.VerdictHandler handler) {
+    NodeId upstream = null;
+    for (int i = 0; i < Role.STAGES.size(); i++) {
+      Role stage = Role.STAGES.get(i);
+      NodeId reference = findMajorityMember(stage, upstream);
+      for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+        NodeId node = NodeId.of(stage, slot);
+        DigestVerdict verdict = getVerdict(node, upstream, reference);
+        if (verdict != null) {
+          handler.onVerdict(node, stateNonces[node.index()], index, verdict);
+        }
+      }
+      if (reference == null) {
+        return;
+      }
+      upstream = reference;
+    }
+  }
+
+  private @Nullable DigestVerdict getVerdict(
+      NodeId node, @Nullable NodeId upstream, @Nullable NodeId reference) {
+    if (stateNonces[node.index()] == ABSENT) {
+      return null;
+    }
+    if (!canVote(node, upstream)) {
+      return DigestVerdict.WRONG_INPUT;
+    }
+    if (reference != null) {
+      return hasEqualOutput(node, reference) ? DigestVerdict.CONFIRMED : DigestVerdict.WRONG_OUTPUT;
+    }
+    boolean contradicted = canVote(node.getPeer(0), upstream) || canVote(node.getPeer(1), upstream);
+    return contradicted ? DigestVerdict.DISPUTED : null;
+  }
+
+  private @Nullable NodeId findMajorityMember(Role stage, @Nullable NodeId upstream) {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      NodeId node = NodeId.of(stage, slot);
+      NodeId peer = node.getPeer(0);
+      if (canVote(node, upstream) && canVote(peer, upstream) && hasEqualOutput(node, peer)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  /** {@code upstream} is null for the order stage, whose input is the committed log. */
+  private boolean canVote(NodeId node, @Nullable NodeId upstream) {
+    return stateNonces[node.index()] != ABSENT
+        && (upstream == null || inputDigests[node.index()] == outputDigests[upstream.index()]);
+  }
+
+  private boolean hasEqualOutput(NodeId first, NodeId second) {
+    return outputDigests[first.index()] == outputDigests[second.index()];
+  }
+}

@@ -1,0 +1,184 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.EjectionCause;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Attributes the loss measured on all links to a sender or a receiver. */
+final class LossMatrix {
+  private static final double FAULT_THRESHOLD = 4;
+
+  /** Without background loss, a few losses on one node's links are already significant. */
+  private static final double CLEAN_GROUP_FAULT_THRESHOLD = 2;
+
+  /** Under background loss, chance alone produces larger differences between nodes. */
+  private static final double BACKGROUND_LOSS_FAULT_THRESHOLD = 6;
+
+  private static final double RECOVERY_THRESHOLD = 0.25;
+
+  /** The scores of all nodes in one direction. */
+  private final class Direction {
+    final LossScore[] scores = new LossScore[NodeId.COUNT];
+    final boolean[] lossy = new boolean[NodeId.COUNT];
+
+    Direction() {
+      Arrays.setAll(scores, index -> new LossScore(NodeId.ALL.get(index).slot()));
+    }
+
+    double getEvidence(NodeId node) {
+      return scores[node.index()].getEvidence();
+    }
+
+    /** Returns whether the node is a more likely cause of a loss than a peer with that evidence. */
+    boolean explainsLoss(NodeId node, double peerEvidence) {
+      return lossy[node.index()] && getEvidence(node) > peerEvidence;
+    }
+
+    /**
+     * Loss that the group shares belongs to the network, and no ejection would remove it. Only a
+     * new loss makes a node lossy: after shared loss has ended, its peers' evidence may decay
+     * first.
+     */
+    void classifyNode(NodeId node) {
+      double excess = getEvidence(node) - 2 * getGroupEvidence(node);
+      lossy[node.index()] =
+          lossy[node.index()]
+              ? excess >= RECOVERY_THRESHOLD
+              : excess >= getFaultThreshold(node)
+                  && scores[node.index()].hasNewLoss()
+                  && (!hasHistory(node)
+                      || hasHistory(node.getPeer(0))
+                      || hasHistory(node.getPeer(1)));
+    }
+
+    /** Takes the worse peer if the better one may be better only by chance, or by its restart. */
+    private double getGroupEvidence(NodeId node) {
+      NodeId first = node.getPeer(0);
+      NodeId second = node.getPeer(1);
+      return background.isPresentFor(node) || !hasHistory(first) || !hasHistory(second)
+          ? Math.max(getEvidence(first), getEvidence(second))
+          : Math.min(getEvidence(first), getEvidence(second));
+    }
+
+    private boolean hasHistory(NodeId node) {
+      return scores[node.index()].hasHistory();
+    }
+
+    /**
+     * Returns the node with the most excess losses, among those not yet found lossy. Under
+     * background loss probes would only add evidence against an arbitrary node.
+     */
+    @Nullable NodeId findSuspect() {
+      NodeId suspect = null;
+      double maxExcess = 0;
+      for (int i = 0; i < NodeId.COUNT; i++) {
+        if (!lossy[i]
+            && scores[i].getTotalExcess() > maxExcess
+            && !background.isPresentFor(NodeId.ALL.get(i))) {
+          suspect = NodeId.ALL.get(i);
+          maxExcess = scores[i].getTotalExcess();
+        }
+      }
+      return suspect;
+    }
+
+    private double getFaultThreshold(NodeId node) {
+      if (background.isPresentFor(node)) {
+        return BACKGROUND_LOSS_FAULT_THRESHOLD;
+      }
+      boolean peersClean =
+          scores[node.getPeer(0).index()].isPathClean()
+              && scores[node.getPeer(1).index()].isPathClean();
+      return peersClean ? CLEAN_GROUP_FAULT_THRESHOLD : FAULT_THRESHOLD;
+    }
+  }
+
+  private final BackgroundLoss background = new BackgroundLoss();
+  private final Direction inbound = new Direction();
+  private final Direction outbound = new Direction();
+  private final LinkCounters[] nodeCounters = new LinkCounters[NodeId.COUNT];
+  private final @Nullable LinkCounters[] gatewayCounters =
+      new LinkCounters[Limits.MAX_GATEWAY_ID + 1];
+
+  LossMatrix() {
+    for (NodeId receiver : NodeId.ALL) {
+      nodeCounters[receiver.index()] =
+          new LinkCounters(
+              (sender, received, lost) -> addNodeSample(sender, receiver, received, lost));
+    }
+  }
+
+  /** Returns the input for the totals that {@code receiver} reports. */
+  LinkCounters getNodeCounters(NodeId receiver) {
+    return nodeCounters[receiver.index()];
+  }
+
+  /** Returns the input for the totals that a gateway reports. */
+  LinkCounters getGatewayCounters(int gatewayId) {
+    LinkCounters counters = gatewayCounters[gatewayId];
+    if (counters == null) {
+      counters =
+          new LinkCounters(
+              (sender, received, lost) -> addGatewaySample(sender, gatewayId, received, lost));
+      gatewayCounters[gatewayId] = counters;
+    }
+    return counters;
+  }
+
+  /** Adds the datagrams that {@code receiver} counted since its previous report. */
+  private void addNodeSample(NodeId sender, NodeId receiver, long receivedCount, long lostCount) {
+    background.addSample(sender, receiver, receivedCount, lostCount);
+    boolean causedBySender = outbound.explainsLoss(sender, inbound.getEvidence(receiver));
+    boolean causedByReceiver = inbound.explainsLoss(receiver, outbound.getEvidence(sender));
+    if (!causedBySender) {
+      inbound.scores[receiver.index()].addCounts(sender.slot(), receivedCount, lostCount);
+    }
+    if (!causedByReceiver) {
+      outbound.scores[sender.index()].addCounts(receiver.slot(), receivedCount, lostCount);
+    }
+  }
+
+  /** Gateways are spread over the slots, so no single gateway can get a node ejected. */
+  private void addGatewaySample(NodeId sender, int gatewayId, long receivedCount, long lostCount) {
+    if (sender.role() == Role.REPLY) {
+      outbound.scores[sender.index()].addCounts(
+          gatewayId % NodeId.GROUP_SIZE, receivedCount, lostCount);
+    }
+  }
+
+  /** Discards the evidence against a node, because an outage explains it. */
+  void clearNode(NodeId node) {
+    inbound.scores[node.index()].reset();
+    outbound.scores[node.index()].reset();
+  }
+
+  /** Updates the results of {@link #getFault}. */
+  void classifyNodes() {
+    for (int i = 0; i < NodeId.COUNT; i++) {
+      inbound.scores[i].updateSums();
+      outbound.scores[i].updateSums();
+    }
+    for (NodeId node : NodeId.ALL) {
+      inbound.classifyNode(node);
+      outbound.classifyNode(node);
+    }
+  }
+
+  @Nullable NodeId findInboundSuspect() {
+    return inbound.findSuspect();
+  }
+
+  @Nullable NodeId findOutboundSuspect() {
+    return outbound.findSuspect();
+  }
+
+  EjectionCause getFault(NodeId node) {
+    if (outbound.lossy[node.index()]) {
+      return EjectionCause.OUTBOUND_LOSS;
+    }
+    return inbound.lossy[node.index()] ? EjectionCause.INBOUND_LOSS : EjectionCause.NONE;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.record.EjectionCause;
+import dev.orderpipe.protocol.transport.LossProbes;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds traffic to the node that is most suspected of loss in each direction. The stream alone has
+ * too few datagrams to confirm 1% loss within a second; see journal/failure-detection.md.
+ */
+public final class LossProber {
+  private static final int PROBES_PER_ROUND = 32;
+
+  /** A token bucket, which bounds the cost on a network that always loses a little. */
+  private static final long REFILL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int MAX_CONSECUTIVE_ROUNDS = 50;
+
+  private final NodeId self;
+  private final int ticksPerRound;
+  private final ClusterMonitor monitor;
+  private final Function<NodeId, EjectionCause> ejectionCauses;
+  private final LossProbes probes;
+  private final AtomicLong roundCount;
+  private long tickCount;
+  private long bucketFullNs;
+  private long nextLossyRoundNs;
+
+  public LossProber(
+      NodeId self,
+      int timerScale,
+      ClusterMonitor monitor,
+      Function<NodeId, EjectionCause> ejectionCauses,
+      LossProbes probes,
+      Metrics metrics) {
+    this.self = self;
+    ticksPerRound = timerScale;
+    this.monitor = monitor;
+    this.ejectionCauses = ejectionCauses;
+    this.probes = probes;
+    roundCount = metrics.register("sequencer_loss_probe_rounds_total");
+  }
+
+  /** Runs on every heartbeat. */
+  public void probeSuspects() {
+    if (++tickCount % ticksPerRound != 0) {
+      return;
+    }
+    long nowNs = monitor.getObservedNs();
+    NodeId receiver = keepIfEjectable(monitor.getLosses().findInboundSuspect());
+    NodeId sender = keepIfEjectable(monitor.getLosses().findOutboundSuspect());
+    if ((receiver != null || sender != null) && tryTakeToken(nowNs)) {
+      sendRound(receiver, sender);
+    }
+    if (nowNs >= nextLossyRoundNs) {
+      nextLossyRoundNs = nowNs + REFILL_INTERVAL_NS;
+      probeLossyNodes();
+    }
+  }
+
+  /**
+   * Idle traffic takes minutes to show that a loss has ended. These rounds take no token, because
+   * another node can remain a suspect for just as long.
+   */
+  private void probeLossyNodes() {
+    NodeId receiver = keepIfEjectable(findLossyNode(EjectionCause.INBOUND_LOSS));
+    NodeId sender = keepIfEjectable(findLossyNode(EjectionCause.OUTBOUND_LOSS));
+    if (receiver != null || sender != null) {
+      sendRound(receiver, sender);
+    }
+  }
+
+  private void sendRound(@Nullable NodeId receiver, @Nullable NodeId sender) {
+    roundCount.incrementAndGet();
+    if (receiver != null && !receiver.equals(self)) {
+      probes.sendProbes(receiver, PROBES_PER_ROUND);
+    }
+    if (sender != null && !sender.equals(self)) {
+      probes.requestProbes(sender, PROBES_PER_ROUND);
+    }
+  }
+
+  /** While a peer is down no ejection can follow, and requests wait for the suspect's machine. */
+  private @Nullable NodeId keepIfEjectable(@Nullable NodeId suspect) {
+    return suspect != null && isServing(suspect.getPeer(0)) && isServing(suspect.getPeer(1))
+        ? suspect
+        : null;
+  }
+
+  private boolean isServing(NodeId node) {
+    return (monitor.getReachableNodes() & Reachability.getBit(node)) != 0
+        && monitor.getCondition(node) == NodeCondition.LIVE;
+  }
+
+  /** Includes an ejected node, because a leader's probes do not clear one in its own slot. */
+  private @Nullable NodeId findLossyNode(EjectionCause cause) {
+    for (NodeId node : NodeId.ALL) {
+      boolean lossy =
+          monitor.getLosses().getFault(node) == cause || ejectionCauses.apply(node) == cause;
+      if (lossy && !node.equals(self)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private boolean tryTakeToken(long nowNs) {
+    if (bucketFullNs - nowNs >= MAX_CONSECUTIVE_ROUNDS * REFILL_INTERVAL_NS) {
+      return false;
+    }
+    bucketFullNs = Math.max(bucketFullNs, nowNs) + REFILL_INTERVAL_NS;
+    return true;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.protocol.NodeId;
+import java.util.Arrays;
+
+/**
+ * The evidence that one node loses datagrams in one direction: a CUSUM of the losses above a
+ * tolerated rate, kept separately for the peers in each of the three slots.
+ */
+final class LossScore {
+  /** The loss rate at which a sum neither grows nor decays. */
+  private static final double TOLERATED_LOSS_RATE = 0.003;
+
+  /**
+   * Larger samples are scaled down to this size, and count at most one loss: a burst is one event.
+   */
+  private static final double MAX_SAMPLE_DATAGRAMS = 100;
+
+  /** Bounds the number of datagrams that a sum needs to decay. */
+  private static final double MAX_SUM = 8;
+
+  /** At 1% loss, a run of this many datagrams without a loss has a probability below 0.01%. */
+  private static final long LOSS_FREE_RUN_DATAGRAMS = 1000;
+
+  /** A run of this many datagrams without a loss shows that there is no background loss. */
+  private static final long CLEAN_PATH_DATAGRAMS = 5000;
+
+  /** At 1% loss, the sums approach their bound within this many datagrams. */
+  private static final long MIN_HISTORY_DATAGRAMS = 3000;
+
+  /** A socket overflow can span a few samples, so a sample that looks like one counts less. */
+  private static final double BURST_WEIGHT = 0.3;
+
+  private static final int MIN_BURST_LOSSES = 4;
+  private static final double MIN_BURST_LOSS_RATIO = 0.1;
+
+  private final double[] sums = new double[NodeId.GROUP_SIZE];
+  private final long[] pendingReceivedCounts = new long[NodeId.GROUP_SIZE];
+  private final long[] pendingLostCounts = new long[NodeId.GROUP_SIZE];
+  private final LossFreeRun run = new LossFreeRun(LOSS_FREE_RUN_DATAGRAMS);
+  private final int ownSlot;
+  private long datagramsSinceLoss;
+  private double datagramsSinceReset;
+  private boolean hasNewLoss;
+
+  LossScore(int ownSlot) {
+    this.ownSlot = ownSlot;
+  }
+
+  void addCounts(int peerSlot, long receivedCount, long lostCount) {
+    pendingReceivedCounts[peerSlot] += receivedCount;
+    pendingLostCounts[peerSlot] += lostCount;
+  }
+
+  /** Takes the added counts as one sample per slot, because a burst affects all of its links. */
+  void updateSums() {
+    hasNewLoss = false;
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      if (pendingReceivedCounts[slot] + pendingLostCounts[slot] > 0) {
+        addSample(slot, pendingReceivedCounts[slot], pendingLostCounts[slot]);
+      }
+    }
+    Arrays.fill(pendingReceivedCounts, 0);
+    Arrays.fill(pendingLostCounts, 0);
+  }
+
+  private void addSample(int peerSlot, long receivedCount, long lostCount) {
+    sums[peerSlot] =
+        Math.clamp(sums[peerSlot] + computeExcess(receivedCount, lostCount), 0, MAX_SUM);
+    datagramsSinceReset += Math.min((double) receivedCount, MAX_SAMPLE_DATAGRAMS);
+    hasNewLoss |= lostCount > 0;
+    datagramsSinceLoss = lostCount > 0 ? 0 : datagramsSinceLoss + receivedCount;
+    // Datagrams within a slot may never leave the machine, so their arrival proves nothing.
+    run.addSample(peerSlot == ownSlot ? 0 : receivedCount, lostCount);
+    if (run.isComplete()) {
+      Arrays.fill(sums, 0);
+    }
+  }
+
+  private static double computeExcess(long receivedCount, long lostCount) {
+    if (lostCount >= MIN_BURST_LOSSES && lostCount >= MIN_BURST_LOSS_RATIO * receivedCount) {
+      return BURST_WEIGHT;
+    }
+    double scale = Math.min(1, MAX_SAMPLE_DATAGRAMS / (receivedCount + lostCount));
+    return Math.min(1, lostCount * scale) - receivedCount * scale * TOLERATED_LOSS_RATE;
+  }
+
+  /** Returns whether the latest {@link #updateSums} included a loss. */
+  boolean hasNewLoss() {
+    return hasNewLoss;
+  }
+
+  /** Returns whether low evidence shows a low loss rate, and not merely a recent start. */
+  boolean hasHistory() {
+    return datagramsSinceReset >= MIN_HISTORY_DATAGRAMS;
+  }
+
+  boolean isPathClean() {
+    return datagramsSinceLoss >= CLEAN_PATH_DATAGRAMS;
+  }
+
+  /**
+   * Returns the excess losses without those of the worst slot, which one faulty peer, link or
+   * machine at the other end would explain.
+   */
+  double getEvidence() {
+    return getTotalExcess() - Math.max(sums[0], Math.max(sums[1], sums[2]));
+  }
+
+  double getTotalExcess() {
+    return sums[0] + sums[1] + sums[2];
+  }
+
+  void reset() {
+    datagramsSinceReset = 0;
+    Arrays.fill(sums, 0);
+  }
+}

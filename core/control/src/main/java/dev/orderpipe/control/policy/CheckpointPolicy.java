@@ -1,0 +1,113 @@
+package dev.orderpipe.control.policy;
+
+import dev.orderpipe.control.health.ClusterHealth;
+import dev.orderpipe.control.health.NodeCondition;
+import dev.orderpipe.control.health.StoredCheckpoint;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.StageDigests;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Issues one checkpoint at a time, and declares it stable once two nodes of each group hold it. */
+public final class CheckpointPolicy implements Policy {
+  /**
+   * A checkpoint that too many replicas skipped or lost is superseded after this time. It must
+   * exceed the duration of a large snapshot, because a replica that still writes skips the next.
+   */
+  private static final long STABILITY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
+
+  /** The time in which an empty replica can report that it loads a new stable checkpoint. */
+  private static final long REQUEST_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The first snapshots load classes and so pause the stream. This puts them in the warm-up. */
+  private static final long MAX_FIRST_INTERVAL_RECORDS = 50_000;
+
+  private final long intervalNs;
+  private final long intervalRecords;
+  private long issuedNs;
+  private long stableNs;
+  private int timeoutCount;
+  private int requestCount;
+
+  /**
+   * A checkpoint is due after {@code intervalNs} with any change, or after {@code intervalRecords}.
+   */
+  public CheckpointPolicy(long intervalNs, long intervalRecords, long nowNs) {
+    this.intervalNs = intervalNs;
+    this.intervalRecords = intervalRecords;
+    issuedNs = nowNs;
+    stableNs = nowNs;
+  }
+
+  @Override
+  public @Nullable ControlRecord selectRecord(
+      SequencerState state, ClusterHealth health, long nowNs) {
+    long index = state.getCheckpointIndex();
+    boolean pending = index != state.getStableCheckpoint().index();
+    StageDigests digests = pending ? findStableDigests(index, health) : null;
+    if (digests != null) {
+      stableNs = nowNs;
+      timeoutCount = 0;
+      return new CheckpointStable(index, digests);
+    }
+    if (!health.isAvailable()) {
+      return null;
+    }
+    if (pending) {
+      if (nowNs - issuedNs < Backoff.getDelayNs(STABILITY_TIMEOUT_NS, timeoutCount)) {
+        return null;
+      }
+      timeoutCount++;
+    } else if (isRequested(health, nowNs)) {
+      requestCount++;
+    } else if (!isPeriodElapsed(state, nowNs)) {
+      return null;
+    }
+    issuedNs = nowNs;
+    return new Checkpoint();
+  }
+
+  private boolean isPeriodElapsed(SequencerState state, long nowNs) {
+    long recordCount = state.getRecordsSinceCheckpoint();
+    return recordCount >= intervalRecords
+        || (state.getCheckpointIndex() == 0 && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
+        || (recordCount > 0 && nowNs - issuedNs >= intervalNs);
+  }
+
+  private boolean isRequested(ClusterHealth health, long nowNs) {
+    boolean anyEmpty = false;
+    boolean anyRecovering = false;
+    for (NodeId node : NodeId.ALL) {
+      NodeCondition condition = health.getCondition(node);
+      anyEmpty |= condition == NodeCondition.EMPTY;
+      anyRecovering |= condition == NodeCondition.LOADING || condition == NodeCondition.CATCHING_UP;
+    }
+    if (!anyEmpty && !anyRecovering) {
+      requestCount = 0;
+    }
+    return anyEmpty && nowNs - stableNs >= Backoff.getDelayNs(REQUEST_DELAY_NS, requestCount);
+  }
+
+  private static @Nullable StageDigests findStableDigests(long index, ClusterHealth health) {
+    if (health.findMajorityCheckpoint(Role.SEQUENCER, index) == null) {
+      return null;
+    }
+    StoredCheckpoint order = health.findMajorityCheckpoint(Role.ORDER, index);
+    StoredCheckpoint risk = health.findMajorityCheckpoint(Role.RISK, index);
+    StoredCheckpoint reply = health.findMajorityCheckpoint(Role.REPLY, index);
+    if (order == null || risk == null || reply == null) {
+      return null;
+    }
+    // Two replicas also agree if both consumed the same wrong copy.
+    boolean chained =
+        risk.inputDigest() == order.outputDigest() && reply.inputDigest() == risk.outputDigest();
+    return chained
+        ? new StageDigests(order.outputDigest(), risk.outputDigest(), reply.outputDigest())
+        : null;
+  }
+}

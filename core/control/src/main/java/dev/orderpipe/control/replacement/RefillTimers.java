@@ -1,0 +1,42 @@
+package dev.orderpipe.control.replacement;
+
+import dev.orderpipe.protocol.NodeId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Finds the slots that have been silent for the refill delay, as one leader has observed it. */
+final class RefillTimers {
+  private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+  private static final long NOT_SILENT = Long.MAX_VALUE;
+
+  /** By node index. */
+  private final long[] deadlinesNs = new long[NodeId.COUNT];
+
+  private final long[] earliestAttemptsNs = new long[NodeId.COUNT];
+  private final long delayNs;
+
+  RefillTimers(Duration delay) {
+    delayNs = delay.toNanos();
+    Arrays.fill(deadlinesNs, NOT_SILENT);
+  }
+
+  void recordAssessment(NodeId node, boolean silent, long nowNs) {
+    int index = node.index();
+    deadlinesNs[index] = silent ? Math.min(deadlinesNs[index], nowNs + delayNs) : NOT_SILENT;
+  }
+
+  boolean isDue(NodeId node, long nowNs) {
+    return nowNs >= Math.max(deadlinesNs[node.index()], earliestAttemptsNs[node.index()]);
+  }
+
+  void recordFailure(NodeId node, long nowNs) {
+    earliestAttemptsNs[node.index()] = nowNs + RETRY_DELAY_NS;
+  }
+
+  /** A short refill delay must not expire while the new occupant's process is starting. */
+  void recordReplacement(NodeId node, long nowNs) {
+    earliestAttemptsNs[node.index()] = nowNs + Math.max(START_TIMEOUT_NS, delayNs);
+  }
+}

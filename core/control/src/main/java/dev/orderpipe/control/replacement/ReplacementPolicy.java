@@ -1,0 +1,163 @@
+package dev.orderpipe.control.replacement;
+
+import dev.orderpipe.control.health.ClusterHealth;
+import dev.orderpipe.control.policy.Policy;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.slot.ReplaceVerdict;
+import dev.orderpipe.protocol.slot.SlotMessage;
+import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.slot.SlotMessage.ReplaceResponse;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves one slot at a time, on an operator's request or to refill it from the spare machines. */
+final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplacementPolicy.class);
+
+  private record Requester(long nonce, InetSocketAddress address) {}
+
+  private final ReplacementContext context;
+  private final ReplacementRules rules;
+  private final RefillTimers timers;
+  private final Consumer<String> abdication;
+  private @Nullable HostSelection selection;
+  private @Nullable Requester requester;
+
+  /** Changes whenever a request has had its effect; see {@link ReplaceRequest}. */
+  private long token;
+
+  /** The version of the speculative table. Nothing is decided until the transport has it. */
+  private int stampedVersion = Integer.MAX_VALUE;
+
+  ReplacementPolicy(ReplacementContext context, ClusterHealth health, Consumer<String> abdication) {
+    this.context = context;
+    this.abdication = abdication;
+    rules = new ReplacementRules(health, context.refill().domains(), context.channel()::getAddress);
+    timers = new RefillTimers(context.refill().delay());
+    token = context.random().nextLong();
+  }
+
+  @Override
+  public @Nullable ControlRecord selectRecord(
+      SequencerState state, ClusterHealth health, long nowNs) {
+    stampedVersion = state.getSlotTable().getVersion();
+    if (isCommitPending()) {
+      return null;
+    }
+    if (!context.refill().spares().isEmpty()) {
+      for (NodeId node : NodeId.ALL) {
+        reviewSlot(node, state, nowNs);
+      }
+    }
+    return selection == null ? null : advanceSelection(selection, state, nowNs);
+  }
+
+  @Override
+  public void onSlotMessage(SlotMessage message, InetSocketAddress source) {
+    if (message instanceof HostResponse response && selection != null) {
+      selection.onResponse(response);
+    } else if (message instanceof ReplaceRequest request) {
+      Requester sender = new Requester(request.nonce(), source);
+      sendVerdict(sender, acceptRequest(request, sender));
+    }
+  }
+
+  private void reviewSlot(NodeId node, SequencerState state, long nowNs) {
+    timers.recordAssessment(node, rules.isSilent(node), nowNs);
+    if (selection == null && timers.isDue(node, nowNs) && rules.isReplaceable(node, state)) {
+      List<InetAddress> spares = new ArrayList<>(context.refill().spares());
+      spares.removeIf(host -> rules.isOnHost(node, host) || !rules.isSeparateFromPeers(node, host));
+      Collections.shuffle(spares, context.random());
+      startSelection(node, spares, context.refill().maxNodesPerSpare());
+    }
+  }
+
+  private ReplaceVerdict acceptRequest(ReplaceRequest request, Requester sender) {
+    if (selection != null) {
+      return sender.equals(requester) ? ReplaceVerdict.PENDING : ReplaceVerdict.BUSY;
+    } else if (request.token() != token) {
+      return ReplaceVerdict.PENDING;
+    }
+    token = context.random().nextLong();
+    if (isCommitPending()) {
+      return ReplaceVerdict.PENDING;
+    } else if (rules.isOnHost(request.node(), request.host())) {
+      return ReplaceVerdict.COMMITTED;
+    } else if (!rules.isSeparateFromPeers(request.node(), request.host())) {
+      return ReplaceVerdict.SHARED_FAILURE_DOMAIN;
+    }
+    requester = sender;
+    startSelection(request.node(), List.of(request.host()), Integer.MAX_VALUE);
+    return ReplaceVerdict.PENDING;
+  }
+
+  private void startSelection(NodeId node, List<InetAddress> candidates, int capacity) {
+    selection = new HostSelection(node, candidates, capacity, context.random().nextLong());
+  }
+
+  private @Nullable SlotReplaced advanceSelection(
+      HostSelection current, SequencerState state, long nowNs) {
+    NodeId node = current.getNode();
+    InetAddress host = current.getReservedHost();
+    boolean hasReturned = requester == null && !timers.isDue(node, nowNs);
+    if (hasReturned || !rules.isReplaceable(node, state)) {
+      endSelection(ReplaceVerdict.GROUP_NOT_READY);
+    } else if (host != null) {
+      endSelection(ReplaceVerdict.PENDING);
+      return replaceSlot(node, host, nowNs);
+    } else if (current.hasFailed()) {
+      LOG.warn("Cannot replace {}: no eligible host answers and has capacity", node);
+      timers.recordFailure(node, nowNs);
+      endSelection(ReplaceVerdict.HOST_UNAVAILABLE);
+    } else {
+      current.sendRequests(context::sendToSupervisor, nowNs);
+    }
+    return null;
+  }
+
+  /** A leader leaves its own slot to the next one, which gets the operator's repeated request. */
+  private @Nullable SlotReplaced replaceSlot(NodeId node, InetAddress host, long nowNs) {
+    if (node.equals(context.self())) {
+      abdication.accept("an operator moves its slot");
+      return null;
+    }
+    timers.recordReplacement(node, nowNs);
+    stampedVersion++;
+    return new SlotReplaced(node, context.refill().getSlotAddress(host, context.partition(), node));
+  }
+
+  private void endSelection(ReplaceVerdict verdict) {
+    token = context.random().nextLong();
+    if (requester != null) {
+      sendVerdict(requester, verdict);
+    }
+    selection = null;
+    requester = null;
+  }
+
+  private void sendVerdict(Requester target, ReplaceVerdict verdict) {
+    context
+        .channel()
+        .sendMessage(
+            new ReplaceResponse(target.nonce(), token, verdict),
+            Principals.OPERATOR,
+            target.address());
+  }
+
+  private boolean isCommitPending() {
+    return stampedVersion != context.channel().getTable().getVersion();
+  }
+}

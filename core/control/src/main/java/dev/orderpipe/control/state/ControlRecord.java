@@ -1,0 +1,31 @@
+package dev.orderpipe.control.state;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.record.EjectionCause;
+import java.net.InetSocketAddress;
+
+/**
+ * A record of {@code records.xml} that changes the {@link SequencerState}. The leader gives each of
+ * its own records a batch of its own; only an operator's {@link EndOfDay} shares one with requests.
+ */
+public sealed interface ControlRecord {
+  record Configure(PartitionSettings settings, long hashKeyHigh, long hashKeyLow)
+      implements ControlRecord {}
+
+  record SessionOpened(int sessionId, long sessionNumber, long nonce, InetSocketAddress address)
+      implements ControlRecord {}
+
+  record SessionClosed(int sessionId) implements ControlRecord {}
+
+  record MembershipChanged(NodeId node, EjectionCause cause) implements ControlRecord {}
+
+  record SlotReplaced(NodeId node, InetSocketAddress address) implements ControlRecord {}
+
+  record Checkpoint() implements ControlRecord {}
+
+  record CheckpointStable(long checkpointIndex, StageDigests digests) implements ControlRecord {}
+
+  record Rewind(int epoch, long checkpointIndex) implements ControlRecord {}
+
+  record EndOfDay(int tradingDay) implements ControlRecord {}
+}

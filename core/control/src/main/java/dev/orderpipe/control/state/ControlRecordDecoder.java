@@ -1,0 +1,118 @@
+package dev.orderpipe.control.state;
+
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.Rewind;
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.protocol.Addresses;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.CheckpointDecoder;
+import dev.orderpipe.protocol.record.CheckpointStableDecoder;
+import dev.orderpipe.protocol.record.ConfigureDecoder;
+import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.MembershipChangedDecoder;
+import dev.orderpipe.protocol.record.RewindDecoder;
+import dev.orderpipe.protocol.record.SessionClosedDecoder;
+import dev.orderpipe.protocol.record.SessionOpenedDecoder;
+import dev.orderpipe.protocol.record.SlotReplacedDecoder;
+
+/** Reads a {@link ControlRecord} from a batch. */
+final class ControlRecordDecoder {
+  private static final int VERSION = ConfigureDecoder.SCHEMA_VERSION;
+
+  private ControlRecordDecoder() {}
+
+  /** Decodes the record that {@code batch} is on, which must be valid. */
+  static ControlRecord decodeRecord(BatchReader batch) {
+    Buffer buffer = batch.getBuffer();
+    int offset = batch.getBodyOffset();
+    return switch (batch.getType()) {
+      case ConfigureDecoder.TEMPLATE_ID -> decodeConfigure(buffer, offset);
+      case SessionOpenedDecoder.TEMPLATE_ID -> decodeSessionOpened(buffer, offset);
+      case SessionClosedDecoder.TEMPLATE_ID -> decodeSessionClosed(buffer, offset);
+      case MembershipChangedDecoder.TEMPLATE_ID -> decodeMembershipChanged(buffer, offset);
+      case SlotReplacedDecoder.TEMPLATE_ID -> decodeSlotReplaced(buffer, offset);
+      case CheckpointDecoder.TEMPLATE_ID -> new Checkpoint();
+      case CheckpointStableDecoder.TEMPLATE_ID -> decodeCheckpointStable(buffer, offset);
+      case RewindDecoder.TEMPLATE_ID -> decodeRewind(buffer, offset);
+      case EndOfDayDecoder.TEMPLATE_ID -> decodeEndOfDay(buffer, offset);
+      default ->
+          throw new IllegalStateException(
+              "unknown control record type "
+                  + batch.getType()
+                  + " at sequence "
+                  + batch.getSequence());
+    };
+  }
+
+  private static Configure decodeConfigure(Buffer buffer, int offset) {
+    var record =
+        new ConfigureDecoder().wrap(buffer, offset, ConfigureDecoder.BLOCK_LENGTH, VERSION);
+    return new Configure(
+        new PartitionSettings(
+            record.partition(),
+            record.partitionCount(),
+            record.accountCount(),
+            record.maxOpenOrders()),
+        record.hashKeyHigh(),
+        record.hashKeyLow());
+  }
+
+  private static SessionOpened decodeSessionOpened(Buffer buffer, int offset) {
+    var record =
+        new SessionOpenedDecoder().wrap(buffer, offset, SessionOpenedDecoder.BLOCK_LENGTH, VERSION);
+    int addressOffset = offset + SessionOpenedDecoder.addressEncodingOffset();
+    return new SessionOpened(
+        record.sessionId(),
+        record.sessionNumber(),
+        record.nonce(),
+        Addresses.decode(buffer, addressOffset, record.port()));
+  }
+
+  private static SessionClosed decodeSessionClosed(Buffer buffer, int offset) {
+    var record =
+        new SessionClosedDecoder().wrap(buffer, offset, SessionClosedDecoder.BLOCK_LENGTH, VERSION);
+    return new SessionClosed(record.sessionId());
+  }
+
+  private static MembershipChanged decodeMembershipChanged(Buffer buffer, int offset) {
+    var record =
+        new MembershipChangedDecoder()
+            .wrap(buffer, offset, MembershipChangedDecoder.BLOCK_LENGTH, VERSION);
+    return new MembershipChanged(NodeId.ALL.get(record.nodeIndex()), record.cause());
+  }
+
+  private static CheckpointStable decodeCheckpointStable(Buffer buffer, int offset) {
+    var record =
+        new CheckpointStableDecoder()
+            .wrap(buffer, offset, CheckpointStableDecoder.BLOCK_LENGTH, VERSION);
+    return new CheckpointStable(
+        record.checkpointIndex(),
+        new StageDigests(record.digests(0), record.digests(1), record.digests(2)));
+  }
+
+  private static SlotReplaced decodeSlotReplaced(Buffer buffer, int offset) {
+    var record =
+        new SlotReplacedDecoder().wrap(buffer, offset, SlotReplacedDecoder.BLOCK_LENGTH, VERSION);
+    int addressOffset = offset + SlotReplacedDecoder.addressEncodingOffset();
+    return new SlotReplaced(
+        NodeId.ALL.get(record.nodeIndex()), Addresses.decode(buffer, addressOffset, record.port()));
+  }
+
+  private static Rewind decodeRewind(Buffer buffer, int offset) {
+    var record = new RewindDecoder().wrap(buffer, offset, RewindDecoder.BLOCK_LENGTH, VERSION);
+    return new Rewind(record.epoch(), record.checkpointIndex());
+  }
+
+  private static EndOfDay decodeEndOfDay(Buffer buffer, int offset) {
+    var record = new EndOfDayDecoder().wrap(buffer, offset, EndOfDayDecoder.BLOCK_LENGTH, VERSION);
+    return new EndOfDay(record.tradingDay());
+  }
+}

@@ -1,0 +1,115 @@
+package dev.orderpipe.control.state;
+
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.Rewind;
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.protocol.Addresses;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.CheckpointEncoder;
+import dev.orderpipe.protocol.record.CheckpointStableEncoder;
+import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.MembershipChangedEncoder;
+import dev.orderpipe.protocol.record.RewindEncoder;
+import dev.orderpipe.protocol.record.SessionClosedEncoder;
+import dev.orderpipe.protocol.record.SessionOpenedEncoder;
+import dev.orderpipe.protocol.record.SlotReplacedEncoder;
+
+/** Appends a {@link ControlRecord} to a batch. */
+public final class ControlRecordEncoder {
+  private ControlRecordEncoder() {}
+
+  public static void appendRecord(ControlRecord record, BatchWriter batch) {
+    switch (record) {
+      case Configure configure -> appendConfigure(configure, batch);
+      case SessionOpened opened -> appendSessionOpened(opened, batch);
+      case SessionClosed closed -> appendSessionClosed(closed, batch);
+      case MembershipChanged change -> appendMembershipChanged(change, batch);
+      case SlotReplaced replaced -> appendSlotReplaced(replaced, batch);
+      case Checkpoint _ ->
+          batch.endRecord(CheckpointEncoder.TEMPLATE_ID, CheckpointEncoder.BLOCK_LENGTH);
+      case CheckpointStable stable -> appendCheckpointStable(stable, batch);
+      case Rewind rewind -> appendRewind(rewind, batch);
+      case EndOfDay endOfDay -> appendEndOfDay(endOfDay, batch);
+    }
+  }
+
+  private static void appendConfigure(Configure record, BatchWriter batch) {
+    new ConfigureEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .partition(record.settings().partition())
+        .partitionCount(record.settings().partitionCount())
+        .accountCount(record.settings().accountCount())
+        .maxOpenOrders(record.settings().maxOpenOrders())
+        .hashKeyHigh(record.hashKeyHigh())
+        .hashKeyLow(record.hashKeyLow());
+    batch.endRecord(ConfigureEncoder.TEMPLATE_ID, ConfigureEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendSessionOpened(SessionOpened record, BatchWriter batch) {
+    new SessionOpenedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .sessionId(record.sessionId())
+        .sessionNumber(record.sessionNumber())
+        .nonce(record.nonce())
+        .putAddress(Addresses.encode(record.address()), 0, Addresses.LENGTH)
+        .port(record.address().getPort());
+    batch.endRecord(SessionOpenedEncoder.TEMPLATE_ID, SessionOpenedEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendSessionClosed(SessionClosed record, BatchWriter batch) {
+    new SessionClosedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .sessionId(record.sessionId());
+    batch.endRecord(SessionClosedEncoder.TEMPLATE_ID, SessionClosedEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendMembershipChanged(MembershipChanged record, BatchWriter batch) {
+    new MembershipChangedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .nodeIndex((byte) record.node().index())
+        .cause(record.cause());
+    batch.endRecord(MembershipChangedEncoder.TEMPLATE_ID, MembershipChangedEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendCheckpointStable(CheckpointStable record, BatchWriter batch) {
+    new CheckpointStableEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .checkpointIndex(record.checkpointIndex())
+        .putDigests(record.digests().order(), record.digests().risk(), record.digests().reply());
+    batch.endRecord(CheckpointStableEncoder.TEMPLATE_ID, CheckpointStableEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendSlotReplaced(SlotReplaced record, BatchWriter batch) {
+    new SlotReplacedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .nodeIndex((byte) record.node().index())
+        .putAddress(Addresses.encode(record.address()), 0, Addresses.LENGTH)
+        .port(record.address().getPort());
+    batch.endRecord(SlotReplacedEncoder.TEMPLATE_ID, SlotReplacedEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendRewind(Rewind record, BatchWriter batch) {
+    new RewindEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .epoch(record.epoch())
+        .checkpointIndex(record.checkpointIndex());
+    batch.endRecord(RewindEncoder.TEMPLATE_ID, RewindEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendEndOfDay(EndOfDay record, BatchWriter batch) {
+    EndOfDayEncoder encoder =
+        new EndOfDayEncoder()
+            .wrap(batch.getBuffer(), batch.getBodyOffset())
+            .tradingDay(record.tradingDay())
+            .operator("sequencer")
+            .cause("schedule");
+    batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, encoder.encodedLength());
+  }
+}

@@ -1,0 +1,238 @@
+package dev.orderpipe.control.state;
+
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.Rewind;
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.RecordValidator;
+import dev.orderpipe.protocol.slot.SlotTable;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequencer's replicated state: a pure function of a prefix of the log. Every member holds the
+ * committed state. The leader also holds a speculative copy that includes its uncommitted batches.
+ */
+public final class SequencerState {
+  private static final int SNAPSHOT_VERSION = 1;
+  private static final int MAX_FIXED_FIELD_BYTES = 256;
+
+  private final BatchReader batch = new BatchReader();
+  private final RecordValidator validator = new RecordValidator();
+  private final SessionTable sessions = new SessionTable();
+  private final Membership membership = new Membership();
+  private @Nullable PartitionSettings settings;
+  private SlotTable slotTable = SlotTable.INITIAL;
+  private long lastSequence;
+  private TradingDay tradingDay = TradingDay.createFirst(0);
+  private int epoch = 1;
+  private long checkpointIndex;
+  private long checkpointLogDigest;
+  private long recordsSinceCheckpoint;
+  private StableCheckpoint stable = StableCheckpoint.INITIAL;
+  private StableCheckpoint fallback = StableCheckpoint.INITIAL;
+
+  /** Applies the next batch, and returns its last control record that took effect, if any. */
+  public @Nullable ControlRecord applyBatch(
+      long index, long digest, Buffer payload, int offset, int length) {
+    batch.wrap(payload, offset, length);
+    Invariants.check(
+        batch.getFirstSequence() == lastSequence + 1,
+        "sequence numbers are consecutive",
+        batch.getFirstSequence(),
+        lastSequence);
+    ControlRecord applied = null;
+    while (batch.next()) {
+      long expectedNumber = sessions.takeRequestNumber(batch.getSessionId());
+      Invariants.check(
+          !batch.isFirstInRun() || batch.getRequestNumber() == expectedNumber,
+          "a session's request numbers are consecutive",
+          batch.getSessionId(),
+          expectedNumber);
+      if (isControlRecord()) {
+        ControlRecord record = ControlRecordDecoder.decodeRecord(batch);
+        if (!(record instanceof EndOfDay(int day)) || day == tradingDay.number()) {
+          applyRecord(record, index, digest);
+          applied = record;
+        }
+      }
+    }
+    if (!(applied instanceof Checkpoint || applied instanceof CheckpointStable)) {
+      recordsSinceCheckpoint += batch.getSequence() - lastSequence;
+    }
+    lastSequence = batch.getSequence();
+    return applied;
+  }
+
+  private boolean isControlRecord() {
+    return batch.getSessionId() == Sessions.SEQUENCER
+        || (batch.getType() == EndOfDayDecoder.TEMPLATE_ID
+            && validator.validate(batch) == Reason.OK);
+  }
+
+  private void applyRecord(ControlRecord record, long index, long digest) {
+    long timestampMicros = batch.getTimestampMicros();
+    switch (record) {
+      case Configure configure -> {
+        settings = configure.settings();
+        tradingDay = TradingDay.createFirst(timestampMicros);
+      }
+      case SessionOpened opened -> sessions.openSession(opened);
+      case SessionClosed closed -> sessions.closeSession(closed.sessionId(), batch.getSequence());
+      case MembershipChanged change ->
+          membership.setCause(change.node(), change.cause(), timestampMicros);
+      case SlotReplaced replaced ->
+          slotTable = slotTable.withReplacement(replaced.node(), replaced.address());
+      case Checkpoint _ -> {
+        checkpointIndex = index;
+        checkpointLogDigest = digest;
+        recordsSinceCheckpoint = 0;
+      }
+      case CheckpointStable checkpoint -> applyCheckpointStable(checkpoint);
+      case Rewind rewind -> applyRewind(rewind);
+      case EndOfDay _ -> tradingDay = tradingDay.createNext(timestampMicros);
+    }
+  }
+
+  private void applyCheckpointStable(CheckpointStable record) {
+    Invariants.check(
+        record.checkpointIndex() == checkpointIndex,
+        "only the newest checkpoint becomes stable",
+        record.checkpointIndex(),
+        checkpointIndex);
+    fallback = stable;
+    stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, record.digests());
+  }
+
+  private void applyRewind(Rewind record) {
+    epoch = record.epoch();
+    if (record.checkpointIndex() != stable.index()) {
+      // A swap keeps the other checkpoint usable, in case a node that holds it returns.
+      StableCheckpoint base = fallback;
+      fallback = stable;
+      stable = base;
+    }
+    Invariants.check(
+        record.checkpointIndex() == stable.index(),
+        "an epoch starts at a stable checkpoint",
+        record.checkpointIndex(),
+        stable.index());
+  }
+
+  /** Serializes the state. Members at the same index produce equal bytes. */
+  public byte[] createSnapshot() {
+    ByteBuffer output =
+        ByteBuffer.allocate(
+            MAX_FIXED_FIELD_BYTES
+                + Membership.ENCODED_BYTES
+                + SessionTable.MAX_ENCODED_BYTES
+                + SlotTable.MAX_ENCODED_BYTES);
+    output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putInt(epoch);
+    output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
+    tradingDay.writeTo(output);
+    stable.writeTo(output);
+    fallback.writeTo(output);
+    membership.writeTo(output);
+    sessions.writeTo(output);
+    if (settings != null) {
+      output.putInt(settings.partition()).putInt(settings.partitionCount());
+      output.putLong(settings.accountCount()).putLong(settings.maxOpenOrders());
+    }
+    if (slotTable.getVersion() > 0) {
+      slotTable.writeTo(output);
+    }
+    return Arrays.copyOf(output.array(), output.position());
+  }
+
+  /**
+   * Replaces the state by a result of {@link #createSnapshot}.
+   *
+   * @throws IllegalArgumentException if {@code snapshot} has an unknown format version
+   */
+  public void restoreSnapshot(byte[] snapshot) {
+    ByteBuffer input = ByteBuffer.wrap(snapshot);
+    int version = input.getInt();
+    if (version != SNAPSHOT_VERSION) {
+      throw new IllegalArgumentException(
+          "the sequencer snapshot has format version %d, but this build reads version %d"
+              .formatted(version, SNAPSHOT_VERSION));
+    }
+    lastSequence = input.getLong();
+    epoch = input.getInt();
+    checkpointIndex = input.getLong();
+    checkpointLogDigest = input.getLong();
+    recordsSinceCheckpoint = input.getLong();
+    tradingDay = TradingDay.readFrom(input);
+    stable = StableCheckpoint.readFrom(input);
+    fallback = StableCheckpoint.readFrom(input);
+    membership.readFrom(input);
+    sessions.readFrom(input);
+    settings =
+        input.hasRemaining()
+            ? new PartitionSettings(
+                input.getInt(), input.getInt(), input.getLong(), input.getLong())
+            : null;
+    slotTable = input.hasRemaining() ? SlotTable.readFrom(input) : SlotTable.INITIAL;
+  }
+
+  public SlotTable getSlotTable() {
+    return slotTable;
+  }
+
+  public SessionTable getSessions() {
+    return sessions;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the logged configuration, or null while the log is empty. */
+  public @Nullable PartitionSettings getSettings() {
+    return settings;
+  }
+
+  public long getLastSequence() {
+    return lastSequence;
+  }
+
+  public TradingDay getTradingDay() {
+    return tradingDay;
+  }
+
+  public int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the index of the newest checkpoint, stable or not. */
+  public long getCheckpointIndex() {
+    return checkpointIndex;
+  }
+
+  /** Returns the number of records after the newest checkpoint, except {@link CheckpointStable}. */
+  public long getRecordsSinceCheckpoint() {
+    return recordsSinceCheckpoint;
+  }
+
+  /** Returns the checkpoint that a replica without state loads. */
+  public StableCheckpoint getStableCheckpoint() {
+    return stable;
+  }
+
+  /** Returns the checkpoint that was the stable one before. The log is kept from the older one. */
+  public StableCheckpoint getFallbackCheckpoint() {
+    return fallback;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.orderpipe.control.state;
+
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.protocol.Sessions;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The replicated state of all {@link Sessions#COUNT} session IDs. */
+public final class SessionTable {
+  /** The result of a search without a match. No client has this session ID. */
+  public static final int NO_SESSION = Sessions.SEQUENCER;
+
+  static final int MAX_ENCODED_BYTES =
+      Long.BYTES + Sessions.COUNT * (Session.MAX_ENCODED_BYTES + Long.BYTES);
+
+  private final Session[] sessions = new Session[Sessions.COUNT];
+  private final long[] nextRequestNumbers = new long[Sessions.COUNT];
+
+  /** The highest number of a closed operator session whose nonce has been overwritten. */
+  private long overwrittenOperatorNumber;
+
+  SessionTable() {
+    Arrays.fill(sessions, Session.UNUSED);
+  }
+
+  public Session getSession(int sessionId) {
+    return sessions[sessionId];
+  }
+
+  /** Returns the number of the session's first request that is not in the log. */
+  public long getNextRequestNumber(int sessionId) {
+    return nextRequestNumbers[sessionId];
+  }
+
+  /** Returns the ID of the operator session, open or closed, that has {@code nonce}. */
+  public int findOperatorSession(long nonce) {
+    for (int id = Sessions.FIRST_OPERATOR; id < Sessions.COUNT; id++) {
+      if (sessions[id].number() != 0 && sessions[id].nonce() == nonce) {
+        return id;
+      }
+    }
+    return NO_SESSION;
+  }
+
+  /**
+   * Returns the session ID that an {@code OpenSession} message opens, or {@link #NO_SESSION} if the
+   * message is a duplicate or outdated, or all operator sessions are open.
+   */
+  public int selectSessionToOpen(int principal, long expectedNumber, long nonce) {
+    if (Sessions.isGateway(principal)) {
+      Session current = sessions[principal];
+      boolean duplicate = current.isOpen() && current.nonce() == nonce;
+      return current.number() == expectedNumber && !duplicate ? principal : NO_SESSION;
+    }
+    if (expectedNumber < overwrittenOperatorNumber || findOperatorSession(nonce) != NO_SESSION) {
+      return NO_SESSION;
+    }
+    return findOldestClosedOperatorSession();
+  }
+
+  private int findOldestClosedOperatorSession() {
+    int oldestId = NO_SESSION;
+    long oldestNumber = Long.MAX_VALUE;
+    for (int id = Sessions.FIRST_OPERATOR; id < Sessions.COUNT; id++) {
+      if (!sessions[id].isOpen() && sessions[id].number() < oldestNumber) {
+        oldestId = id;
+        oldestNumber = sessions[id].number();
+      }
+    }
+    return oldestId;
+  }
+
+  void openSession(SessionOpened opened) {
+    int id = opened.sessionId();
+    if (!Sessions.isGateway(id)) {
+      overwrittenOperatorNumber = Math.max(overwrittenOperatorNumber, sessions[id].number());
+    }
+    sessions[id] = new Session(opened.sessionNumber(), opened.nonce(), opened.address());
+    nextRequestNumbers[id] = 0;
+  }
+
+  void closeSession(int sessionId, long sequence) {
+    sessions[sessionId] = new Session(sequence, sessions[sessionId].nonce(), null);
+  }
+
+  /** Counts one logged request, and returns the number that it must have. */
+  long takeRequestNumber(int sessionId) {
+    return nextRequestNumbers[sessionId]++;
+  }
+
+  void writeTo(ByteBuffer output) {
+    output.putLong(overwrittenOperatorNumber);
+    for (int id = 0; id < Sessions.COUNT; id++) {
+      sessions[id].writeTo(output);
+      output.putLong(nextRequestNumbers[id]);
+    }
+  }
+
+  void readFrom(ByteBuffer input) {
+    overwrittenOperatorNumber = input.getLong();
+    for (int id = 0; id < Sessions.COUNT; id++) {
+      sessions[id] = Session.readFrom(input);
+      nextRequestNumbers[id] = input.getLong();
+    }
+  }
+}

@@ -1,0 +1,4 @@
+package dev.orderpipe.control.state;
+
+/** The three stages' batch digests at one index. */
+public record StageDigests(long order, long risk, long reply) {}

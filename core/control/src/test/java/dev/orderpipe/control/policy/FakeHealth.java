@@ -1,0 +1,43 @@
+package dev.orderpipe.control.policy;
+
+import dev.orderpipe.control.health.ClusterHealth;
+import dev.orderpipe.control.health.NodeCondition;
+import dev.orderpipe.control.health.StoredCheckpoint;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.EjectionCause;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A cluster whose nodes are live and fault-free unless a test says otherwise. */
+public final class FakeHealth implements ClusterHealth {
+  public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
+  final Map<NodeId, EjectionCause> faults = new HashMap<>();
+  public final Map<NodeId, StoredCheckpoint> checkpoints = new HashMap<>();
+
+  public void setSilent(NodeId node) {
+    conditions.put(node, NodeCondition.UNRESPONSIVE);
+    faults.put(node, EjectionCause.SILENCE);
+  }
+
+  void setConditions(Role role, NodeCondition... conditionsBySlot) {
+    for (int slot = 0; slot < conditionsBySlot.length; slot++) {
+      conditions.put(NodeId.of(role, slot), conditionsBySlot[slot]);
+    }
+  }
+
+  @Override
+  public NodeCondition getCondition(NodeId node) {
+    return conditions.getOrDefault(node, NodeCondition.LIVE);
+  }
+
+  @Override
+  public EjectionCause getFault(NodeId node) {
+    return faults.getOrDefault(node, EjectionCause.NONE);
+  }
+
+  @Override
+  public StoredCheckpoint getStoredCheckpoint(NodeId node) {
+    return checkpoints.getOrDefault(node, StoredCheckpoint.NONE);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.orderpipe.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.Rewind;
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.EjectionCause;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SequencerStateTest {
+  private static final InetSocketAddress ADDRESS =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 54_321);
+  private static final NodeId RISK_1 = NodeId.of(Role.RISK, 0);
+  private static final List<ControlRecord> RECORDS =
+      List.of(
+          new Configure(new PartitionSettings(1, 4, 60_000, 1000), 11, 12),
+          new Checkpoint(),
+          new CheckpointStable(2, new StageDigests(21, 22, 23)),
+          new SessionOpened(7, 4, 99, ADDRESS),
+          new SessionOpened(8, 5, 98, ADDRESS),
+          new SessionClosed(8),
+          new MembershipChanged(RISK_1, EjectionCause.LAG),
+          new Rewind(2, 2),
+          new EndOfDay(1));
+
+  private final TestLog log = new TestLog();
+  private final SequencerState state = log.getState();
+
+  @Test
+  void decodesEveryControlRecordAsEncoded() {
+    assertThat(RECORDS.stream().map(log::appendRecord)).containsExactlyElementsOf(RECORDS);
+  }
+
+  @Test
+  void restoresEveryFieldFromSnapshot() {
+    RECORDS.forEach(log::appendRecord);
+    log.appendRequest(7);
+
+    SequencerState restored = new SequencerState();
+    restored.restoreSnapshot(state.createSnapshot());
+
+    assertThat(restored)
+        .usingRecursiveComparison()
+        .ignoringFields("batch", "validator")
+        .isEqualTo(state);
+    assertThat(restored.getSessions().getNextRequestNumber(7)).isEqualTo(1);
+    assertThat(restored.getStableCheckpoint())
+        .isEqualTo(new StableCheckpoint(2, -2, new StageDigests(21, 22, 23)));
+  }
+
+  @Test
+  void refusesSnapshotOfUnknownVersion() {
+    byte[] snapshot = state.createSnapshot();
+    snapshot[3] = 9;
+
+    assertThatThrownBy(() -> state.restoreSnapshot(snapshot))
+        .hasMessageContaining("format version 9");
+  }
+
+  @Test
+  void closesOnlyTheCurrentDay() {
+    log.setTimestampMicros(500);
+    for (int day : new int[] {2, 1, 1}) {
+      appendFromSession(Sessions.FIRST_OPERATOR, new EndOfDay(day));
+    }
+
+    assertThat(state.getTradingDay()).isEqualTo(new TradingDay(2, 500, 0));
+  }
+
+  @Test
+  void ignoresForbiddenAndMalformedControlRecordsOfClients() {
+    appendFromSession(1, new EndOfDay(1));
+    appendFromSession(Sessions.FIRST_OPERATOR, new Rewind(5, 0));
+    log.appendRun(
+        Sessions.FIRST_OPERATOR, batch -> batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, 2));
+
+    assertThat(state.getTradingDay().number()).isEqualTo(1);
+    assertThat(state.getEpoch()).isEqualTo(1);
+    assertThat(state.getLastSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void swapsCheckpointsOnRewindToFallback() {
+    long olderIndex = log.appendStableCheckpoint();
+    long newerIndex = log.appendStableCheckpoint();
+
+    log.appendRecord(new Rewind(2, olderIndex));
+
+    assertThat(state.getStableCheckpoint().index()).isEqualTo(olderIndex);
+    assertThat(state.getFallbackCheckpoint().index()).isEqualTo(newerIndex);
+  }
+
+  @Test
+  void countsEjectionsUntilNodeStaysAdmitted() {
+    for (EjectionCause cause :
+        List.of(
+            EjectionCause.LAG,
+            EjectionCause.NONE,
+            EjectionCause.SILENCE,
+            EjectionCause.LAG,
+            EjectionCause.NONE)) {
+      log.appendRecord(new MembershipChanged(RISK_1, cause));
+    }
+    assertThat(state.getMembership().getEjectionCount(RISK_1)).isEqualTo(2);
+
+    log.setTimestampMicros(2_000_000_000);
+    log.appendRecord(new MembershipChanged(RISK_1, EjectionCause.LAG));
+    assertThat(state.getMembership().getEjectionCount(RISK_1)).isEqualTo(1);
+  }
+
+  private void appendFromSession(int sessionId, ControlRecord record) {
+    log.appendRun(sessionId, batch -> ControlRecordEncoder.appendRecord(record, batch));
+  }
+}

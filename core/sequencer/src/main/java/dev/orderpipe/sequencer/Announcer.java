@@ -1,0 +1,128 @@
+package dev.orderpipe.sequencer;
+
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.health.StoredCheckpoint;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.StableCheckpoint;
+import dev.orderpipe.control.state.StageDigests;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.control.ClusterStateEncoder;
+import dev.orderpipe.protocol.control.CongestionEncoder;
+import dev.orderpipe.protocol.control.SequencerReportDecoder;
+import dev.orderpipe.protocol.control.SequencerReportEncoder;
+import dev.orderpipe.protocol.transport.Transport;
+import java.util.Objects;
+
+/** Encodes and sends a member's periodic messages to the other nodes. */
+final class Announcer {
+  private final Buffer reportMessage = new Buffer(SequencerReportEncoder.BLOCK_LENGTH);
+  private final SequencerReportEncoder report = new SequencerReportEncoder().wrap(reportMessage, 0);
+  private final SequencerReportDecoder ownReport =
+      new SequencerReportDecoder()
+          .wrap(
+              reportMessage,
+              0,
+              SequencerReportDecoder.BLOCK_LENGTH,
+              SequencerReportDecoder.SCHEMA_VERSION);
+  private final Buffer stateMessage = new Buffer(ClusterStateEncoder.BLOCK_LENGTH);
+  private final ClusterStateEncoder clusterState = new ClusterStateEncoder().wrap(stateMessage, 0);
+  private final NodeId self;
+  private final Transport transport;
+  private final ReplicatedLog log;
+  private final SequencerState committed;
+  private final ClusterMonitor monitor;
+  private StableCheckpoint fallback = StableCheckpoint.INITIAL;
+  private StableCheckpoint formerFallback = StableCheckpoint.INITIAL;
+
+  Announcer(
+      NodeId self,
+      Transport transport,
+      ReplicatedLog log,
+      SequencerState committed,
+      ClusterMonitor monitor) {
+    this.self = self;
+    this.transport = transport;
+    this.log = log;
+    this.committed = committed;
+    this.monitor = monitor;
+  }
+
+  /** Reports to both peers and to the local monitor, which judges this member like any other. */
+  void sendReport(boolean caughtUp, boolean lowDisk) {
+    report
+        .recovering(Flags.encode(!caughtUp))
+        .lowDisk(Flags.encode(lowDisk))
+        .reachableNodes(monitor.getReachableNodes())
+        .commitIndex(log.getCommitIndex())
+        .checkpointIndex(log.getDurableSnapshotIndex());
+    for (NodeId node : NodeId.ALL) {
+      report.receivedCounts(node.index(), (int) transport.getReceivedCount(node));
+      report.lostCounts(node.index(), (int) transport.getLostCount(node));
+    }
+    sendToGroup(Role.SEQUENCER, SequencerReportEncoder.TEMPLATE_ID, reportMessage);
+    monitor.onSequencerReport(self, transport.getBootId(), ownReport);
+  }
+
+  void sendClusterState(boolean available) {
+    StableCheckpoint stable = committed.getStableCheckpoint();
+    encodeFallbacks();
+    StoredCheckpoint order =
+        Objects.requireNonNullElse(
+            monitor.findMajorityCheckpoint(Role.ORDER, committed.getCheckpointIndex()),
+            StoredCheckpoint.NONE);
+    clusterState
+        .view(log.getView())
+        .commitIndex(log.getCommitIndex())
+        .available(Flags.encode(available))
+        .epoch(committed.getEpoch())
+        .stableIndex(stable.index())
+        .stableLogDigest(stable.logDigest())
+        .putStableDigests(
+            stable.digests().order(), stable.digests().risk(), stable.digests().reply())
+        .orderCheckpointIndex(order.index())
+        .orderCheckpointInputDigest(order.inputDigest())
+        .orderCheckpointOutputDigest(order.outputDigest());
+    for (NodeId node : NodeId.ALL) {
+      clusterState.ejectionCauses(
+          node.index(), (byte) committed.getMembership().getCause(node).value());
+      clusterState.divergedNonces(node.index(), monitor.getDivergedNonce(node));
+    }
+    for (Role stage : Role.STAGES) {
+      sendToGroup(stage, ClusterStateEncoder.TEMPLATE_ID, stateMessage);
+    }
+  }
+
+  private void encodeFallbacks() {
+    if (committed.getFallbackCheckpoint().index() != fallback.index()) {
+      formerFallback = fallback;
+    }
+    fallback = committed.getFallbackCheckpoint();
+    StageDigests digests = fallback.digests();
+    StageDigests formerDigests = formerFallback.digests();
+    clusterState
+        .fallbackIndex(fallback.index())
+        .putFallbackDigests(digests.order(), digests.risk(), digests.reply())
+        .formerFallbackIndex(formerFallback.index())
+        .putFormerFallbackDigests(
+            formerDigests.order(), formerDigests.risk(), formerDigests.reply());
+  }
+
+  void sendCongestion() {
+    for (int i = NodeId.GROUP_SIZE; i < NodeId.COUNT; i++) {
+      NodeId replica = NodeId.ALL.get(i);
+      if (committed.getMembership().isEjected(replica)) {
+        transport
+            .getOutbox(replica)
+            .claim(CongestionEncoder.TEMPLATE_ID, CongestionEncoder.BLOCK_LENGTH);
+      }
+    }
+  }
+
+  private void sendToGroup(Role role, int type, Buffer message) {
+    transport.getGroupOutbox(role).append(type, message, 0, message.capacity());
+  }
+}

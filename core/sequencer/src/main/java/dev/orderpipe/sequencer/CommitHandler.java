@@ -1,0 +1,129 @@
+package dev.orderpipe.sequencer;
+
+import dev.orderpipe.consensus.MemberState;
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.Rewind;
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.StableCheckpoint;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.sequencer.session.ClientEndpoint;
+import dev.orderpipe.sequencer.stream.Emitter;
+import java.util.SortedMap;
+
+/** Applies committed entries to the state, performs their side effects, and emits them. */
+final class CommitHandler {
+  private final RecentDigests recentDigests = new RecentDigests();
+  private final SequencerState state;
+  private final ReplicatedLog log;
+  private final Emitter emitter;
+  private final ClusterMonitor monitor;
+  private final ClientEndpoint clients;
+  private final ControlEventLog events;
+
+  /** The end of the log when this member first was active after a start or a restored snapshot. */
+  private long catchUpIndex = Long.MAX_VALUE;
+
+  CommitHandler(
+      SequencerState state,
+      ReplicatedLog log,
+      Emitter emitter,
+      ClusterMonitor monitor,
+      ClientEndpoint clients,
+      Metrics metrics) {
+    this.state = state;
+    this.log = log;
+    this.emitter = emitter;
+    this.monitor = monitor;
+    this.clients = clients;
+    events = new ControlEventLog(metrics);
+    restartStream(0, 0);
+  }
+
+  /** Returns false while the state is that of old entries, which must not be announced. */
+  boolean isCaughtUp() {
+    if (log.getState() == MemberState.ACTIVE) {
+      catchUpIndex = Math.min(catchUpIndex, log.getLastIndex());
+    }
+    return log.getCommitIndex() >= catchUpIndex && log.getState() != MemberState.RECOVERING;
+  }
+
+  void restoreSnapshot(long index, long digest, byte[] snapshot) {
+    state.restoreSnapshot(snapshot);
+    catchUpIndex = Long.MAX_VALUE;
+    recentDigests.recordBatch(index, state.getLastSequence(), digest);
+    applyMembership();
+    restartStream(index, digest);
+  }
+
+  /** Returns whether the entry had a control record. */
+  boolean applyEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
+    ControlRecord record = state.applyBatch(index, digest, payload, offset, length);
+    recentDigests.recordBatch(index, state.getLastSequence(), digest);
+    if (record != null) {
+      applySideEffects(index, record);
+      if (index > catchUpIndex) {
+        events.reportRecord(index, record);
+      }
+    }
+    emitter.onEntry(index, view, digest, payload, offset, length);
+    return record != null;
+  }
+
+  SortedMap<Long, Long> getRecentDigests() {
+    return recentDigests.getDigestsBySequence();
+  }
+
+  private void applySideEffects(long index, ControlRecord record) {
+    StableCheckpoint stable = state.getStableCheckpoint();
+    switch (record) {
+      case SessionOpened opened -> clients.notifyClient(opened.sessionId());
+      case MembershipChanged _ -> applyMembership();
+      case Checkpoint _ -> {
+        if (index > log.getDurableSnapshotIndex()) {
+          log.saveSnapshot(state.createSnapshot());
+        }
+      }
+      case CheckpointStable _ -> trimLog();
+      case Rewind _ -> restartStream(stable.index(), stable.logDigest());
+      case EndOfDay _ -> clients.notifyAllClients();
+      case Configure _, SessionClosed _, SlotReplaced _ -> {}
+    }
+  }
+
+  private void trimLog() {
+    StableCheckpoint stable = state.getStableCheckpoint();
+    StableCheckpoint fallback = state.getFallbackCheckpoint();
+    StableCheckpoint oldest = fallback.index() < stable.index() ? fallback : stable;
+    log.trim(oldest.index());
+    emitter.setStableCheckpointIndex(stable.index());
+    // After a restart, a retained rewind entry can have moved the stream into the trimmed log.
+    if (emitter.getNextIndex() <= oldest.index()) {
+      restartStream(oldest.index(), oldest.logDigest());
+    }
+  }
+
+  private void applyMembership() {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      log.setExcluded(slot, state.getMembership().isEjected(NodeId.of(Role.SEQUENCER, slot)));
+      emitter.setEjected(slot, state.getMembership().isEjected(NodeId.of(Role.ORDER, slot)));
+    }
+  }
+
+  private void restartStream(long index, long digest) {
+    monitor.setEpoch(state.getEpoch());
+    emitter.restartAfter(state.getEpoch(), index, digest);
+  }
+}

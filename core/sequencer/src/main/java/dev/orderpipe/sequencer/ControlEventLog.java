@@ -1,0 +1,74 @@
+package dev.orderpipe.sequencer;
+
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.Rewind;
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.config.HostAndPort;
+import dev.orderpipe.protocol.record.EjectionCause;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Writes one log line, and increments one counter, for each committed control record. */
+final class ControlEventLog {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlEventLog.class);
+
+  private record Event(Level level, String counterName, String description) {}
+
+  private final Metrics metrics;
+
+  ControlEventLog(Metrics metrics) {
+    this.metrics = metrics;
+  }
+
+  void reportRecord(long index, ControlRecord record) {
+    Event event = describeRecord(record);
+    metrics.register("sequencer_" + event.counterName() + "_total").incrementAndGet();
+    LOG.atLevel(event.level()).log("Batch {}: {}", index, event.description());
+  }
+
+  private static Event describeRecord(ControlRecord record) {
+    return switch (record) {
+      case Configure configure ->
+          new Event(Level.INFO, "configurations", configure.settings().toString());
+      case SessionOpened opened ->
+          new Event(
+              Sessions.isGateway(opened.sessionId()) ? Level.INFO : Level.DEBUG,
+              "opened_sessions",
+              "session " + opened.sessionId() + " opened from " + opened.address());
+      case SessionClosed closed ->
+          new Event(Level.DEBUG, "closed_sessions", "session " + closed.sessionId() + " closed");
+      case MembershipChanged change when change.cause() == EjectionCause.NONE ->
+          new Event(Level.INFO, "readmissions", change.node() + " readmitted");
+      case MembershipChanged change ->
+          new Event(Level.WARN, "ejections", change.node() + " ejected for " + change.cause());
+      case SlotReplaced replaced ->
+          new Event(
+              Level.WARN,
+              "replacements",
+              replaced.node() + " moves to " + HostAndPort.format(replaced.address()));
+      case Checkpoint _ -> new Event(Level.DEBUG, "checkpoints", "checkpoint");
+      case CheckpointStable stable ->
+          new Event(
+              Level.DEBUG,
+              "stable_checkpoints",
+              "checkpoint " + stable.checkpointIndex() + " is stable");
+      case Rewind rewind ->
+          new Event(
+              Level.WARN,
+              "rewinds",
+              "epoch " + rewind.epoch() + " starts at checkpoint " + rewind.checkpointIndex());
+      case EndOfDay endOfDay ->
+          new Event(Level.INFO, "closed_days", "trading day " + endOfDay.tradingDay() + " closed");
+    };
+  }
+}

@@ -1,0 +1,128 @@
+package dev.orderpipe.sequencer;
+
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.policy.CheckpointPolicy;
+import dev.orderpipe.control.policy.ConfigurePolicy;
+import dev.orderpipe.control.policy.EndOfDayPolicy;
+import dev.orderpipe.control.policy.MembershipPolicy;
+import dev.orderpipe.control.policy.Policy;
+import dev.orderpipe.control.policy.RewindPolicy;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.stream.CongestionDetector;
+import dev.orderpipe.sequencer.stream.RoundPacer;
+import dev.orderpipe.sequencer.stream.Stamper;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The leader of one view. Whenever the log can start a disk write, it stamps what has accumulated:
+ * first the policies' records, which flow control does not limit, and then the clients' input,
+ * unless that waits for the next round.
+ */
+final class Leader {
+  private final List<Policy> policies = new ArrayList<>();
+  private final CongestionDetector congestion = new CongestionDetector();
+  private final ReplicatedLog log;
+  private final ClusterMonitor monitor;
+  private final Stamper stamper;
+  private final SessionIntake intake;
+  private final RoundPacer pacer;
+  private boolean reviewPending;
+  private boolean awaitingRound;
+
+  Leader(
+      SequencerSettings settings,
+      Environment environment,
+      ReplicatedLog log,
+      ClusterMonitor monitor,
+      Stamper stamper,
+      SessionIntake intake,
+      RoundPacer pacer,
+      List<Policy> abdicatingPolicies) {
+    this.log = log;
+    this.monitor = monitor;
+    this.stamper = stamper;
+    this.intake = intake;
+    this.pacer = pacer;
+    pacer.restartAfter(log.getLastIndex());
+    long nowNs = monitor.getObservedNs();
+    policies.add(new ConfigurePolicy(settings.partition(), environment.getRandom()));
+    policies.add(new MembershipPolicy(nowNs));
+    policies.add(
+        new CheckpointPolicy(
+            settings.checkpointInterval().toNanos(), settings.checkpointIntervalRequests(), nowNs));
+    policies.add(new RewindPolicy(nowNs));
+    policies.addAll(abdicatingPolicies);
+    EndOfDaySchedule schedule = settings.endOfDay();
+    if (schedule != null) {
+      policies.add(new EndOfDayPolicy(schedule, environment.getClock()::getEpochMicros));
+    }
+  }
+
+  /** Reacts to a new assessment of the monitor. */
+  void reviewCluster() {
+    Role unreachableStage = monitor.findStageReachedOnlyByPeer();
+    if (unreachableStage != null) {
+      log.abdicate(
+          "only another member receives the reports of the " + unreachableStage + " stage");
+    }
+    reviewPending = !monitor.isIsolated();
+    intake.expireSessions();
+  }
+
+  /** Returns the number of batches appended. */
+  int stampBatches(long nowNs) {
+    awaitingRound = nowNs < pacer.getNextRoundNs() && intake.hasIncompleteRound();
+    int batchCount = 0;
+    while (log.canAppend() && (stampPolicyRecord() || stampClientInput())) {
+      batchCount++;
+    }
+    if (batchCount > 0) {
+      pacer.recordRound(log.getLastIndex(), nowNs);
+    }
+    congestion.setBacklogged(intake.hasRequests(), nowNs);
+    return batchCount;
+  }
+
+  boolean pollCongestion(long nowNs) {
+    return congestion.pollCongestion(
+        log.getLastIndex(), monitor.getMajorityIndex(Role.REPLY), nowNs);
+  }
+
+  long getNextDeadlineNs() {
+    return awaitingRound ? pacer.getNextRoundNs() : Long.MAX_VALUE;
+  }
+
+  private boolean stampPolicyRecord() {
+    if (!reviewPending) {
+      return false;
+    }
+    for (Policy policy : policies) {
+      ControlRecord record =
+          policy.selectRecord(stamper.getState(), monitor, monitor.getObservedNs());
+      if (record != null) {
+        stamper.stampRecord(record);
+        return true;
+      }
+      if (!log.canAppend()) {
+        return false; // The policy has given up the view.
+      }
+    }
+    reviewPending = false;
+    return false;
+  }
+
+  /** A policy may have given up the view. */
+  private boolean stampClientInput() {
+    return !awaitingRound
+        && log.canAppend()
+        && stamper.getState().getSettings() != null
+        && stamper.isWindowOpen(monitor.getPipelineIndex())
+        && intake.stampNextBatch();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.orderpipe.sequencer;
+
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.multicast.LinkSender;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.control.RelayedDecoder;
+import dev.orderpipe.protocol.control.ReplicaReportDecoder;
+import dev.orderpipe.protocol.control.SequencerReportDecoder;
+import dev.orderpipe.protocol.control.SessionProbeDecoder;
+import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.sequencer.session.ClientEndpoint;
+import dev.orderpipe.sequencer.stream.RoundPacer;
+
+/** Dispatches messages by their sender's role and their type. It ignores those of the log. */
+final class MessageRouter implements MessageHandler {
+  private static final int VERSION = ReplicaReportDecoder.SCHEMA_VERSION;
+
+  private final SessionProbeDecoder probe = new SessionProbeDecoder();
+  private final ReplicaReportDecoder replicaReport = new ReplicaReportDecoder();
+  private final SequencerReportDecoder sequencerReport = new SequencerReportDecoder();
+  private final ClientEndpoint clients;
+  private final ClusterMonitor monitor;
+  private final RoundPacer pacer;
+  private final LinkSender link;
+
+  MessageRouter(ClientEndpoint clients, ClusterMonitor monitor, RoundPacer pacer, LinkSender link) {
+    this.clients = clients;
+    this.monitor = monitor;
+    this.pacer = pacer;
+    this.link = link;
+  }
+
+  @Override
+  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+    NodeId node = sender.getNode();
+    long bootId = sender.getBootId();
+    if (node == null) {
+      clients.onClientMessage(sender, type, buffer, offset, length);
+      boolean isProbe =
+          type == SessionProbeDecoder.TEMPLATE_ID && length == SessionProbeDecoder.BLOCK_LENGTH;
+      if (isProbe && Sessions.isGateway(sender.getPrincipal())) {
+        monitor.onGatewayProbe(
+            sender.getPrincipal(), bootId, probe.wrap(buffer, offset, length, VERSION));
+      }
+    } else if (node.role() != Role.SEQUENCER) {
+      if (type == ReplicaReportDecoder.TEMPLATE_ID && length == ReplicaReportDecoder.BLOCK_LENGTH) {
+        onReplicaReport(node, bootId, replicaReport.wrap(buffer, offset, length, VERSION));
+      } else {
+        link.onMessage(sender, type, buffer, offset, length);
+      }
+    } else if (type == SequencerReportDecoder.TEMPLATE_ID
+        && length == SequencerReportDecoder.BLOCK_LENGTH) {
+      monitor.onSequencerReport(
+          node, bootId, sequencerReport.wrap(buffer, offset, length, VERSION));
+    } else if (type == RelayedDecoder.TEMPLATE_ID && length >= RelayedDecoder.BLOCK_LENGTH) {
+      clients.onRelayedMessage(node, buffer, offset, length);
+    }
+  }
+
+  private void onReplicaReport(NodeId node, long bootId, ReplicaReportDecoder report) {
+    monitor.onReplicaReport(node, bootId, report);
+    if (node.role() == Role.REPLY) {
+      pacer.recordProgress(node.slot(), report.appliedIndex());
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package dev.orderpipe.sequencer;
+
+import dev.orderpipe.consensus.LogListener;
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.health.LossProber;
+import dev.orderpipe.control.policy.HandoverPolicy;
+import dev.orderpipe.control.policy.Policy;
+import dev.orderpipe.control.replacement.ReplacementContext;
+import dev.orderpipe.control.replacement.SlotReplacer;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecordEncoder;
+import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskSpaceMonitor;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.multicast.LinkSender;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.transport.LossProbes;
+import dev.orderpipe.protocol.transport.NodeService;
+import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.sequencer.session.BatchingWarmUp;
+import dev.orderpipe.sequencer.session.ClientEndpoint;
+import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.stream.Emitter;
+import dev.orderpipe.sequencer.stream.FlowWindow;
+import dev.orderpipe.sequencer.stream.RoundPacer;
+import dev.orderpipe.sequencer.stream.Stamper;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member of the sequencer group. The owner registers it as the listener of the replicated log,
+ * and passes the log its own messages; {@link #doWork} drives the log.
+ */
+public final class SequencerService implements NodeService, LogListener {
+  private static final Logger LOG = LoggerFactory.getLogger(SequencerService.class);
+
+  private final SequencerState committed = new SequencerState();
+  private final NodeId self;
+  private final SequencerSettings settings;
+  private final Environment environment;
+  private final ReplicatedLog log;
+  private final ClusterMonitor monitor;
+  private final FlowWindow window;
+  private final RoundPacer pacer;
+  private final Emitter emitter;
+  private final ClientEndpoint clients;
+  private final CommitHandler commits;
+  private final Announcer announcer;
+  private final Heartbeat heartbeat;
+  private final MessageRouter router;
+  private final SlotReplacer replacer;
+  private @Nullable Leader leader;
+
+  public SequencerService(
+      NodeId self,
+      SequencerSettings settings,
+      RefillConfig refill,
+      Environment environment,
+      Transport transport,
+      ReplicatedLog log,
+      Disk dataDisk) {
+    this.self = self;
+    this.settings = settings;
+    this.environment = environment;
+    this.log = log;
+    Metrics metrics = environment.getMetrics();
+    LinkSender link = new LinkSender(environment, transport, Role.ORDER, settings.link());
+    Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
+    monitor = new ClusterMonitor(self, environment.getClock(), metrics);
+    window = new FlowWindow(settings.getWindowSize());
+    pacer =
+        new RoundPacer(
+            settings.nodesPerCore(),
+            settings.timerScale(),
+            settings.getWindowSize(),
+            environment.getClock(),
+            metrics);
+    emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
+    clients = new ClientEndpoint(self, log, committed, transport, environment);
+    commits = new CommitHandler(committed, log, emitter, monitor, clients, metrics);
+    router = new MessageRouter(clients, monitor, pacer, link);
+    announcer = new Announcer(self, transport, log, committed, monitor);
+    heartbeat =
+        new Heartbeat(
+            environment.getClock(),
+            announcer,
+            monitor,
+            new LossProber(
+                self,
+                settings.timerScale(),
+                monitor,
+                node -> committed.getMembership().getCause(node),
+                new LossProbes(transport),
+                metrics),
+            new DiskSpaceMonitor(dataDisk, settings.minFreeDiskBytes(), diskWorker, metrics),
+            clients);
+    replacer =
+        new SlotReplacer(
+            new ReplacementContext(
+                settings.partition().partition(),
+                self,
+                refill,
+                transport.getSlotChannel(),
+                environment.getRandom()),
+            committed,
+            monitor);
+    warmUpLeader();
+  }
+
+  /**
+   * Loads and links the leader's code, which would otherwise prolong this member's first failover.
+   */
+  private void warmUpLeader() {
+    startLeader();
+    onLeadershipLost();
+    replacer.warmUp();
+    BatchWriter batch = new BatchWriter(settings.maxPayloadBytes());
+    batch.beginRun(Sessions.SEQUENCER, 0, 0);
+    ControlRecordEncoder.appendRecord(new ControlRecord.Checkpoint(), batch);
+    BatchingWarmUp.batchScratchRequests(batch);
+  }
+
+  @Override
+  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+    router.onMessage(sender, type, buffer, offset, length);
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    int workCount = log.doWork(nowNs);
+    replacer.doWork(nowNs);
+    boolean caughtUp = commits.isCaughtUp();
+    if (nowNs >= heartbeat.getNextTickNs()) {
+      heartbeat.runTick(caughtUp, nowNs);
+      if (leader != null) {
+        leader.reviewCluster();
+      }
+      if (leader != null && leader.pollCongestion(nowNs) && heartbeat.isAvailable()) {
+        announcer.sendCongestion();
+      }
+      workCount++;
+    }
+    if (leader != null) {
+      workCount += leader.stampBatches(nowNs);
+    }
+    log.flush();
+    emitter.setEnabled(caughtUp);
+    return workCount + emitter.doWork(nowNs);
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    long roundNs = leader == null ? Long.MAX_VALUE : leader.getNextDeadlineNs();
+    return Math.min(
+        Math.min(roundNs, heartbeat.getNextTickNs()),
+        Math.min(log.getNextDeadlineNs(), emitter.getNextDeadlineNs()));
+  }
+
+  @Override
+  public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
+    window.recordBatch(index, length);
+    if (commits.applyEntry(index, view, digest, payload, offset, length)) {
+      heartbeat.requestTick();
+    } else {
+      heartbeat.markBusy();
+    }
+    if (index == 1) {
+      warnIfSettingsDiffer();
+    }
+  }
+
+  @Override
+  public void restoreSnapshot(long index, long digest, byte[] state) {
+    commits.restoreSnapshot(index, digest, state);
+    warnIfSettingsDiffer();
+  }
+
+  @Override
+  public void onLeadershipGained(long view) {
+    startLeader();
+    heartbeat.requestTick();
+  }
+
+  private void startLeader() {
+    Stamper stamper =
+        new Stamper(log, committed, window, environment.getClock(), settings.maxPayloadBytes());
+    SessionIntake intake = clients.startIntake(stamper, settings.maxPayloadBytes());
+    List<Policy> policies =
+        List.of(
+            replacer.startLeading(log::abdicate),
+            new HandoverPolicy(self, log::offerHandover, monitor.getObservedNs()));
+    leader = new Leader(settings, environment, log, monitor, stamper, intake, pacer, policies);
+  }
+
+  private void warnIfSettingsDiffer() {
+    PartitionSettings logged = committed.getSettings();
+    if (logged != null && !logged.equals(settings.partition())) {
+      LOG.warn(
+          "The configured {} has no effect: the log started with {}", settings.partition(), logged);
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    leader = null;
+    clients.stopIntake();
+    replacer.stopLeading();
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return new StatusReporter(log, committed, commits, emitter, heartbeat).createStatus();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.orderpipe.sequencer;
+
+import static dev.orderpipe.protocol.Ranges.checkAtLeast;
+
+import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.multicast.LinkSettings;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import dev.orderpipe.sequencer.stream.WindowSize;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one sequencer member.
+ *
+ * @param maxPayloadBytes the largest batch; see {@link Limits#getMaxPayloadBytes}
+ * @param nodesPerCore this machine's node count divided by its cores, which scales the round
+ *     interval
+ * @param timerScale multiplies the longest round interval and the interval of loss probes
+ * @param link the bounds of every link of the partition, into which the flow window must fit
+ * @param checkpointIntervalRequests the most records between two checkpoints
+ * @param checkpointInterval the longest time between two checkpoints, unless nothing was logged
+ * @param minFreeDiskBytes the free space below which gateways refuse orders and deposits
+ * @param endOfDay when to close the trading day, or null to close it by command only
+ */
+public record SequencerSettings(
+    PartitionSettings partition,
+    int maxPayloadBytes,
+    double nodesPerCore,
+    int timerScale,
+    LinkSettings link,
+    long checkpointIntervalRequests,
+    Duration checkpointInterval,
+    long minFreeDiskBytes,
+    @Nullable EndOfDaySchedule endOfDay) {
+  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
+  private static final WindowSize MAX_WINDOW = new WindowSize(2 << 20, 2048);
+
+  /** The rest of a link's capacity is for control records and for the slowest replica. */
+  private static final int LINK_CAPACITY_DIVISOR = 4;
+
+  public SequencerSettings {
+    checkAtLeast(
+        "maxPayloadBytes", maxPayloadBytes, Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES));
+    checkAtLeast("timerScale", timerScale, 1);
+    checkAtLeast("checkpointIntervalRequests", checkpointIntervalRequests, 1);
+    checkAtLeast("checkpointInterval in milliseconds", checkpointInterval.toMillis(), 1);
+    checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
+  }
+
+  public static SequencerSettings createDefault(
+      PartitionSettings partition,
+      int maxPayloadBytes,
+      double nodesPerCore,
+      int timerScale,
+      LinkSettings link,
+      long checkpointIntervalRequests,
+      long minFreeDiskBytes,
+      @Nullable EndOfDaySchedule endOfDay) {
+    return new SequencerSettings(
+        partition,
+        maxPayloadBytes,
+        nodesPerCore,
+        timerScale,
+        link,
+        checkpointIntervalRequests,
+        DEFAULT_CHECKPOINT_INTERVAL,
+        minFreeDiskBytes,
+        endOfDay);
+  }
+
+  public SequencerSettings withCheckpointInterval(Duration interval) {
+    return new SequencerSettings(
+        partition,
+        maxPayloadBytes,
+        nodesPerCore,
+        timerScale,
+        link,
+        checkpointIntervalRequests,
+        interval,
+        minFreeDiskBytes,
+        endOfDay);
+  }
+
+  WindowSize getWindowSize() {
+    WindowSize linkShare =
+        new WindowSize(Math.min(link.ringBytes(), link.windowBytes()), link.maxBatches())
+            .divideBy(LINK_CAPACITY_DIVISOR);
+    return new WindowSize(
+        Math.min(linkShare.bytes(), MAX_WINDOW.bytes()),
+        Math.min(linkShare.batches(), MAX_WINDOW.batches()));
+  }
+}

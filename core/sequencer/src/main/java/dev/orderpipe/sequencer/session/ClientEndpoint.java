@@ -1,0 +1,203 @@
+package dev.orderpipe.sequencer.session;
+
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.control.CloseSessionDecoder;
+import dev.orderpipe.protocol.control.OpenSessionDecoder;
+import dev.orderpipe.protocol.control.RequestsDecoder;
+import dev.orderpipe.protocol.control.SessionProbeDecoder;
+import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.sequencer.stream.Stamper;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's side of the client protocol. It checks the length of each message and the sender's
+ * right to its session. The leader passes it to the {@link SessionIntake}; a follower forwards it.
+ */
+public final class ClientEndpoint {
+  private static final int VERSION = RequestsDecoder.SCHEMA_VERSION;
+
+  private final SessionProbeDecoder probe = new SessionProbeDecoder();
+  private final OpenSessionDecoder open = new OpenSessionDecoder();
+  private final CloseSessionDecoder close = new CloseSessionDecoder();
+  private final RequestsDecoder requests = new RequestsDecoder();
+  private final ClientRoute route = new ClientRoute();
+  private final NodeId self;
+  private final ReplicatedLog log;
+  private final Clock clock;
+  private final Relay relay;
+  private final StatusSender statusSender;
+  private final AtomicLong invalidCount;
+  private final AtomicLong forwardedCount;
+  private final AtomicLong fencedCount;
+  private final AtomicLong duplicateCount;
+  private final AtomicLong gapCount;
+  private final AtomicLong noCreditCount;
+  private @Nullable SessionIntake intake;
+
+  public ClientEndpoint(
+      NodeId self,
+      ReplicatedLog log,
+      SequencerState committed,
+      Transport transport,
+      Environment environment) {
+    this.self = self;
+    this.log = log;
+    clock = environment.getClock();
+    relay = new Relay(transport);
+    statusSender = new StatusSender(log, committed, relay);
+    Metrics metrics = environment.getMetrics();
+    invalidCount = metrics.register("sequencer_invalid_messages_total");
+    forwardedCount = metrics.register("sequencer_forwarded_messages_total");
+    fencedCount = metrics.register("sequencer_fenced_messages_total");
+    duplicateCount = metrics.register("sequencer_duplicate_messages_total");
+    gapCount = metrics.register("sequencer_out_of_order_messages_total");
+    noCreditCount = metrics.register("sequencer_over_credit_messages_total");
+  }
+
+  /** Starts taking requests as the leader, and tells every client from where to send again. */
+  public SessionIntake startIntake(Stamper stamper, int maxPayloadBytes) {
+    SessionIntake started = new SessionIntake(stamper, statusSender, clock, maxPayloadBytes);
+    intake = started;
+    notifyAllClients();
+    return started;
+  }
+
+  /** Discards the queued requests. Their clients send them again to the next leader. */
+  public void stopIntake() {
+    intake = null;
+  }
+
+  /** Sets the signals on which clients refuse requests. */
+  public void setSignals(boolean available, boolean lowDisk) {
+    if (statusSender.updateSignals(available, lowDisk)) {
+      notifyAllClients();
+    }
+  }
+
+  /** Makes the leader send an unsolicited status. */
+  public void notifyClient(int sessionId) {
+    if (intake != null) {
+      intake.notifyClient(sessionId);
+    }
+  }
+
+  public void notifyAllClients() {
+    for (int sessionId = 0; sessionId < Sessions.COUNT; sessionId++) {
+      notifyClient(sessionId);
+    }
+  }
+
+  public void onClientMessage(Sender client, int type, Buffer buffer, int offset, int length) {
+    route.set(client.getPrincipal(), client.getAddress(), null);
+    if (!decodeMessage(type, buffer, offset, length)) {
+      invalidCount.incrementAndGet();
+    } else if (intake != null) {
+      deliverMessage(intake, type, length);
+    } else {
+      boolean isProbe = type == SessionProbeDecoder.TEMPLATE_ID;
+      if (isProbe) {
+        statusSender.sendStatus(route, getProbedSessionId(), null, /* gap= */ false);
+      }
+      if (!isProbe || probe.relay() != 0) {
+        forwardToLeader(type, buffer, offset, length);
+      }
+    }
+  }
+
+  /** Handles a {@code Relayed} message. It is never forwarded again, so it cannot loop. */
+  public void onRelayedMessage(NodeId member, Buffer buffer, int offset, int length) {
+    int type = relay.decodeHeader(member, buffer, offset, route);
+    int innerOffset = offset + Relay.HEADER_BYTES;
+    int innerLength = length - Relay.HEADER_BYTES;
+    if (!Principals.isValid(route.getPrincipal())) {
+      invalidCount.incrementAndGet();
+    } else if (type == SessionStatusDecoder.TEMPLATE_ID) {
+      route.set(route.getPrincipal(), route.getAddress(), null);
+      relay.sendToClient(route, type, buffer, innerOffset, innerLength);
+    } else if (intake != null && decodeMessage(type, buffer, innerOffset, innerLength)) {
+      deliverMessage(intake, type, innerLength);
+    }
+  }
+
+  /** Wraps the decoder of {@code type}, and returns whether the client may send this message. */
+  private boolean decodeMessage(int type, Buffer buffer, int offset, int length) {
+    return switch (type) {
+      case SessionProbeDecoder.TEMPLATE_ID -> {
+        probe.wrap(buffer, offset, SessionProbeDecoder.BLOCK_LENGTH, VERSION);
+        yield length == SessionProbeDecoder.BLOCK_LENGTH;
+      }
+      case OpenSessionDecoder.TEMPLATE_ID -> {
+        open.wrap(buffer, offset, OpenSessionDecoder.BLOCK_LENGTH, VERSION);
+        yield length == OpenSessionDecoder.BLOCK_LENGTH && open.nonce() != 0;
+      }
+      case CloseSessionDecoder.TEMPLATE_ID -> {
+        close.wrap(buffer, offset, CloseSessionDecoder.BLOCK_LENGTH, VERSION);
+        yield length == CloseSessionDecoder.BLOCK_LENGTH && isOwnSession(close.sessionId());
+      }
+      case RequestsDecoder.TEMPLATE_ID -> {
+        requests.wrap(buffer, offset, RequestsDecoder.BLOCK_LENGTH, VERSION);
+        yield length >= RequestsDecoder.BLOCK_LENGTH
+            && length <= relay.getMaxMessageLength()
+            && isOwnSession(requests.sessionId());
+      }
+      default -> false;
+    };
+  }
+
+  private void deliverMessage(SessionIntake intake, int type, int length) {
+    switch (type) {
+      case SessionProbeDecoder.TEMPLATE_ID ->
+          intake.onProbe(route, getProbedSessionId(), probe.nonce());
+      case OpenSessionDecoder.TEMPLATE_ID ->
+          intake.onOpenSession(route, open.expectedSessionNumber(), open.nonce());
+      case CloseSessionDecoder.TEMPLATE_ID ->
+          intake.onCloseSession(close.sessionId(), close.sessionNumber());
+      default ->
+          countResult(intake.onRequests(route, requests, length - RequestsDecoder.BLOCK_LENGTH));
+    }
+  }
+
+  private void countResult(IntakeResult result) {
+    switch (result) {
+      case ACCEPTED -> {}
+      case DUPLICATE -> duplicateCount.incrementAndGet();
+      case GAP -> gapCount.incrementAndGet();
+      case NO_CREDIT -> noCreditCount.incrementAndGet();
+      case MALFORMED -> invalidCount.incrementAndGet();
+      case FENCED -> fencedCount.incrementAndGet();
+    }
+  }
+
+  private void forwardToLeader(int type, Buffer buffer, int offset, int length) {
+    int leaderSlot = log.getLeaderSlot();
+    if (leaderSlot != ReplicatedLog.NO_LEADER && leaderSlot != self.slot()) {
+      relay.sendToMember(
+          NodeId.of(Role.SEQUENCER, leaderSlot), route, type, buffer, offset, length);
+      forwardedCount.incrementAndGet();
+    }
+  }
+
+  private int getProbedSessionId() {
+    return isOwnSession(probe.sessionId())
+        ? probe.sessionId()
+        : statusSender.findSessionId(route.getPrincipal(), probe.nonce());
+  }
+
+  private boolean isOwnSession(int sessionId) {
+    return sessionId != Sessions.SEQUENCER
+        && sessionId < Sessions.COUNT
+        && Sessions.getPrincipal(sessionId) == route.getPrincipal();
+  }
+}

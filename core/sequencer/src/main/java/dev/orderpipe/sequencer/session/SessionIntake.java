@@ -1,0 +1,202 @@
+package dev.orderpipe.sequencer.session;
+
+import dev.orderpipe.control.state.ControlRecord.SessionClosed;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.SessionTable;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.control.RequestsDecoder;
+import dev.orderpipe.sequencer.session.SessionChanges.OpenRequest;
+import dev.orderpipe.sequencer.stream.Stamper;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's sessions and their queues, for one view. A session is here exactly while it is open
+ * in the speculative state, so a fenced session's requests never follow the record that fenced it.
+ */
+public final class SessionIntake {
+  /** After a view change 20 gateways send this much at once, which must fit the socket buffer. */
+  private static final int GATEWAY_CREDIT = 2048;
+
+  private static final int OPERATOR_CREDIT = 256;
+
+  private final @Nullable ClientSession[] sessions = new ClientSession[Sessions.COUNT];
+  private final SessionChanges changes = new SessionChanges();
+  private final PendingRound round = new PendingRound();
+  private final Stamper stamper;
+  private final SessionTable table;
+  private final StatusSender statusSender;
+  private final Clock clock;
+  private final FairBatcher batcher;
+
+  SessionIntake(Stamper stamper, StatusSender statusSender, Clock clock, int maxPayloadBytes) {
+    this.stamper = stamper;
+    this.statusSender = statusSender;
+    this.clock = clock;
+    table = stamper.getState().getSessions();
+    batcher = new FairBatcher(maxPayloadBytes, this::announceCredit);
+    for (int id = 0; id < Sessions.COUNT; id++) {
+      InetSocketAddress address = table.getSession(id).address();
+      if (address != null) {
+        addSession(id, new ClientRoute().set(Sessions.getPrincipal(id), address, null));
+      }
+    }
+  }
+
+  void onProbe(ClientRoute route, int sessionId, long nonce) {
+    ClientSession session = sessions[sessionId];
+    if (session != null && table.getSession(sessionId).nonce() == nonce) {
+      session.recordMessage(clock.getMonotonicNs());
+    }
+    sendStatus(route, sessionId);
+  }
+
+  void onOpenSession(ClientRoute route, long expectedNumber, long nonce) {
+    if (table.selectSessionToOpen(route.getPrincipal(), expectedNumber, nonce)
+        == SessionTable.NO_SESSION) {
+      sendStatus(route, statusSender.findSessionId(route.getPrincipal(), nonce));
+    } else {
+      changes.addOpen(route, expectedNumber, nonce);
+    }
+  }
+
+  void onCloseSession(int sessionId, long sessionNumber) {
+    ClientSession session = findSession(sessionId, sessionNumber);
+    if (session != null) {
+      changes.addClose(session);
+    }
+  }
+
+  /** Queues the {@code recordBytes} of records that follow the fields of {@code requests}. */
+  IntakeResult onRequests(ClientRoute route, RequestsDecoder requests, int recordBytes) {
+    ClientSession session = findSession(requests.sessionId(), requests.sessionNumber());
+    if (session == null) {
+      sendStatus(route, requests.sessionId());
+      return IntakeResult.FENCED;
+    }
+    long nowNs = clock.getMonotonicNs();
+    session.recordMessage(nowNs);
+    RequestQueue queue = session.getQueue();
+    boolean wasEmpty = queue.isEmpty();
+    IntakeResult result =
+        queue.offerRequests(
+            requests.firstRequestNumber(),
+            requests.oldestUnanswered(),
+            requests.buffer(),
+            requests.limit(),
+            recordBytes);
+    if (result == IntakeResult.ACCEPTED) {
+      session.getRoute().copyFrom(route);
+      round.addMessage(queue, recordBytes);
+      if (wasEmpty) {
+        batcher.addQueue(queue);
+      }
+    } else if (result == IntakeResult.GAP && session.tryReportGap(nowNs)) {
+      statusSender.sendStatus(route, session.getId(), session, /* gap= */ true);
+    }
+    return result;
+  }
+
+  /** Queues the close of every operator session whose client is gone. */
+  public void expireSessions() {
+    long nowNs = clock.getMonotonicNs();
+    for (int id = Sessions.FIRST_OPERATOR; id < Sessions.COUNT; id++) {
+      ClientSession session = sessions[id];
+      if (session != null && session.isExpired(nowNs)) {
+        changes.addClose(session);
+      }
+    }
+  }
+
+  /** Returns whether requests are queued that would gain by sharing a round with later ones. */
+  public boolean hasIncompleteRound() {
+    return batcher.hasRequests() && !round.isComplete();
+  }
+
+  public boolean hasRequests() {
+    return batcher.hasRequests();
+  }
+
+  /** Stamps one close, one open or one batch of requests. Returns false if nothing waits. */
+  public boolean stampNextBatch() {
+    // Closes precede opens, so a queued close never refers to a session that was fenced meanwhile.
+    return stampClose() || stampOpen() || stampRequests();
+  }
+
+  private boolean stampClose() {
+    ClientSession session = changes.pollClose();
+    if (session == null) {
+      return false;
+    }
+    stamper.stampRecord(new SessionClosed(session.getId()));
+    removeSession(session.getId());
+    return true;
+  }
+
+  private boolean stampOpen() {
+    for (OpenRequest open = changes.pollOpen(); open != null; open = changes.pollOpen()) {
+      ClientRoute route = open.route();
+      int id = table.selectSessionToOpen(route.getPrincipal(), open.expectedNumber(), open.nonce());
+      if (id != SessionTable.NO_SESSION) {
+        long sequence = stamper.getState().getLastSequence() + 1;
+        stamper.stampRecord(new SessionOpened(id, sequence, open.nonce(), route.getAddress()));
+        removeSession(id);
+        addSession(id, route);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean stampRequests() {
+    if (!batcher.hasRequests()) {
+      return false;
+    }
+    batcher.fillBatch(stamper.beginBatch());
+    stamper.endBatch();
+    if (!batcher.hasRequests()) {
+      round.clear();
+    }
+    return true;
+  }
+
+  /** Sends an unsolicited status to the session's client, if the session is open. */
+  void notifyClient(int sessionId) {
+    ClientSession session = sessions[sessionId];
+    if (session != null) {
+      sendStatus(session.getRoute(), sessionId);
+    }
+  }
+
+  private void announceCredit(int sessionId) {
+    ClientSession session = sessions[sessionId];
+    if (session != null && session.tryAnnounceCredit()) {
+      sendStatus(session.getRoute(), sessionId);
+    }
+  }
+
+  private void sendStatus(ClientRoute route, int sessionId) {
+    statusSender.sendStatus(route, sessionId, sessions[sessionId], /* gap= */ false);
+  }
+
+  private @Nullable ClientSession findSession(int sessionId, long sessionNumber) {
+    ClientSession session = sessions[sessionId];
+    return session != null && session.getNumber() == sessionNumber ? session : null;
+  }
+
+  private void addSession(int id, ClientRoute route) {
+    int credit = Sessions.isGateway(id) ? GATEWAY_CREDIT : OPERATOR_CREDIT;
+    RequestQueue queue = new RequestQueue(id, table.getNextRequestNumber(id), credit);
+    sessions[id] =
+        new ClientSession(table.getSession(id).number(), queue, route, clock.getMonotonicNs());
+  }
+
+  private void removeSession(int id) {
+    ClientSession session = sessions[id];
+    if (session != null) {
+      batcher.removeQueue(session.getQueue());
+      sessions[id] = null;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.orderpipe.sequencer.session;
+
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.Session;
+import dev.orderpipe.control.state.SessionTable;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.control.SessionStatusEncoder;
+import org.jspecify.annotations.Nullable;
+
+/** Sends {@code SessionStatus}. It shows committed sessions only, which no view change can undo. */
+final class StatusSender {
+  private final Buffer message = new Buffer(SessionStatusEncoder.BLOCK_LENGTH);
+  private final SessionStatusEncoder status = new SessionStatusEncoder().wrap(message, 0);
+  private final ReplicatedLog log;
+  private final SequencerState committed;
+  private final Relay relay;
+  private boolean available;
+  private boolean lowDisk;
+
+  StatusSender(ReplicatedLog log, SequencerState committed, Relay relay) {
+    this.log = log;
+    this.committed = committed;
+    this.relay = relay;
+  }
+
+  /** Returns whether either signal changed. */
+  boolean updateSignals(boolean available, boolean lowDisk) {
+    boolean changed = available != this.available || lowDisk != this.lowDisk;
+    this.available = available;
+    this.lowDisk = lowDisk;
+    return changed;
+  }
+
+  /** Returns a client's session ID, or {@code NO_SESSION} for an operator that has none yet. */
+  int findSessionId(int principal, long nonce) {
+    return Sessions.isGateway(principal)
+        ? principal
+        : committed.getSessions().findOperatorSession(nonce);
+  }
+
+  /** {@code leaderSession} supplies the credit, if it is the committed session. */
+  void sendStatus(
+      ClientRoute route, int sessionId, @Nullable ClientSession leaderSession, boolean gap) {
+    Session session = committed.getSessions().getSession(sessionId);
+    encodePartition();
+    status
+        .gap(Flags.encode(gap))
+        .sessionId(sessionId)
+        .sessionNumber(
+            sessionId == SessionTable.NO_SESSION ? committed.getLastSequence() : session.number())
+        .nonce(session.isOpen() ? session.nonce() : 0);
+    if (leaderSession != null && leaderSession.getNumber() == session.number()) {
+      RequestQueue queue = leaderSession.getQueue();
+      status.nextRequestNumber(queue.getNextRequestNumber()).requestLimit(queue.getRequestLimit());
+    } else {
+      status.nextRequestNumber(0).requestLimit(0);
+    }
+    relay.sendToClient(route, SessionStatusEncoder.TEMPLATE_ID, message, 0, message.capacity());
+  }
+
+  private void encodePartition() {
+    status
+        .view(log.getView())
+        .leaderSlot((byte) log.getLeaderSlot())
+        .fromLeader(Flags.encode(log.isLeader()))
+        .available(Flags.encode(available))
+        .lowDisk(Flags.encode(lowDisk))
+        .tradingDay(committed.getTradingDay().number())
+        .dayStartMicros(committed.getTradingDay().startMicros())
+        .previousDayStartMicros(committed.getTradingDay().previousStartMicros());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.orderpipe.sequencer.stream;
+
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecordEncoder;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchWriter;
+
+/** Numbers the leader's batches, appends them to the log and applies them speculatively. */
+public final class Stamper {
+  /** Only the committed state needs the log's digests. */
+  private static final long NO_DIGEST = 0;
+
+  private final ReplicatedLog log;
+  private final FlowWindow window;
+  private final Clock clock;
+  private final BatchWriter batch;
+  private final SequencerState state = new SequencerState();
+
+  /** {@code committed} must include every entry of {@code log}. */
+  public Stamper(
+      ReplicatedLog log,
+      SequencerState committed,
+      FlowWindow window,
+      Clock clock,
+      int maxPayloadBytes) {
+    this.log = log;
+    this.window = window;
+    this.clock = clock;
+    batch = new BatchWriter(maxPayloadBytes);
+    state.restoreSnapshot(committed.createSnapshot());
+  }
+
+  /** Returns the state after the last stamped batch. */
+  public SequencerState getState() {
+    return state;
+  }
+
+  /** Returns whether flow control admits a batch while the stages are at {@code appliedIndex}. */
+  public boolean isWindowOpen(long appliedIndex) {
+    return window.isOpen(log.getLastIndex(), appliedIndex);
+  }
+
+  public BatchWriter beginBatch() {
+    batch.beginBatch(state.getLastSequence() + 1, clock.getEpochMicros());
+    return batch;
+  }
+
+  /** Appends the batch, which must have a record. Requires {@link ReplicatedLog#canAppend}. */
+  public void endBatch() {
+    long index = log.append(batch.getBuffer(), 0, batch.getLength());
+    window.recordBatch(index, batch.getLength());
+    state.applyBatch(index, NO_DIGEST, batch.getBuffer(), 0, batch.getLength());
+  }
+
+  /** Appends {@code record} as a batch of its own. */
+  public void stampRecord(ControlRecord record) {
+    long requestNumber = state.getSessions().getNextRequestNumber(Sessions.SEQUENCER);
+    beginBatch().beginRun(Sessions.SEQUENCER, requestNumber, requestNumber);
+    ControlRecordEncoder.appendRecord(record, batch);
+    endBatch();
+  }
+}

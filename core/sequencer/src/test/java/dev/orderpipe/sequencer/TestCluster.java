@@ -1,0 +1,121 @@
+package dev.orderpipe.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.consensus.LogMember;
+import dev.orderpipe.consensus.LogSettings;
+import dev.orderpipe.consensus.store.LogDisks;
+import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.multicast.LinkSettings;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.SimulatedEndpoint;
+import dev.orderpipe.simulatedio.SimulatedPartition;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Three production sequencers on simulated I/O, in front of three {@link FakeChain}s. */
+final class TestCluster {
+  static final LinkSettings LINK = LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 32);
+  static final SequencerSettings SETTINGS =
+      SequencerSettings.createDefault(
+          new PartitionSettings(0, 1, 10, 10),
+          Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
+          /* nodesPerCore= */ 1,
+          /* timerScale= */ 1,
+          LINK,
+          1_000_000,
+          1 << 30,
+          null);
+
+  record Member(
+      NodeId id,
+      SimulatedProcess process,
+      SequencerService service,
+      SimulatedDisk data,
+      SimulatedDisk proof) {}
+
+  final Simulation simulation = new Simulation(1);
+  final List<FakeChain> chains = new ArrayList<>();
+  private final Member[] members = new Member[NodeId.GROUP_SIZE];
+
+  TestCluster() throws IOException {
+    for (NodeId id : NodeId.getGroup(Role.SEQUENCER)) {
+      SimulatedDisk data = simulation.createDisk();
+      LogDisks.format(data);
+      startMember(id, data, simulation.createDisk());
+      chains.add(new FakeChain(simulation, id.slot()));
+    }
+    waitForLeader();
+  }
+
+  Member getMember(NodeId id) {
+    return members[id.slot()];
+  }
+
+  void restartMember(NodeId id) throws IOException {
+    startMember(id, getMember(id).data(), getMember(id).proof());
+  }
+
+  /** Waits until a running member leads an available partition. */
+  NodeId waitForLeader() {
+    waitUntil(() -> findLeader().isPresent());
+    return findLeader().orElseThrow();
+  }
+
+  TestClient openClient(int principal) throws IOException {
+    return new TestClient(simulation, principal, waitForLeader());
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(simulation.runUntil(condition, Duration.ofSeconds(10)))
+        .as("condition reached")
+        .isTrue();
+  }
+
+  private Optional<NodeId> findLeader() {
+    for (Member member : members) {
+      NodeStatus status = member.service().getStatus();
+      if (member.process().isAlive() && status.leader() && status.available()) {
+        return Optional.of(member.id());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void startMember(NodeId id, SimulatedDisk data, SimulatedDisk proof) throws IOException {
+    SimulatedEndpoint endpoint = SimulatedPartition.SMALLEST_DATAGRAMS.createNode(simulation, id);
+    LogSettings logSettings = LogSettings.createSmall(SETTINGS.maxPayloadBytes());
+    LogMember log =
+        LogMember.open(
+            id.slot(), logSettings, endpoint.process(), endpoint.transport(), data, proof);
+    SequencerService service =
+        new SequencerService(
+            id,
+            SETTINGS,
+            RefillConfig.createDefault(List.of()),
+            endpoint.process(),
+            endpoint.transport(),
+            log,
+            data);
+    log.setListener(service);
+    endpoint.transport().getBulkTransport().listen(log);
+    endpoint.startPolling(
+        (sender, type, buffer, offset, length) -> {
+          log.onMessage(sender, type, buffer, offset, length);
+          service.onMessage(sender, type, buffer, offset, length);
+        },
+        service);
+    members[id.slot()] = new Member(id, endpoint.process(), service, data, proof);
+  }
+}

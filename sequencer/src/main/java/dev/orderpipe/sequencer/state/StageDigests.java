@@ -1,4 +1,0 @@
-package dev.orderpipe.sequencer.state;
-
-/** The three stages' batch digests at one index. */
-public record StageDigests(long order, long risk, long reply) {}

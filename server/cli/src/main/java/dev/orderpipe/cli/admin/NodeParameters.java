@@ -1,0 +1,27 @@
+package dev.orderpipe.cli.admin;
+
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The cluster directory and a node name, as a picocli mixin. */
+final class NodeParameters {
+  @Mixin private DirectoryParameter directory;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "NAME",
+      description = "A node, such as risk-1; with several partitions, such as p0-risk-1.")
+  private String name;
+
+  Cluster openCluster() throws IOException {
+    return Cluster.open(directory.getDirectory());
+  }
+
+  NodeConfig selectNode(Cluster cluster) {
+    return cluster.selectNode(name);
+  }
+}

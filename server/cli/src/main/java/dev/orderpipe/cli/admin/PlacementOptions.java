@@ -1,0 +1,98 @@
+package dev.orderpipe.cli.admin;
+
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.FailureDomains;
+import dev.orderpipe.protocol.config.Host;
+import dev.orderpipe.protocol.config.PartitionConfig;
+import dev.orderpipe.protocol.config.Placement;
+import dev.orderpipe.protocol.config.PlacementRules;
+import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The options of {@code init} that determine where nodes run, as a picocli mixin. */
+final class PlacementOptions {
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      showDefaultValue = Visibility.NEVER,
+      description = "One machine, or at least three. By default 127.0.0.1.")
+  private List<String> hostNames = List.of();
+
+  @Option(
+      names = "--spares",
+      split = ",",
+      paramLabel = "HOST",
+      showDefaultValue = Visibility.NEVER,
+      description = "Further machines, which take over the slots of dead ones.")
+  private List<String> spareNames = List.of();
+
+  @Option(
+      names = "--host-file",
+      paramLabel = "FILE",
+      description = "Instead of --hosts and --spares: one 'HOST [DOMAIN] [spare]' per line.")
+  private @Nullable Path hostFile;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      defaultValue = "9100",
+      description = "The first UDP and TCP port on each machine. Each node takes one.")
+  private int basePort;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "The number of 12-node pipelines.")
+  private int partitionCount;
+
+  @Option(
+      names = "--refill-delay",
+      paramLabel = "SECONDS",
+      defaultValue = "" + RefillConfig.DEFAULT_DELAY_SECONDS,
+      description = "How long a node must be silent before a spare takes its slot.")
+  private int refillDelaySeconds;
+
+  ClusterConfig createConfig(long clusterId, long accountCount, int gatewayCount)
+      throws IOException {
+    HostFile hosts = readHosts();
+    List<Host> allHosts =
+        Stream.concat(hosts.nodeHosts().stream(), hosts.spareHosts().stream()).toList();
+    PlacementRules.checkHosts(allHosts);
+    List<PartitionConfig> partitions =
+        Placement.placeNodesOn(hosts.nodeHosts(), basePort, partitionCount);
+    RefillConfig refill =
+        RefillConfig.createDefault(partitions)
+            .withSpares(
+                hosts.spareHosts().stream().map(Host::address).toList(),
+                Duration.ofSeconds(refillDelaySeconds))
+            .withDomains(FailureDomains.of(allHosts));
+    return ClusterConfig.createDefault(clusterId, accountCount, gatewayCount, partitions)
+        .withRefill(refill);
+  }
+
+  private HostFile readHosts() throws IOException {
+    if (hostFile == null) {
+      return new HostFile(
+          resolveHosts(hostNames.isEmpty() ? List.of("127.0.0.1") : hostNames),
+          resolveHosts(spareNames));
+    }
+    if (!hostNames.isEmpty() || !spareNames.isEmpty()) {
+      throw CommandException.forBadInput("--host-file excludes --hosts and --spares");
+    }
+    return HostFile.readHosts(hostFile);
+  }
+
+  private static List<Host> resolveHosts(List<String> names) {
+    return names.stream().map(name -> Host.resolve(name.strip(), null)).toList();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.orderpipe.cli.admin;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.PidFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.HexFormat;
+import java.util.Map;
+
+/** Prints a cluster's status as JSON. */
+final class StatusJson {
+  private final Cluster cluster;
+  private final JsonGenerator json;
+
+  private StatusJson(Cluster cluster, JsonGenerator json) {
+    this.cluster = cluster;
+    this.json = json;
+  }
+
+  static void printStatus(Cluster cluster, ClusterStatus status, PrintWriter output)
+      throws IOException {
+    try (JsonGenerator json = new JsonFactory().createGenerator(output)) {
+      json.useDefaultPrettyPrinter().disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+      new StatusJson(cluster, json).writeCluster(status);
+    }
+    output.println();
+  }
+
+  private void writeCluster(ClusterStatus status) throws IOException {
+    json.writeStartObject();
+    json.writeBooleanField("available", status.isAvailable());
+    json.writeArrayFieldStart("nodes");
+    for (NodeSummary node : status.nodes()) {
+      writeNode(node);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private void writeNode(NodeSummary summary) throws IOException {
+    NodeConfig node = summary.node();
+    json.writeStartObject();
+    json.writeStringField("name", node.name());
+    json.writeNumberField("partition", node.partition());
+    json.writeStringField("role", node.id().role().toString());
+    json.writeStringField("state", summary.getState().toString());
+    json.writeBooleanField("leader", summary.leader());
+    json.writeStringField("ejection_cause", summary.ejectionCause());
+    json.writeStringField("host", node.getHost());
+    json.writeArrayFieldStart("udp_ports");
+    json.writeNumber(node.address().getPort());
+    json.writeEndArray();
+    json.writeStringField("data_directory", cluster.directory().getDataDirectory(node).toString());
+    if (summary.report() == null) {
+      writeMissingReport(node);
+    } else {
+      writeReport(summary.report());
+    }
+    json.writeEndObject();
+  }
+
+  /** A local process that does not answer, such as a paused one, still has a known ID. */
+  private void writeMissingReport(NodeConfig node) throws IOException {
+    json.writeObjectField(
+        "pid", cluster.getPidFile(node).findOwner().map(PidFile.Owner::pid).orElse(null));
+    json.writeNumberField("applied", 0);
+    writeDigests(Map.of());
+  }
+
+  private void writeReport(NodeReport report) throws IOException {
+    NodeStatus status = report.status();
+    json.writeNumberField("pid", report.pid());
+    json.writeNumberField("applied", status.appliedSequence());
+    writeDigests(status.digests());
+    json.writeNumberField("view", status.view());
+    json.writeNumberField("epoch", status.epoch());
+    json.writeStringField("detail", status.detail());
+    if (!report.metrics().isEmpty()) {
+      json.writeObjectFieldStart("metrics");
+      for (var metric : report.metrics().entrySet()) {
+        json.writeNumberField(metric.getKey(), metric.getValue());
+      }
+      json.writeEndObject();
+    }
+  }
+
+  private void writeDigests(Map<Long, Long> digests) throws IOException {
+    json.writeObjectFieldStart("digests");
+    for (var entry : digests.entrySet()) {
+      json.writeStringField(
+          entry.getKey().toString(), HexFormat.of().toHexDigits(entry.getValue()));
+    }
+    json.writeEndObject();
+  }
+}

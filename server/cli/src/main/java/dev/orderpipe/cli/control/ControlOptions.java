@@ -1,0 +1,68 @@
+package dev.orderpipe.cli.control;
+
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiFunction;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the commands that change a risk control share, as a picocli mixin. */
+final class ControlOptions {
+  @Mixin private DirectoryParameter directory;
+
+  @Option(
+      names = "--cause",
+      paramLabel = "TEXT",
+      required = true,
+      description = "Why; recorded in the log.")
+  private String cause;
+
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      defaultValue = "${sys:user.name}",
+      description = "Who; recorded in the log. Default: ${DEFAULT-VALUE}.")
+  private String operator;
+
+  ClusterConfig readConfig() throws IOException {
+    return directory.getDirectory().readConfig();
+  }
+
+  /**
+   * Returns once the command has taken effect in every partition that it concerns.
+   *
+   * @param commandFactory takes the operator and the cause
+   */
+  void sendCommand(BiFunction<String, String, Request> commandFactory, boolean namesAccount)
+      throws IOException {
+    Request command;
+    try {
+      command = commandFactory.apply(operator, cause);
+    } catch (IllegalArgumentException e) {
+      throw CommandException.forBadInput(e);
+    }
+    ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
+    try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
+      List<Result> results =
+          namesAccount
+              ? List.of(client.submit(command).join())
+              : client.submitToAllPartitions(command).join();
+      List<Result> failures =
+          results.stream().filter(result -> result.getReason() != Reason.OK).toList();
+      if (!failures.isEmpty()) {
+        throw CommandException.forFailure(
+            "%d of %d partitions did not confirm the command, which is safe to repeat: %s"
+                .formatted(failures.size(), results.size(), failures));
+      }
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.orderpipe.cli.gateway;
+
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.gateway.auth.AccountSet;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code add-client} command. */
+@Command(
+    name = "add-client",
+    description = "Add a FIX or HTTP client, and print its generated password.")
+public final class AddClientCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryParameter directory;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "NAME",
+      description = "The FIX SenderCompID and the HTTP user name.")
+  private String name;
+
+  @Option(
+      names = "--accounts",
+      paramLabel = "LIST",
+      required = true,
+      description = "The accounts that the client may use, such as 17,100-199.")
+  private String accounts;
+
+  @Option(names = "--allow-deposits", description = "Permit deposits into those accounts.")
+  private boolean allowDeposits;
+
+  @Override
+  public Integer call() throws IOException {
+    Path path = Cluster.open(directory.getDirectory()).directory().path();
+    try {
+      Permissions permissions = new Permissions(AccountSet.parse(accounts), allowDeposits);
+      spec.commandLine().getOut().println(ClientRegistry.addClient(path, name, permissions));
+      return 0;
+    } catch (IllegalArgumentException e) {
+      throw CommandException.forBadInput(e);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.orderpipe.cli.gateway;
+
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.traffic.TimeoutOption;
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.fix.FixServer;
+import dev.orderpipe.gateway.http.ApiServer;
+import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.Logging;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code gateway} command. */
+@Command(name = "gateway", description = "Serve FIX 4.4 and HTTP clients, in the foreground.")
+public final class GatewayCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryParameter directory;
+  @Mixin private ListenOptions listenOptions;
+  @Mixin private TimeoutOption timeoutOption;
+
+  @Option(
+      names = "--id",
+      paramLabel = "N",
+      required = true,
+      description = "The gateway ID. It fences any other process that uses this ID.")
+  private int gatewayId;
+
+  @Override
+  public Integer call() throws IOException {
+    Endpoint fix = listenOptions.createFixEndpoint();
+    Endpoint http = listenOptions.createHttpEndpoint();
+    if (fix == null && http == null) {
+      throw CommandException.forBadInput("--fix-port and --http-port must not both be 0");
+    }
+    GatewaySettings settings =
+        GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
+    ClusterAccess access = readAccess();
+    ClientRegistry clients = readClients();
+    try (GatewayClient client = GatewayClient.connect(access, settings)) {
+      Dispatcher dispatcher = new Dispatcher(client);
+      try (var _ = fix == null ? null : FixServer.start(fix, clients, dispatcher);
+          var _ = http == null ? null : ApiServer.start(http, clients, dispatcher)) {
+        Logging.logEventsToConsole();
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "Gateway %d is ready. FIX: %s. HTTP: %s.%n",
+                gatewayId, Objects.toString(fix, "off"), Objects.toString(http, "off"));
+        dispatcher.awaitFencing();
+      }
+    }
+    throw CommandException.forFailure("another process has connected as gateway " + gatewayId);
+  }
+
+  private ClusterAccess readAccess() throws IOException {
+    try {
+      return ClusterAccess.readGateway(directory.getDirectory().path(), gatewayId);
+    } catch (IllegalArgumentException e) {
+      throw CommandException.forBadInput("invalid --id: " + e.getMessage());
+    }
+  }
+
+  private ClientRegistry readClients() throws IOException {
+    Path path = directory.getDirectory().path();
+    ClientRegistry clients = ClientRegistry.readClients(path);
+    if (clients.getNames().isEmpty()) {
+      throw CommandException.forBadInput(
+          path + " has no clients; add one with 'orderpipe add-client'");
+    }
+    return clients;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.orderpipe.cli.traffic;
+
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.workload.check.PromiseViolationException;
+import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.load.LoadPlan;
+import dev.orderpipe.workload.load.LoadResult;
+import dev.orderpipe.workload.load.LoadRun;
+import dev.orderpipe.workload.load.LoadScope;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code bench} command. */
+@Command(
+    name = "bench",
+    description = {
+      "Send generated load, measure its latency and check every answer.",
+      "It deposits into the accounts and takes over the gateway IDs, so use a test cluster."
+    },
+    showDefaultValues = true,
+    sortOptions = false)
+public final class BenchCommand implements Callable<Integer> {
+  private static final Pattern RANGE = Pattern.compile("([0-9]+)-([0-9]+)");
+
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryParameter directory;
+  @Mixin private LoadOptions options;
+
+  @Option(names = "--gateways", paramLabel = "FIRST-LAST", description = "Use only these gateways.")
+  private @Nullable String gateways;
+
+  @Option(
+      names = "--accounts",
+      paramLabel = "FIRST-LAST",
+      description = "Use only these accounts. Concurrent runs need disjoint gateways and accounts.")
+  private @Nullable String accounts;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Sender threads. The default depends on rate and cores.")
+  private @Nullable Integer threadCount;
+
+  @ArgGroup(exclusive = false, heading = "From several machines, with the same other options:%n")
+  private @Nullable ShareOptions shareOptions;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig config = directory.getDirectory().readConfig();
+    LoadPlan plan = options.createPlan(getShare());
+    LoadScope scope = createScope(config, plan);
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        "Funding accounts %s, then sending through gateways %s with seed %d.%n",
+        scope.accounts(), scope.gateways(), plan.seed());
+    String settings =
+        "system=orderpipe %s datagram_bytes=%d threads=%d"
+            .formatted(options.formatKeyValues(), config.datagramBytes(), scope.threadCount());
+    ProgressPrinter progress = new ProgressPrinter(output);
+    try {
+      LoadRun run = new LoadRun(directory.getDirectory(), plan, scope, progress);
+      LoadResult result =
+          shareOptions == null
+              ? run.execute()
+              : shareOptions.executeRun(run, plan, config.clusterId());
+      output.println(result.formatText());
+      output.println(settings + " " + progress.formatUsage() + " " + result.formatKeyValues());
+      options.writeSeriesIfRequested(result.latency());
+      return 0;
+    } catch (PromiseViolationException e) {
+      output.println("verdict:  FAIL: " + e.getMessage());
+      output.println(settings + " verdict=fail");
+      return CommandException.FAILURE;
+    }
+  }
+
+  private Share getShare() {
+    return shareOptions == null ? Share.WHOLE : shareOptions.getShare();
+  }
+
+  private LoadScope createScope(ClusterConfig config, LoadPlan plan) {
+    try {
+      Range gatewayRange =
+          getShare().divideRange(parseRange("--gateways", gateways, config.gatewayCount()));
+      return new LoadScope(
+          gatewayRange,
+          getShare().divideRange(parseRange("--accounts", accounts, (int) config.accountCount())),
+          threadCount == null ? LoadScope.selectThreadCount(gatewayRange, plan) : threadCount);
+    } catch (IllegalArgumentException e) {
+      throw CommandException.forBadInput(e);
+    }
+  }
+
+  private static Range parseRange(String option, @Nullable String text, int count) {
+    if (text == null) {
+      return new Range(1, count);
+    }
+    Matcher matcher = RANGE.matcher(text);
+    if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > count) {
+      throw new IllegalArgumentException(
+          option + " must be a range within 1-" + count + ", but is " + text);
+    }
+    return new Range(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.orderpipe.cli.traffic;
+
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.workload.history.AnswerCounts;
+import dev.orderpipe.workload.replay.MalformedFileException;
+import dev.orderpipe.workload.replay.Replay;
+import dev.orderpipe.workload.replay.ReplaySettings;
+import dev.orderpipe.workload.replay.RequestFile;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code replay} command. */
+@Command(
+    name = "replay",
+    description = "Send the rows of a CSV file, each at its time, and write one result per row.",
+    footer = {
+      "%nColumns: time_us,gateway,type,account,id,symbol,side,quantity,price,amount,",
+      "  order_id and, optionally, trading_day.",
+      "Exit code: 0 if every row was decided, 1 if any was refused or unknown,",
+      "  2 for bad input, in which case nothing is sent."
+    })
+public final class ReplayCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryParameter directory;
+  @Mixin private TimeoutOption timeoutOption;
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The request file.")
+  private Path requestFile;
+
+  @Option(
+      names = "--output",
+      paramLabel = "RESULTS",
+      required = true,
+      description = "The result file.")
+  private Path resultFile;
+
+  @Option(
+      names = "--refuse-overload",
+      description =
+          "Refuse rows beyond the cluster's capacity, as a gateway does by default, instead of"
+              + " queueing them.")
+  private boolean refuseOverload;
+
+  @Override
+  public Integer call() throws IOException {
+    ReplaySettings settings = new ReplaySettings(timeoutOption.getTimeout(), refuseOverload);
+    ReplayProgress progress = new ReplayProgress(spec.commandLine().getErr());
+    try (RequestFile requests = readRequests(progress);
+        OutputStream results = new FileOutputStream(resultFile.toFile())) {
+      AnswerCounts counts =
+          new Replay(requests, settings, progress).execute(directory.getDirectory(), results);
+      printSummary(counts);
+      return counts.getDecidedCount() == requests.getRowCount() ? 0 : CommandException.FAILURE;
+    } catch (MalformedFileException e) {
+      throw CommandException.forBadInput(
+          requestFile + ", " + e.getMessage() + ". Nothing was sent.");
+    } catch (FileNotFoundException e) {
+      throw CommandException.forBadInput("cannot open " + e.getMessage());
+    }
+  }
+
+  private RequestFile readRequests(ReplayProgress progress) throws IOException {
+    int gatewayCount = directory.getDirectory().readConfig().gatewayCount();
+    try (InputStream input = new FileInputStream(requestFile.toFile())) {
+      if (Files.isRegularFile(resultFile) && Files.isSameFile(requestFile, resultFile)) {
+        throw CommandException.forBadInput(
+            "--output " + resultFile + " would overwrite the request file");
+      }
+      return RequestFile.read(input, gatewayCount, progress::onRowValidated);
+    }
+  }
+
+  private void printSummary(AnswerCounts counts) {
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        Locale.ROOT,
+        "Rows: %,d accepted, %,d rejected, %,d refused, %,d unknown%n",
+        counts.getCount(Outcome.ACCEPTED),
+        counts.getCount(Outcome.REJECTED),
+        counts.getCount(Outcome.REFUSED),
+        counts.getCount(Outcome.UNKNOWN));
+    if (counts.getCount(Outcome.ACCEPTED) < counts.getTotalCount()) {
+      output.println("Reasons: " + counts.formatReasons());
+    }
+  }
+}

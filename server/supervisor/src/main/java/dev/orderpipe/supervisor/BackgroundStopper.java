@@ -1,0 +1,51 @@
+package dev.orderpipe.supervisor;
+
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Stops background processes. It needs no configuration, so it works if that is invalid. */
+public final class BackgroundStopper {
+  private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+
+  private BackgroundStopper() {}
+
+  /** Stops the supervisors and then the nodes, and returns the number of processes. */
+  public static int stopCluster(ClusterDirectory directory) throws IOException {
+    List<PidFile> supervisors =
+        PidFile.listFiles(directory).stream()
+            .filter(file -> file.path().getFileName().toString().startsWith(Supervisor.NAME_PREFIX))
+            .toList();
+    return stopProcesses(supervisors) + stopProcesses(PidFile.listFiles(directory));
+  }
+
+  /** Stops the background processes that own {@code files}, and returns their number. */
+  static int stopProcesses(List<PidFile> files) throws IOException {
+    List<ProcessHandle> processes = findProcesses(files);
+    processes.forEach(ProcessHandle::destroy);
+    Polling.Condition stopped = () -> findProcesses(files).isEmpty();
+    if (!Polling.waitUntil(TERMINATE_TIMEOUT, stopped)) {
+      findProcesses(files).forEach(ProcessHandle::destroyForcibly);
+      if (!Polling.waitUntil(KILL_TIMEOUT, stopped)) {
+        throw CommandException.forFailure("cannot stop processes " + findProcesses(files));
+      }
+    }
+    return processes.size();
+  }
+
+  static List<ProcessHandle> findProcesses(List<PidFile> files) throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (PidFile file : files) {
+      file.findOwner()
+          .filter(owner -> owner.mode() == LaunchMode.BACKGROUND)
+          .flatMap(owner -> ProcessHandle.of(owner.pid()))
+          .ifPresent(processes::add);
+    }
+    return processes;
+  }
+}

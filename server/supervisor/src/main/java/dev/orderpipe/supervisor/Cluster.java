@@ -1,0 +1,162 @@
+package dev.orderpipe.supervisor;
+
+import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.StatusQuery;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeyFiles;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/** A cluster directory and its configuration. */
+public record Cluster(ClusterDirectory directory, ClusterConfig config) {
+  public static Cluster open(ClusterDirectory directory) throws IOException {
+    return new Cluster(directory, directory.readConfig());
+  }
+
+  /** Writes the keys and the configuration, and formats a single-machine cluster. */
+  public static Cluster create(ClusterDirectory directory, ClusterConfig config)
+      throws IOException {
+    for (Path file : List.of(directory.getConfigFile(), directory.getKeyFiles().getNodeKeyFile())) {
+      if (Files.exists(file)) {
+        throw CommandException.forFailure(
+            directory.path() + " already holds a cluster: " + file + " exists");
+      }
+    }
+    Cluster cluster = new Cluster(directory, config);
+    cluster.checkUnformatted(config.getNodes());
+    Directories.createDurably(directory.path());
+    directory.getKeyFiles().generateKeys(config.gatewayCount());
+    directory.writeConfig(config);
+    if (config.isSingleMachine()) {
+      cluster.formatNodes(config.getNodes());
+    }
+    return cluster;
+  }
+
+  /** Formats all of {@code nodes}, or none if one of them already has data. */
+  public void formatNodes(List<NodeConfig> nodes) throws IOException {
+    checkUnformatted(nodes);
+    syncConfiguration();
+    for (NodeConfig node : nodes) {
+      try (NodeStorage storage = openStorage(node)) {
+        storage.getDisks().format(node.id().role());
+      }
+    }
+  }
+
+  /** Declares that the log of a stopped sequencer is current. */
+  public void trustLog(NodeConfig sequencer, boolean acceptDataLoss) throws IOException {
+    try (NodeStorage storage = openStorage(sequencer)) {
+      storage.getDisks().checkOwner(config, sequencer);
+      storage.getDisks().trustLog(acceptDataLoss);
+    }
+  }
+
+  public ClusterStatus queryStatus() throws IOException {
+    return queryStatus(config.getNodes(), false);
+  }
+
+  /** Asks only {@code nodes}, and reports the others as down without waiting for them. */
+  public ClusterStatus queryStatus(List<NodeConfig> nodes, boolean includeMetrics)
+      throws IOException {
+    Key key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
+    try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
+      StatusQuery query = new StatusQuery(environment, config, key, nodes, includeMetrics);
+      while (!query.isFinished()) {
+        environment.runCycle(query);
+      }
+      return query.getStatus();
+    }
+  }
+
+  /** Deletes what stopped nodes have in shared memory, as a reboot of their machine does. */
+  public void clearSharedMemory(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      FileTrees.deleteTree(NodeStorage.getProofDirectory(config, node));
+    }
+  }
+
+  /** Fails unless a node has {@code name}. */
+  public NodeConfig selectNode(String name) {
+    List<NodeConfig> nodes = config.getNodes();
+    for (NodeConfig node : nodes) {
+      if (node.name().equals(name)) {
+        return node;
+      }
+    }
+    List<String> examples = nodes.stream().limit(NodeId.COUNT).map(NodeConfig::name).toList();
+    throw CommandException.forBadInput(
+        "unknown node \"" + name + "\"; the names include " + String.join(", ", examples));
+  }
+
+  public PidFile getPidFile(NodeConfig node) {
+    return PidFile.of(directory, node.getFileName());
+  }
+
+  public Path getLogFile(String processName) {
+    return directory.getLogDirectory().resolve(processName + ".log");
+  }
+
+  /**
+   * Makes the configuration and keys durable, because the tool that copied them here may not have.
+   * A read-only file system or an unreadable parent directory cannot be synced, which is no error.
+   */
+  void syncConfiguration() {
+    KeyFiles keys = directory.getKeyFiles();
+    Path nodeKey = keys.getNodeKeyFile();
+    Stream.of(
+            directory.getConfigFile(),
+            nodeKey,
+            keys.getClientKeyFile(Principals.OPERATOR),
+            nodeKey.resolveSibling("."),
+            directory.path(),
+            directory.path().resolve(".."))
+        .filter(Files::exists)
+        .forEach(Cluster::trySync);
+  }
+
+  private static void trySync(Path path) {
+    try {
+      Directories.syncPath(path);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Cluster.class).warn("Cannot sync {}: {}", path, e.toString());
+    }
+  }
+
+  NodeStorage openStorage(NodeConfig node) throws IOException {
+    return NodeStorage.open(directory.getDataDirectory(node), config, node);
+  }
+
+  private void checkUnformatted(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      Path dataDirectory = directory.getDataDirectory(node);
+      if (Files.exists(dataDirectory) && hasData(node)) {
+        throw CommandException.forFailure(
+            "data directory "
+                + dataDirectory
+                + " is not empty, so nothing was formatted. If the cluster has never accepted a"
+                + " request, stop it and delete the data directories");
+      }
+    }
+  }
+
+  private boolean hasData(NodeConfig node) throws IOException {
+    try (NodeStorage storage = openStorage(node)) {
+      return !storage.getDisks().data().listFiles().isEmpty();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.orderpipe.supervisor;
+
+import dev.orderpipe.protocol.NodeId;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Starts a node's garbage collections. By itself ZGC lets gigabytes accumulate, and with a timer
+ * all nodes collect at once. Here the nodes of a partition take turns by the wall clock, so the
+ * other two of a group hide the one that collects.
+ */
+final class CollectionSchedule {
+  private static final long TURN_MS = 5000;
+
+  /** With a quarter of the live heap, the growth at which a node collects out of turn. */
+  private static final long MAX_GROWTH_BYTES = 192 << 20;
+
+  private final NodeId node;
+  private final LongSupplier collector;
+  private long liveBytes;
+  private long previousTurn;
+
+  /** {@code collector} collects garbage, and returns the bytes that remain in use. */
+  CollectionSchedule(NodeId node, LongSupplier collector) {
+    this.node = node;
+    this.collector = collector;
+  }
+
+  /** Checks the heap in the middle of every turn. */
+  static void start(NodeId node) {
+    CollectionSchedule schedule = new CollectionSchedule(node, CollectionSchedule::collectGarbage);
+    long delayMs = Math.floorMod(TURN_MS / 2 - System.currentTimeMillis(), TURN_MS);
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("collection-schedule").daemon().factory())
+            .scheduleAtFixedRate(
+                () -> schedule.collectIfDue(System.currentTimeMillis(), getUsedBytes()),
+                delayMs,
+                TURN_MS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * The used size counts whole pages of up to 32 MiB, so it cannot show that a turn is needless.
+   */
+  void collectIfDue(long epochMs, long usedBytes) {
+    long turn = epochMs / TURN_MS;
+    // After a pause of the process, the executor makes all missed calls in one turn.
+    boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
+    previousTurn = turn;
+    if (isOwnTurn || usedBytes - liveBytes >= MAX_GROWTH_BYTES + liveBytes / 4) {
+      liveBytes = collector.getAsLong();
+    }
+  }
+
+  private static long collectGarbage() {
+    System.gc();
+    return getUsedBytes();
+  }
+
+  private static long getUsedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.orderpipe.supervisor;
+
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.node.Node;
+import dev.orderpipe.node.NodeDisks;
+import dev.orderpipe.node.NodeIdentity;
+import dev.orderpipe.node.NodeSettings;
+import dev.orderpipe.node.slot.FencedException;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.Logging;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node in this process. A node has no shutdown procedure: every exit is a crash. */
+public final class NodeRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+
+  private final Cluster cluster;
+  private final NodeConfig node;
+
+  public NodeRunner(Cluster cluster, NodeConfig node) {
+    this.cluster = cluster;
+    this.node = node;
+  }
+
+  /** Returns only by an exception. */
+  public void runNode(LaunchMode mode, NodeOpener opener) throws IOException {
+    CollectionSchedule.start(node.id());
+    if (mode == LaunchMode.ATTACHED) {
+      Thread.ofPlatform().name("parent-monitor").daemon().start(NodeRunner::exitAtEndOfInput);
+    }
+    if (node.generation() > 0 && !Ports.isLocal(node.address().getAddress())) {
+      throw CommandException.forFencedNode(
+          node.name()
+              + " is fenced on this machine: its slot has moved to "
+              + node.formatAddress());
+    }
+    Key key = cluster.directory().getKeyFiles().readNodeKey();
+    NodeIdentity identity =
+        new NodeIdentity(cluster.config(), node, key, ProcessHandle.current().pid());
+    try (Closeable _ = acquirePidFile(mode)) {
+      Ports.checkBindable(node.name(), node.address());
+      try (NodeStorage storage = cluster.openStorage(node);
+          SystemEnvironment environment =
+              new SystemEnvironment(PollingSettings.createForMachine(countLocalNodes()))) {
+        startLogging(mode);
+        if (!JavaCommands.isSmallMachine()) {
+          StoreWarmUpThread.start(
+              node.id().role(),
+              cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
+        }
+        cluster.syncConfiguration();
+        environment.run(openNode(identity, environment, addArchive(storage.getDisks()), opener));
+      } catch (FencedException e) {
+        LOG.warn("Stopping: {}", e.getMessage());
+        cluster.clearSharedMemory(List.of(node));
+        throw CommandException.forFencedNode(String.valueOf(e.getMessage()));
+      } catch (RuntimeException | Error e) {
+        LOG.error("{} stops after a failure", node.name(), e);
+        throw e;
+      }
+    }
+  }
+
+  private NodeDisks addArchive(NodeDisks disks) {
+    LogArchive archive = LogArchive.of(cluster.directory(), node);
+    Path dataDirectory = cluster.directory().getDataDirectory(node);
+    return archive.isEnabled()
+        ? new NodeDisks(new ArchivingDisk(disks.data(), dataDirectory, archive), disks.proof())
+        : disks;
+  }
+
+  /** A moved node may start before the rest of its chain is assigned to this machine. */
+  private long countLocalNodes() {
+    long count =
+        cluster.config().getNodes().stream()
+            .filter(other -> other.getHost().equals(node.getHost()))
+            .count();
+    return node.generation() > 0 ? Math.max(count, Role.ALL.size()) : count;
+  }
+
+  private Node openNode(
+      NodeIdentity identity, Environment environment, NodeDisks disks, NodeOpener opener)
+      throws IOException {
+    NodeSettings settings =
+        NodeSettings.createDefault(
+            cluster.config(),
+            node.partition(),
+            (double) countLocalNodes() / Runtime.getRuntime().availableProcessors());
+    return opener.openNode(identity, settings, environment, disks);
+  }
+
+  private Closeable acquirePidFile(LaunchMode mode) throws IOException {
+    PidFile pidFile = cluster.getPidFile(node);
+    Optional<Closeable> lock = pidFile.tryAcquire(mode);
+    if (lock.isEmpty()) {
+      throw CommandException.forFailure(
+          "data directory %s is in use: %s is already running%s"
+              .formatted(
+                  cluster.directory().getDataDirectory(node),
+                  node.name(),
+                  pidFile.findOwner().map(owner -> " as process " + owner.pid()).orElse("")));
+    }
+    return lock.get();
+  }
+
+  private void startLogging(LaunchMode mode) {
+    if (mode == LaunchMode.FOREGROUND) {
+      Logging.logEventsToConsole();
+    } else {
+      Logging.logEventsToFile(cluster.getLogFile(node.getFileName()));
+    }
+    LOG.info(
+        "Starting {} on {} as process {}",
+        node.name(),
+        node.formatAddress(),
+        ProcessHandle.current().pid());
+  }
+
+  /** The kernel closes the parent's end of the pipe however the parent ends. */
+  private static void exitAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      LOG.warn("Cannot read the pipe from the parent process", e);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.orderpipe.supervisor;
+
+import dev.orderpipe.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node that a {@link Supervisor} keeps running. Thread-safe. */
+final class SupervisedNode {
+  private static final Logger LOG = LoggerFactory.getLogger(SupervisedNode.class);
+
+  private final RestartBackoff backoff = new RestartBackoff();
+  private final Cluster cluster;
+  private final NodeConfig node;
+  private @Nullable ChildProcess child;
+  private boolean supervisionEnded;
+
+  SupervisedNode(Cluster cluster, NodeConfig node) {
+    this.cluster = cluster;
+    this.node = node;
+  }
+
+  /** Evaluates {@code isAssigned} last, because a node may have exited on being fenced. */
+  synchronized void startIfStopped(BooleanSupplier isAssigned) {
+    try {
+      if (supervisionEnded
+          || isRunning()
+          || !backoff.tryRestart(System.nanoTime())
+          || !isAssigned.getAsBoolean()) {
+        return;
+      }
+      ChildProcess exited = child;
+      child = null;
+      LOG.warn(
+          "Starting a node: {}",
+          exited == null ? node.name() + " is not running" : exited.describeExit());
+      child =
+          ChildProcess.startNode(
+              cluster.directory(), node, LaunchMode.BACKGROUND, ChildNodeMain.class);
+    } catch (IOException e) {
+      LOG.error("Cannot start {}: {}", node.name(), e.toString());
+    }
+  }
+
+  /** Kills a child that does not own its PID file yet, because {@code down} could not find it. */
+  synchronized void endSupervision() {
+    supervisionEnded = true;
+    try {
+      long ownerPid = cluster.getPidFile(node).findOwner().map(PidFile.Owner::pid).orElse(0L);
+      if (child != null && child.process().pid() != ownerPid) {
+        child.process().destroyForcibly();
+      }
+    } catch (IOException e) {
+      LOG.error("Cannot read the PID file of {}: {}", node.name(), e.toString());
+    }
+  }
+
+  private boolean isRunning() throws IOException {
+    return (child != null && child.process().isAlive()) || cluster.getPidFile(node).isOwned();
+  }
+}

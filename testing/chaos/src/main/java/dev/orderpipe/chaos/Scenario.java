@@ -1,0 +1,43 @@
+package dev.orderpipe.chaos;
+
+import dev.orderpipe.workload.generator.TrafficProfile;
+import java.io.IOException;
+
+/** One fault, its repair, and what the cluster must do in between. */
+public final class Scenario {
+  /** Starts with a healthy cluster under load, and leaves no fault in effect. */
+  interface Script {
+    void execute(ScenarioContext context) throws IOException;
+  }
+
+  private final String name;
+  private final TrafficProfile traffic;
+  private final Script script;
+
+  Scenario(String name, Script script) {
+    this(name, TrafficProfile.STANDARD, script);
+  }
+
+  Scenario(String name, TrafficProfile traffic, Script script) {
+    this.name = name;
+    this.traffic = traffic;
+    this.script = script;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  TrafficProfile getTraffic() {
+    return traffic;
+  }
+
+  Script getScript() {
+    return script;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

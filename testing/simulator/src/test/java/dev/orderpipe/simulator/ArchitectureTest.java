@@ -1,0 +1,132 @@
+package dev.orderpipe.simulator;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.io.system.MemoryPages;
+import dev.orderpipe.io.system.NativeFunction;
+import dev.orderpipe.protocol.auth.KeyFiles;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import java.nio.file.NoSuchFileException;
+import java.util.Random;
+import java.util.Timer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The dependency rules that make a simulation deterministic and keep the client library small. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages(
+              "dev.orderpipe.protocol",
+              "dev.orderpipe.multicast",
+              "dev.orderpipe.consensus",
+              "dev.orderpipe.control",
+              "dev.orderpipe.sequencer",
+              "dev.orderpipe.storage",
+              "dev.orderpipe.replica",
+              "dev.orderpipe.stages",
+              "dev.orderpipe.node",
+              "dev.orderpipe.client");
+
+  /** They read the cluster directory or start the client's thread. A simulation does neither. */
+  private static final DescribedPredicate<JavaClass> BOOTSTRAP_CLASSES =
+      belongToAnyOf(
+              ClusterDirectory.class, KeyFiles.class, ClusterAccess.class, GatewayClient.class)
+          .or(nameMatching(".*\\.StoredSlotTables"));
+
+  @Test
+  void protocolCodeUsesNoThreads() {
+    assertNoDependencyOn(
+        assignableTo(Thread.class)
+            .or(assignableTo(Executor.class))
+            .or(belongToAnyOf(Executors.class, Timer.class))
+            .or(resideInAnyPackage("java.util.concurrent.locks")));
+    assertNoAccessTo("java\\..*\\.(wait|sleep|parallel\\w*|\\w+Async)");
+  }
+
+  @Test
+  void protocolCodeUsesNoSystemClock() {
+    assertNoAccessTo("java\\.lang\\.System\\.(nanoTime|currentTimeMillis)");
+    assertNoAccessTo("java\\.time\\.\\w+\\.(now|system\\w*)");
+  }
+
+  @Test
+  void protocolCodeUsesNoUnseededRandomness() {
+    assertNoDependencyOn(assignableTo(Random.class));
+    assertNoAccessTo("java\\..*\\.(random|randomUUID|identityHashCode)");
+  }
+
+  /** Real and simulated disks report a missing file by {@link NoSuchFileException}. */
+  @Test
+  void protocolCodeUsesNoSocketsOrFiles() {
+    assertNoDependencyOn(
+        resideInAnyPackage("java.nio.channels..", "java.nio.file..", "java.net.http")
+            .and(not(belongToAnyOf(NoSuchFileException.class))));
+    assertNoDependencyOn(nameMatching("java\\.net\\.\\w*Socket"));
+    assertNoDependencyOn(
+        nameMatching("java\\.io\\.(RandomAccess)?File(\\w+Stream|Reader|Writer)?"));
+  }
+
+  /** The storage module allocates and advises native memory, which affects no result. */
+  @Test
+  void protocolCodeUsesNoSystemImplementationOfIo() {
+    assertNoDependencyOn(
+        resideInAnyPackage("dev.orderpipe.io.system")
+            .and(not(belongToAnyOf(NativeFunction.class, MemoryPages.class))));
+  }
+
+  @Test
+  void clientDependsOnlyOnProtocolAndIo() {
+    DescribedPredicate<JavaClass> permitted =
+        resideInAnyPackage(
+            "dev.orderpipe.client..", "dev.orderpipe.protocol..", "dev.orderpipe.io..");
+    noClasses()
+        .that()
+        .resideInAPackage("dev.orderpipe.client..")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("dev.orderpipe..").and(not(permitted)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoDependencyCycles() {
+    slices().matching("dev.orderpipe.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  private static void assertNoDependencyOn(DescribedPredicate<? super JavaClass> forbidden) {
+    noClasses().that(not(BOOTSTRAP_CLASSES)).should().dependOnClassesThat(forbidden).check(CLASSES);
+  }
+
+  /** {@code memberPattern} matches a qualified member name without its parameter list. */
+  private static void assertNoAccessTo(String memberPattern) {
+    Pattern pattern = Pattern.compile(memberPattern);
+    noClasses()
+        .that(not(BOOTSTRAP_CLASSES))
+        .should()
+        .accessTargetWhere(
+            describe(
+                "the name matches " + memberPattern,
+                access ->
+                    pattern
+                        .matcher(access.getTargetOwner().getName() + "." + access.getName())
+                        .matches()))
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.orderpipe.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.BackgroundStopper;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.PidFile;
+import dev.orderpipe.supervisor.PortReservations;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** A cluster directory on free ports that a test operates through the command line. */
+final class ClusterFixture {
+  /** For the nodes, the supervisor and the moved slots. */
+  private static final int PORT_COUNT = 2 * NodeId.COUNT + 1;
+
+  private final List<CommandProcess> processes = new ArrayList<>();
+  private final Path workDirectory;
+  private final ClusterDirectory directory;
+
+  ClusterFixture(Path workDirectory) {
+    this.workDirectory = workDirectory;
+    directory = new ClusterDirectory(workDirectory.resolve("test cluster (100%)"));
+  }
+
+  void initializeCluster(String... options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--base-port=" + PortReservations.reservePorts(PORT_COUNT));
+    runCommand("init", arguments.toArray(String[]::new)).assertExitCode(0);
+  }
+
+  Cluster openCluster() throws IOException {
+    return Cluster.open(directory);
+  }
+
+  /** Starts {@code command} with the cluster directory as its first argument. */
+  CommandProcess startCommand(String command, String... options) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(command, directory.path().toString()));
+    arguments.addAll(List.of(options));
+    processes.add(new CommandProcess(workDirectory, arguments));
+    return processes.getLast();
+  }
+
+  CommandProcess.Result runCommand(String command, String... options) throws Exception {
+    return startCommand(command, options).awaitResult();
+  }
+
+  JsonNode readJson(String command, String... options) throws Exception {
+    return new ObjectMapper().readTree(runCommand(command, options).output());
+  }
+
+  void awaitStatus(Predicate<ClusterStatus> condition) throws IOException {
+    Cluster cluster = openCluster();
+    boolean met =
+        Polling.waitUntil(CommandProcess.TIMEOUT, () -> condition.test(cluster.queryStatus()));
+    assertThat(met).as("the cluster reached the expected status").isTrue();
+  }
+
+  /** Returns the live processes whose command line names the cluster directory. */
+  List<ProcessHandle> findProcesses() {
+    String path = directory.path().toString();
+    return ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(path))
+        .toList();
+  }
+
+  void killNodes(List<NodeConfig> nodes) throws IOException {
+    List<PidFile> files = nodes.stream().map(openCluster()::getPidFile).toList();
+    for (PidFile file : files) {
+      Optional<PidFile.Owner> owner = file.findOwner();
+      ProcessHandle.of(owner.orElseThrow().pid()).orElseThrow().destroyForcibly();
+      assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> !file.findOwner().equals(owner)))
+          .isTrue();
+    }
+  }
+
+  void stopProcesses() throws IOException {
+    processes.forEach(CommandProcess::close);
+    BackgroundStopper.stopCluster(directory);
+    Cluster cluster = openCluster();
+    cluster.clearSharedMemory(cluster.config().getNodes());
+  }
+}

@@ -1,0 +1,191 @@
+package dev.orderpipe.systemtests;
+
+import static dev.orderpipe.systemtests.FixTestClient.assertFields;
+import static dev.orderpipe.systemtests.FixTestClient.assertSameDecision;
+import static dev.orderpipe.systemtests.FixTestClient.createCancel;
+import static dev.orderpipe.systemtests.FixTestClient.createOrder;
+import static dev.orderpipe.systemtests.FixTestClient.markAsResend;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.supervisor.support.Signals;
+import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import quickfix.Message;
+import quickfix.field.ExecType;
+import quickfix.field.TransactTime;
+
+/** Resends after the loss of a gateway, an outage, or the end of a trading day. */
+@Timeout(120)
+abstract class GatewayResendCases extends GatewayCases {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  GatewayResendCases(
+      GatewayFixture fixture,
+      GatewayProcess gateway,
+      HttpTestClient treasury,
+      FixTestClient trader) {
+    super(fixture, gateway, treasury, trader);
+  }
+
+  @Test
+  void aResendThroughAnotherGatewayGetsTheSameDecision() throws Exception {
+    int fundedOrderCount = 300;
+    treasury.postDeposit(11, "D", fundedOrderCount);
+    List<Message> orders =
+        IntStream.range(0, 2000).mapToObj(index -> createOrder(11, "A" + index, 1)).toList();
+    List<Message> originals = sendAndKillGateway(orders, 2 * fundedOrderCount);
+    assertThat(originals.size()).isLessThan(orders.size());
+
+    for (Message order : orders) {
+      trader.sendRequest(markAsResend(order));
+    }
+    for (int index = 0; index < orders.size(); index++) {
+      Message report = trader.awaitReport();
+      assertFields(report, "11=A" + index, index < fundedOrderCount ? "150=0" : "150=8");
+      if (index < originals.size()) {
+        assertSameDecision(report, originals.get(index));
+      }
+    }
+    assertThat(treasury.getAccountField(11, "open_orders")).isEqualTo("%d", fundedOrderCount);
+  }
+
+  @Test
+  void aFixResendNeverBecomesAnOrderOfALaterDay() throws Exception {
+    treasury.postDeposit(12, "D", 100);
+    Message order = createOrder(12, "A", 1);
+    Message lostOrder = createOrder(12, "B", 1);
+    Message original = trader.requestReport(order);
+    closeTradingDay();
+
+    assertSameDecision(trader.requestReport(order), original);
+    assertSameDecision(trader.requestReport(markAsResend(order)), original);
+    assertFields(trader.requestReport(markAsResend(lostOrder)), "150=8", "58=day_closed");
+    Message withLaterTime = markAsResend(createOrder(12, "A", 1));
+    assertSameDecision(trader.requestReport(withLaterTime), original);
+    withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusHours(1)));
+    assertFields(trader.requestReport(withLaterTime), "150=A", "58=unknown: ambiguous_day");
+    assertThat(treasury.getAccountField(12, "open_orders")).isEqualTo("0");
+
+    closeTradingDay();
+    assertFields(trader.requestReport(markAsResend(order)), "150=A", "58=unknown: day_expired");
+  }
+
+  @Test
+  void aFixClientCanUseItsIdsAgainOnTheNextDay() throws Exception {
+    treasury.postDeposit(13, "D", 100);
+    trader.requestReport(createOrder(13, "A", 1));
+    trader.requestReport(createOrder(13, "B", 1));
+    closeTradingDay();
+
+    Message order = createOrder(13, "A", 1);
+    Message original = trader.requestReport(order);
+    assertSameDecision(trader.requestReport(markAsResend(order)), original);
+    // The cancel must not overtake the resend, which first searches the previous day.
+    trader.sendRequest(markAsResend(createOrder(13, "B", 2)));
+    trader.sendRequest(createCancel(13, "C", "B"));
+    assertFields(trader.awaitReport(), "11=B", "150=0");
+    assertFields(trader.awaitReport(), "11=C", "150=4");
+    assertThat(treasury.getAccountField(13, "exposure")).isEqualTo("1.0000");
+  }
+
+  @Test
+  void anUndatedHttpRetryFindsThePreviousDaysDecision() throws Exception {
+    ObjectNode expected = ((ObjectNode) treasury.postDeposit(14, "D", 100)).put("duplicate", true);
+    closeTradingDay();
+    assertThat(treasury.postDeposit(14, "D", 100)).isEqualTo(expected);
+    assertThat(treasury.getJson("/v1/accounts/14/requests/D", 200)).isEqualTo(expected);
+
+    closeTradingDay();
+    treasury.postJson(
+        "/v1/deposits",
+        "{'account':14,'id':'D','amount':100,'trading_day':" + expected.get("trading_day") + "}",
+        410);
+    assertThat(treasury.getAccountField(14, "balance")).isEqualTo("100.0000");
+  }
+
+  @Test
+  void aResendDuringAnOutageIsNotRejected() throws Exception {
+    treasury.postDeposit(15, "D", 100);
+    Message order = createOrder(15, "A", 1);
+    Message original = trader.requestReport(order);
+    GatewayProcess shortTimeout = fixture.startGateway(3, "--timeout=0.2");
+    try (FixTestClient fix = new FixTestClient(shortTimeout, fixture.getTreasury());
+        HttpTestClient http = new HttpTestClient(shortTimeout, fixture.getTreasury())) {
+      fix.requestReport(order);
+      long[] nodePids = findNodePids();
+      Signals.sendSignal("STOP", nodePids);
+      try {
+        assertFields(fix.requestReport(order), "150=A");
+        assertFields(fix.requestReport(markAsResend(order)), "150=A");
+        http.postJson("/v1/deposits", "{'account':15,'id':'D','amount':100}", 503);
+      } finally {
+        Signals.sendSignal("CONT", nodePids);
+      }
+    }
+    fixture.getCluster().awaitStatus(ClusterStatus::isHealthy);
+    assertSameDecision(resendUntilDecided(order), original);
+  }
+
+  /** Returns the reports that arrived, which are at least {@code minReportCount}. */
+  private List<Message> sendAndKillGateway(List<Message> orders, int minReportCount)
+      throws Exception {
+    GatewayProcess failing = fixture.startGateway(2);
+    List<Message> reports = new ArrayList<>();
+    try (FixTestClient client = new FixTestClient(failing, fixture.getTreasury())) {
+      for (Message order : orders.subList(0, orders.size() - 1)) {
+        client.sendRequest(order);
+      }
+      while (reports.size() < minReportCount) {
+        reports.add(client.awaitReport());
+      }
+      // The pause guarantees an unanswered order, however fast the gateway is.
+      Signals.sendSignal("STOP", failing.process().getHandle().pid());
+      client.sendRequest(orders.getLast());
+      failing.process().close();
+      reports.addAll(client.getUnreadReports());
+    }
+    return reports;
+  }
+
+  private Message resendUntilDecided(Message order) throws Exception {
+    while (true) {
+      Message report = trader.requestReport(markAsResend(order));
+      if (report.getChar(ExecType.FIELD) != ExecType.PENDING_NEW) {
+        return report;
+      }
+      Polling.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private long[] findNodePids() throws IOException {
+    Cluster nodes = fixture.getCluster().openCluster();
+    LongStream.Builder pids = LongStream.builder();
+    for (NodeConfig node : nodes.config().getNodes()) {
+      pids.add(nodes.getPidFile(node).findOwner().orElseThrow().pid());
+    }
+    return pids.build().toArray();
+  }
+
+  /** Returns when the gateway knows the new day. */
+  private void closeTradingDay() throws Exception {
+    String closedDay = treasury.getAccountField(11, "trading_day");
+    fixture.getCluster().runCommand("end-of-day").assertExitCode(0);
+    while (treasury.getAccountField(11, "trading_day").equals(closedDay)) {
+      Polling.sleep(POLL_INTERVAL);
+    }
+  }
+}

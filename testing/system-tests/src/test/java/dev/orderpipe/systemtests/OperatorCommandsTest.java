@@ -1,0 +1,151 @@
+package dev.orderpipe.systemtests;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.LogArchive;
+import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Risk controls, the audit and the log archive. */
+class OperatorCommandsTest {
+  private ClusterFixture fixture;
+  private Path clusterPath;
+
+  @BeforeEach
+  void initializeCluster(@TempDir Path directory) throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    clusterPath = fixture.openCluster().directory().path();
+  }
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @Test
+  void controlsSurviveARestartAndAppearInTheAudit() throws Exception {
+    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("submit deposit --account 5 --amount 1000", 0);
+    runCommand("order-limit --firm --max-quantity 10 --max-value 0 --cause policy", 0);
+    assertThat(submitOrder("A-1", 11)).contains("quantity_limit");
+    runCommand("order-limit --account 5 --max-quantity 50 --max-value 20 --cause exception", 0);
+    assertThat(submitOrder("A-2", 21)).contains("value_limit");
+    assertThat(submitOrder("=A3", 11)).contains("accepted");
+    runCommand("kill-switch engage --account 101 --cause typo", 2);
+    runCommand("kill-switch engage --firm --cause runaway --operator alice", 0);
+
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+    runCommand("up --no-restart --warm-up 0", 0);
+    assertThat(submitOrder("A-4", 1)).contains("kill_switch");
+    assertThat(runCommand("submit cancel --account 5 --id A-5 --order-id =A3", 0).output())
+        .contains("accepted");
+    runCommand("kill-switch release --firm --cause resolved", 0);
+    assertThat(submitOrder("A-6", 1)).contains("accepted");
+    runCommand("down", 0);
+
+    assertThat(runCommand("audit", 0).output())
+        .containsSubsequence(
+            "quantity_limit",
+            "alice,runaway,firm: engaged",
+            ",A-4,X,buy,1,1.0000,,,rejected,kill_switch",
+            ",'=A3,");
+    assertThat(runCommand("audit --id =A3 --format jsonl", 0).output())
+        .hasLineCount(2)
+        .contains("\"order_id\":\"=A3\"");
+    assertThat(runCommand("audit --account 6", 0).output()).hasLineCount(1);
+
+    Path segment = listSegments("data/sequencer-1").getFirst();
+    Files.writeString(
+        segment, Files.readString(segment, ISO_8859_1).replace("alice", "carol"), ISO_8859_1);
+    assertThat(runCommand("audit --sequencer sequencer-1", 1).errorOutput())
+        .contains("corrupt or missing");
+  }
+
+  @Test
+  void warmUpLeavesNoOpenOrderAndNoAuditRow() throws Exception {
+    runCommand("up --no-restart --warm-up 0", 0);
+    assertThat(runCommand("warm-up --seconds 3", 0).output()).contains("were decided");
+
+    Cluster cluster = fixture.openCluster();
+    List<NodeConfig> riskNodes =
+        cluster.config().getNodes().stream().filter(node -> node.id().role() == Role.RISK).toList();
+    Polling.Condition hasNoOpenOrder =
+        () -> {
+          NodeReport report =
+              cluster.queryStatus(riskNodes, true).getSummary(riskNodes.getFirst()).report();
+          return report != null && report.metrics().get("risk_open_orders") == 0;
+        };
+    assertThat(Polling.waitUntil(Duration.ofSeconds(30), hasNoOpenOrder)).isTrue();
+    runCommand("down", 0);
+    assertThat(runCommand("audit", 0).output()).doesNotContain("deposit", "cancel");
+  }
+
+  @Test
+  void auditsTheWholeArchiveOrElseStartsAtASnapshot() throws Exception {
+    Path config = clusterPath.resolve("cluster.toml");
+    Files.writeString(
+        config,
+        Files.readString(config)
+            .replaceFirst("log_retention_mib = .*", "log_retention_mib = 0")
+            .replaceFirst(
+                "checkpoint_interval_requests = .*", "checkpoint_interval_requests = 10000"));
+    Files.createDirectory(clusterPath.resolve("archive"));
+    runCommand("up --no-restart --warm-up 0", 0);
+    for (int run = 0; run < 20 && listSegments("archive/sequencer-1").isEmpty(); run++) {
+      runCommand("bench --rate 40000 --seconds 4 --warmup 0 --traffic long-ids", 0);
+    }
+    // The generated load need not use this account after the snapshot.
+    runCommand("submit deposit --account 7 --amount 1", 0);
+    runCommand("down", 0);
+    List<Path> dataFiles = FileTrees.listTree(clusterPath.resolve("data"));
+
+    CommandProcess.Result whole = runCommand("audit --sequencer sequencer-1 --account 7", 0);
+    FileTrees.deleteTree(clusterPath.resolve("archive"));
+    CommandProcess.Result recent = runCommand("audit --sequencer sequencer-1 --account 7", 0);
+
+    assertThat(whole.errorOutput()).contains("numbers 1 to", "digests match");
+    assertThat(recent.errorOutput()).contains("digests match").doesNotContain("numbers 1 to");
+    assertThat(whole.output()).endsWith(recent.output().substring(recent.output().indexOf("\n0,")));
+    assertThat(FileTrees.listTree(clusterPath.resolve("data"))).isEqualTo(dataFiles);
+  }
+
+  private List<Path> listSegments(String directory) throws IOException {
+    return FileTrees.listTree(clusterPath.resolve(directory)).stream()
+        .filter(LogArchive::isSegment)
+        .toList();
+  }
+
+  private String submitOrder(String id, int quantity) throws Exception {
+    return runCommand(
+            "submit order --account 5 --symbol X --side buy --price 1 --id "
+                + id
+                + " --quantity "
+                + quantity,
+            0)
+        .output();
+  }
+
+  private CommandProcess.Result runCommand(String commandLine, int expectedExitCode)
+      throws Exception {
+    String[] words = commandLine.split(" ", -1);
+    return fixture
+        .runCommand(words[0], Arrays.copyOfRange(words, 1, words.length))
+        .assertExitCode(expectedExitCode);
+  }
+}

@@ -1,0 +1,191 @@
+package dev.orderpipe.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.supervisor.support.Signals;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests sent by the commands to one cluster. Each test has its own account. */
+class RequestCommandsTest {
+  private record ResultRow(String outcome, String reason, String sequence, boolean duplicate) {
+    static ResultRow parse(String line) {
+      String[] fields = line.split(",", -1);
+      return new ResultRow(fields[1], fields[2], fields[4], Boolean.parseBoolean(fields[5]));
+    }
+
+    ResultRow toDuplicate() {
+      return new ResultRow(outcome, reason, sequence, true);
+    }
+  }
+
+  @TempDir private static Path directory;
+  private static ClusterFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster();
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+  }
+
+  @AfterAll
+  static void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @Test
+  void submitPrintsEachDecisionAndSendsNothingMalformed() throws Exception {
+    String order = "order --account 5 --id A-1 --symbol X --side sell --quantity 3 --price ";
+    assertThat(submitRequest("deposit --account 5 --amount 100", 0).output()).contains("accepted");
+    assertThat(submitRequest(order + "8.50001", 2).errorOutput())
+        .contains("8.50001", "more than 4 decimals");
+    assertThat(submitRequest(order + "8.5", 0).output()).contains("accepted");
+    assertThat(submitRequest(order + "9", 0).output()).contains("rejected", "id_conflict");
+    assertAccount(5, "100.0000", "25.5000");
+    assertThat(submitRequest("cancel --account 5 --order-id A-1", 0).output()).contains("accepted");
+    assertAccount(5, "100.0000", "0.0000");
+  }
+
+  @Test
+  void replaySendsNothingFromAFileWithAMalformedRow() throws Exception {
+    Path requests = writeRequests(6, 2, 0);
+    Files.writeString(requests, Files.readString(requests) + "0,1,order,6,A-3,X,hold,1,1,,\n");
+    CommandProcess.Result result =
+        fixture.runCommand(
+            "replay", requests.toString(), "--output", directory.resolve("unused.csv").toString());
+    assertThat(result.assertExitCode(2).errorOutput()).contains("line 5", "side");
+    assertAccount(6, "0.0000", "0.0000");
+  }
+
+  @Test
+  void endOfDayExpiresOpenOrdersAndReleasesTheirIds() throws Exception {
+    Path requests = writeRequests(1, 10, 0);
+    replayFile(requests);
+    assertAccount(1, "5.0000", "5.0000");
+
+    fixture.runCommand("end-of-day").assertExitCode(0);
+    assertAccount(1, "5.0000", "0.0000");
+    assertThat(replayFile(requests)).noneMatch(ResultRow::duplicate);
+    assertAccount(1, "10.0000", "10.0000");
+  }
+
+  @Test
+  void returnsEveryOriginalDecisionAfterAllNodesWereKilled() throws Exception {
+    Path requests = writeRequests(2, 2000, 100);
+    List<ResultRow> original = replayFile(requests);
+    assertDecidedInFileOrder(original, 2000);
+
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+
+    assertThat(replayFile(requests))
+        .isEqualTo(original.stream().map(ResultRow::toDuplicate).toList());
+    assertAccount(2, "1000.0000", "1000.0000");
+  }
+
+  @Test
+  void appliesEachRequestOnceWhenAGatewayCrashesAndResends() throws Exception {
+    startSlowReplay(3).close();
+    resendAllRequests(3);
+  }
+
+  @Test
+  void fencesTheOlderOfTwoProcessesWithOneGatewayId() throws Exception {
+    CommandProcess older = startSlowReplay(4);
+    Signals.sendSignal("STOP", older.getHandle().pid());
+    resendAllRequests(4);
+    Signals.sendSignal("CONT", older.getHandle().pid());
+    older.awaitResult().assertExitCode(1);
+    assertThat(readResults(getSlowResultFile(4)).getLast().reason()).isIn("fenced", "session_lost");
+  }
+
+  /** Returns once some requests of a replay that lasts 10 s have been applied. */
+  private static CommandProcess startSlowReplay(int account) throws Exception {
+    Path results = getSlowResultFile(account);
+    CommandProcess replay =
+        fixture.startCommand(
+            "replay",
+            writeRequests(account, 2000, 5000).toString(),
+            "--output",
+            results.toString(),
+            "--timeout=" + CommandProcess.TIMEOUT.toSeconds());
+    Polling.Condition hasResults =
+        () -> Files.exists(results) && Files.readAllLines(results).size() > 20;
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, hasResults)).isTrue();
+    return replay;
+  }
+
+  private static Path getSlowResultFile(int account) {
+    return directory.resolve("slow-results-" + account + ".csv");
+  }
+
+  private static void resendAllRequests(int account) throws Exception {
+    List<ResultRow> results = replayFile(writeRequests(account, 2000, 0));
+    assertThat(results.getFirst().duplicate()).isTrue();
+    assertThat(results.getLast().duplicate()).isFalse();
+    assertDecidedInFileOrder(results, 2000);
+    assertAccount(account, "1000.0000", "1000.0000");
+  }
+
+  /** Writes a deposit and {@code orderCount} orders, of which the deposit covers the first half. */
+  private static Path writeRequests(int account, int orderCount, int intervalUs)
+      throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add("time_us,gateway,type,account,id,symbol,side,quantity,price,amount,order_id");
+    lines.add("0,1,deposit,%d,D-1,,,,,%d,".formatted(account, orderCount / 2));
+    for (int i = 1; i <= orderCount; i++) {
+      lines.add("%d,1,order,%d,A-%d,BRK.B,buy,1,1,,".formatted(i * intervalUs, account, i));
+    }
+    return Files.write(Files.createTempFile(directory, "requests", ".csv"), lines);
+  }
+
+  private static List<ResultRow> replayFile(Path requests) throws Exception {
+    Path results = directory.resolve("results.csv");
+    fixture
+        .runCommand("replay", requests.toString(), "--output", results.toString())
+        .assertExitCode(0);
+    return readResults(results);
+  }
+
+  private static List<ResultRow> readResults(Path file) throws IOException {
+    return Files.readAllLines(file).stream().skip(1).map(ResultRow::parse).toList();
+  }
+
+  private static CommandProcess.Result submitRequest(String arguments, int expectedExitCode)
+      throws Exception {
+    return fixture.runCommand("submit", arguments.split(" ")).assertExitCode(expectedExitCode);
+  }
+
+  private static JsonNode readAccount(int account) throws Exception {
+    return fixture.readJson("account", Integer.toString(account), "--json");
+  }
+
+  private static void assertDecidedInFileOrder(List<ResultRow> results, int orderCount) {
+    int acceptedCount = 1 + orderCount / 2;
+    assertThat(results).hasSize(1 + orderCount);
+    assertThat(results)
+        .map(row -> Long.parseLong(row.sequence()))
+        .isSorted()
+        .doesNotHaveDuplicates();
+    assertThat(results.subList(0, acceptedCount)).map(ResultRow::outcome).containsOnly("accepted");
+    assertThat(results.subList(acceptedCount, results.size()))
+        .map(ResultRow::reason)
+        .containsOnly("insufficient_funds");
+  }
+
+  private static void assertAccount(int account, String balance, String exposure) throws Exception {
+    JsonNode state = readAccount(account);
+    assertThat(state.get("balance").asText()).isEqualTo(balance);
+    assertThat(state.get("exposure").asText()).isEqualTo(exposure);
+  }
+}

@@ -1,8 +1,5 @@
 package dev.orderpipe.benchmarks.aeron;
 
-import static dev.orderpipe.benchmarks.aeron.Endpoints.EPHEMERAL_CHANNEL;
-import static dev.orderpipe.benchmarks.aeron.Endpoints.UDP_CHANNEL;
-
 import io.aeron.archive.Archive;
 import io.aeron.archive.client.AeronArchive;
 import io.aeron.cluster.ConsensusModule;
@@ -66,16 +63,17 @@ public final class Member implements Callable<Integer> {
   }
 
   private Archive launchArchive() {
+    String udpChannel = options.getEndpoints().getChannel(memberId);
+    String ephemeralChannel = options.getEndpoints().getEphemeralChannel(memberId);
     return Archive.launch(
         new Archive.Context()
             .aeronDirectoryName(aeronDirectory)
             .archiveDir(new File(dataDirectory, "archive"))
-            .controlChannel(
-                UDP_CHANNEL + "|endpoint=" + options.getEndpoints().getArchive(memberId))
+            .controlChannel(udpChannel + "|endpoint=" + options.getEndpoints().getArchive(memberId))
             .localControlChannel(ARCHIVE_LOCAL_CHANNEL)
-            .replicationChannel(EPHEMERAL_CHANNEL)
+            .replicationChannel(ephemeralChannel)
             .archiveClientContext(
-                new AeronArchive.Context().controlResponseChannel(EPHEMERAL_CHANNEL))
+                new AeronArchive.Context().controlResponseChannel(ephemeralChannel))
             .recordingEventsEnabled(false)
             .fileSyncLevel(options.syncLevel)
             .catalogFileSyncLevel(options.syncLevel)
@@ -86,6 +84,8 @@ public final class Member implements Callable<Integer> {
   }
 
   private void launchConsensusModule(IdleStrategy idleStrategy) {
+    String udpChannel = options.getEndpoints().getChannel(memberId);
+    String ephemeralChannel = options.getEndpoints().getEphemeralChannel(memberId);
     ConsensusModule.Context context = new ConsensusModule.Context();
     // A short heartbeat timeout scales down the intervals that must stay below it.
     long timeoutNs = options.getHeartbeatTimeoutNs();
@@ -100,13 +100,13 @@ public final class Member implements Callable<Integer> {
             .clusterDir(new File(dataDirectory, "cluster"))
             .clusterMemberId(memberId)
             .clusterMembers(options.getEndpoints().formatMembers())
-            .ingressChannel(UDP_CHANNEL + "|rcv-wnd=" + options.ingressWindow)
-            .egressChannel(UDP_CHANNEL)
-            .consensusChannel(UDP_CHANNEL + "|term-length=256k|mtu=1408")
-            .logChannel(UDP_CHANNEL + "|term-length=" + options.logTermLength)
-            .followerCatchupChannel(UDP_CHANNEL)
-            .leaderArchiveControlChannel(UDP_CHANNEL + "|term-length=64k|mtu=1408")
-            .replicationChannel(EPHEMERAL_CHANNEL)
+            .ingressChannel(udpChannel + "|rcv-wnd=" + options.ingressWindow)
+            .egressChannel(udpChannel)
+            .consensusChannel(udpChannel + "|term-length=256k|mtu=1408")
+            .logChannel(udpChannel + "|term-length=" + options.logTermLength)
+            .followerCatchupChannel(udpChannel)
+            .leaderArchiveControlChannel(udpChannel + "|term-length=64k|mtu=1408")
+            .replicationChannel(ephemeralChannel)
             .archiveContext(createArchiveClientContext())
             .maxConcurrentSessions(2 * PeerSessions.COUNT)
             .fileSyncLevel(options.syncLevel)

@@ -40,7 +40,8 @@ public final class PeerBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     LoadPlan plan = options.load.createPlan();
     PeerLoad load = new PeerLoad(plan);
-    PeerCluster cluster = new PeerCluster(spec.commandLine().getParseResult().originalArgs());
+    PeerCluster cluster =
+        new PeerCluster(spec.commandLine().getParseResult().originalArgs(), options.memberLauncher);
     PeerSessions sessions = new PeerSessions(cluster.getAeronDirectory("load"), options, load);
     Consumer<SecondReport> listener =
         report -> {

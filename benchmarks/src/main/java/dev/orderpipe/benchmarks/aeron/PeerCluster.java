@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The member processes and their temporary files, which are removed when this process exits. */
 final class PeerCluster {
@@ -18,10 +19,10 @@ final class PeerCluster {
   private final List<Process> members = new CopyOnWriteArrayList<>();
 
   /** Starts the members with this process's JVM options and {@code arguments}. */
-  PeerCluster(List<String> arguments) throws IOException {
+  PeerCluster(List<String> arguments, @Nullable String launcher) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::removeCluster));
     for (int memberId = 0; memberId < Endpoints.MEMBER_COUNT; memberId++) {
-      members.add(startMember(Integer.toString(memberId), arguments));
+      members.add(startMember(memberId, arguments, launcher));
     }
   }
 
@@ -30,11 +31,22 @@ final class PeerCluster {
   }
 
   void killMember(int memberId) {
-    members.get(memberId).destroyForcibly();
+    killProcessTree(members.get(memberId));
   }
 
-  private Process startMember(String memberId, List<String> arguments) throws IOException {
+  private static void killProcessTree(Process member) {
+    member.descendants().forEach(ProcessHandle::destroyForcibly);
+    member.destroyForcibly();
+  }
+
+  private Process startMember(int memberIndex, List<String> arguments, @Nullable String launcher)
+      throws IOException {
     List<String> command = new ArrayList<>();
+    String memberId = Integer.toString(memberIndex);
+    if (launcher != null) {
+      command.addAll(
+          List.of("bash", "-c", launcher + " " + (memberIndex + 1) + " \"$@\"", "member"));
+    }
     command.add(ProcessHandle.current().info().command().orElseThrow());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Member.class.getName()));
@@ -48,7 +60,8 @@ final class PeerCluster {
   }
 
   private void removeCluster() {
-    members.forEach(member -> member.destroyForcibly().onExit().join());
+    members.forEach(PeerCluster::killProcessTree);
+    members.forEach(member -> member.onExit().join());
     try {
       FileTrees.deleteTree(dataDirectory);
       FileTrees.deleteTree(sharedMemoryDirectory);

@@ -3,6 +3,8 @@ package dev.orderpipe.benchmarks.aeron;
 import dev.orderpipe.cli.traffic.LoadOptions;
 import io.aeron.archive.ArchiveThreadingMode;
 import io.aeron.driver.ThreadingMode;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.BackoffIdleStrategy;
 import org.agrona.concurrent.BusySpinIdleStrategy;
@@ -94,11 +96,24 @@ final class PeerOptions {
       names = "--base-port",
       paramLabel = "PORT",
       defaultValue = "23400",
-      description = "The first of the loopback ports.")
+      description = "The first of the ports.")
   private int basePort;
 
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST",
+      arity = "4",
+      description = "The addresses of the three members and of the load process.")
+  private List<String> hosts = Collections.nCopies(Endpoints.MEMBER_COUNT + 1, "127.0.0.1");
+
+  @Option(
+      names = "--member-launcher",
+      paramLabel = "COMMAND",
+      description = "A shell command that is given a server's number and a member's command line.")
+  @Nullable String memberLauncher;
+
   Endpoints getEndpoints() {
-    return new Endpoints(basePort);
+    return new Endpoints(hosts, basePort);
   }
 
   long getHeartbeatTimeoutNs() {

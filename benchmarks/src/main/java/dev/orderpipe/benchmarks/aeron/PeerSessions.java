@@ -31,6 +31,7 @@ final class PeerSessions {
                 .driverAgentInvoker(driver)
                 .errorHandler(Throwable::printStackTrace));
     Endpoints endpoints = options.getEndpoints();
+    String channel = endpoints.getChannel(Endpoints.LOAD_INDEX);
     for (int index = 0; index < COUNT; index++) {
       sessions[index] =
           AeronCluster.connect(
@@ -42,9 +43,9 @@ final class PeerSessions {
                   // The default, two heartbeat timeouts, can expire during an election.
                   .newLeaderTimeoutNs(CONNECT_TIMEOUT_NS)
                   .isIngressExclusive(false)
-                  .ingressChannel(Endpoints.UDP_CHANNEL)
+                  .ingressChannel(channel)
                   .ingressEndpoints(endpoints.formatIngressEndpoints())
-                  .egressChannel(Endpoints.UDP_CHANNEL + "|endpoint=" + endpoints.getEgress(index))
+                  .egressChannel(channel + "|endpoint=" + endpoints.getEgress(index))
                   .egressListener(listener));
     }
   }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
  * needs a new version and a new sample.
  */
 class FormatCompatibilityTest {
-  private static final Path SAMPLE_DIRECTORY = Path.of("src/test/resources/format-1");
+  private static final Path SAMPLE_DIRECTORY = Path.of("src/test/resources/format-2");
   private static final StorageSettings SETTINGS = new StorageSettings(9, 12, 0);
   private static final int ENTRY_COUNT = 4150;
   private static final long KEY_MULTIPLIER = 0x9e3779b97f4a7c15L;

@@ -16,7 +16,7 @@ final class Controls {
   private final LongTable table;
 
   Controls(TableSet tables) {
-    table = tables.createTable(3, /* directRowCount= */ 64);
+    table = tables.createTable(3);
   }
 
   void setKillSwitch(KillScope scope, long target, boolean engaged) {

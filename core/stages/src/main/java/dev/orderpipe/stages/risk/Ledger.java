@@ -33,11 +33,6 @@ final class Ledger {
   private static final int ACCOUNT = 0;
   private static final int VALUE = 1;
 
-  private static final int DIRECT_ACCOUNT_ROWS = 1 << 16;
-
-  /** An order that is cancelled within this many requests is never hashed. */
-  private static final int DIRECT_ORDER_ROWS = 1 << 18;
-
   private final LongTable settings;
   private final LongTable accounts;
   private final LongTable openOrders;
@@ -47,9 +42,9 @@ final class Ledger {
   private final RowPrefetcher cancelPrefetcher;
 
   Ledger(TableSet tables) {
-    settings = tables.createTable(5, /* directRowCount= */ 1);
-    accounts = tables.createTable(4, DIRECT_ACCOUNT_ROWS);
-    openOrders = tables.createTable(2, DIRECT_ORDER_ROWS);
+    settings = tables.createTable(5);
+    accounts = tables.createTable(4);
+    openOrders = tables.createTable(2);
     accountPrefetcher = new RowPrefetcher(accounts, Operation.FIND);
     orderPrefetcher = new RowPrefetcher(openOrders, Operation.INSERT);
     cancelPrefetcher = new RowPrefetcher(openOrders, Operation.FIND);

@@ -20,7 +20,6 @@ import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.stages.table.TableSet;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.StoredFileReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +45,7 @@ public final class RiskStateMachine implements StateMachine {
   private final AtomicLong maxOpenOrderGauge;
 
   private RiskStateMachine(Environment environment, FileStore store) {
-    tables = new TableSet(environment, store, "risk-tables");
+    tables = new TableSet(environment, store);
     ledger = new Ledger(tables);
     controls = new Controls(tables);
     openOrderGauge = environment.getMetrics().register("risk_open_orders");
@@ -57,12 +56,7 @@ public final class RiskStateMachine implements StateMachine {
   public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
     RiskStateMachine machine = new RiskStateMachine(environment, store);
-    for (StoredFile file : files) {
-      store.verify(file);
-      try (StoredFileReader input = store.openReader(file)) {
-        machine.tables.readSnapshot(input);
-      }
-    }
+    machine.tables.load(files);
     return new Stage(machine, null);
   }
 
@@ -190,7 +184,7 @@ public final class RiskStateMachine implements StateMachine {
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    tables.writeSnapshot(file -> onSuccess.accept(List.of(file)), onFailure);
+    tables.writeSnapshot(onSuccess, onFailure);
   }
 
   @Override

@@ -1,31 +1,44 @@
 package dev.orderpipe.stages.table;
 
+import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
+
+import java.util.List;
+
 /**
  * A map from a non-zero long to a fixed number of longs, with an order-independent content hash and
- * copy-on-write snapshots. A row index is valid until the next insertion or removal.
+ * copy-on-write snapshots.
  *
- * <p>The first rows are direct-mapped: a new key takes the row that its low bits name, and evicts
- * the occupant to the {@link HashedRows}. So dense keys are found without probing, and ascending
- * keys are inserted sequentially in memory.
+ * <p>Rows never move, a new key takes the lowest vacant one, and a snapshot preserves their
+ * indexes. So a row index is valid until that row is removed, and is the same on all replicas.
  */
 public final class LongTable {
   public static final int ABSENT = -1;
 
-  private final int directRowCount;
-  private final Segments segments;
+  /** A row's share of the headers, directories and masks. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 2;
+
+  private final Rows rows;
   private final RowHasher hasher;
-  private final TableSnapshot snapshot;
-  private final HashedRows hashedRows;
+  private final TableCapture capture;
+  private final RowAllocator allocator;
+  private final KeyIndex index;
   private long size;
   private long contentHash;
 
-  LongTable(int tableId, int columnCount, int directRowCount, SnapshotStream snapshotOutput) {
-    this.directRowCount = directRowCount;
-    segments = new Segments(columnCount);
-    hasher = new RowHasher(tableId, segments);
-    snapshot = new TableSnapshot(tableId, segments, snapshotOutput);
-    hashedRows = new HashedRows(segments, snapshot);
-    clear();
+  LongTable(int tableId, int columnCount) {
+    rows = new Rows(columnCount);
+    hasher = new RowHasher(tableId, columnCount);
+    capture = new TableCapture(rows);
+    allocator = new RowAllocator(rows, capture);
+    index = new KeyIndex(rows);
+  }
+
+  /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
+  public static int getMaxBytesPerRow(int columnCount) {
+    int width = 1 + columnCount;
+    return Long.BYTES * (width + UndoLog.getEntryLength(width))
+        + KeyIndex.MAX_BYTES_PER_KEY
+        + OVERHEAD_BYTES_PER_ROW;
   }
 
   public long size() {
@@ -34,17 +47,20 @@ public final class LongTable {
 
   /** Returns the row of {@code key}, or {@link #ABSENT}. */
   public int findRow(long key) {
-    int row = getDirectRow(key);
-    return segments.getKey(row) == key && key != 0 ? row : hashedRows.findRow(key);
+    return index.findRow(key);
+  }
+
+  /** Returns the first occupied row from {@code fromRow} on, or {@link #ABSENT}. */
+  public int findNextRow(int fromRow) {
+    return allocator.findOccupiedRow(fromRow);
   }
 
   /** Adds {@code key}, which must be absent, and returns its row. All its values are 0. */
   public int insertRow(long key) {
-    int row = getDirectRow(key);
-    if (segments.getKey(row) != 0) {
-      hashedRows.insertRow(row);
-    }
-    segments.occupyRow(row, key);
+    int row = allocator.allocateRow();
+    capture.recordChange(row);
+    rows.initializeRow(row, key);
+    index.addRow(KeyIndex.hashKey(key), row);
     size++;
     return row;
   }
@@ -54,9 +70,13 @@ public final class LongTable {
     return row == ABSENT ? insertRow(key) : row;
   }
 
+  public long getKey(int row) {
+    return rows.getKey(row);
+  }
+
   /** Returns a value of {@code row}, or 0 if the row is {@link #ABSENT}. */
   public long getValue(int row, int column) {
-    return row == ABSENT ? 0 : segments.getValue(row, column);
+    return row == ABSENT ? 0 : rows.getValue(row, column);
   }
 
   public void setValue(int row, int column, long value) {
@@ -64,65 +84,79 @@ public final class LongTable {
   }
 
   public void addToValue(int row, int column, long difference) {
-    snapshot.preserveRow(row);
-    segments.addToValue(row, column, difference);
-    contentHash += hasher.hashValue(row, column, difference);
+    capture.recordChange(row);
+    rows.addToValue(row, column, difference);
+    contentHash += hasher.hashValue(rows.getKey(row), column, difference);
   }
 
   public void removeRow(int row) {
-    snapshot.preserveRow(row);
-    contentHash -= hasher.hashRow(row);
-    segments.clearRow(row);
-    if (row >= directRowCount) {
-      hashedRows.closeGap(row);
-    }
+    capture.recordChange(row);
+    contentHash -= hasher.hashRow(rows.getSlab(row), rows.getOffset(row));
+    index.removeRow(KeyIndex.hashKey(rows.getKey(row)), row);
+    rows.clearKey(row);
+    allocator.releaseRow(row);
     size--;
   }
 
-  /** Removes all rows. It visits only the direct-mapped ones. */
+  /** Removes all rows without visiting them, and keeps their memory for reuse. */
   public void clear() {
-    reset(0);
-  }
-
-  /** Removes all rows, and allocates capacity for {@code expectedSize}. */
-  void reset(long expectedSize) {
-    snapshot.preserveAllRows(directRowCount);
-    segments.clear();
-    while (segments.getCount() * Segments.ROW_COUNT < directRowCount) {
-      segments.addSegment();
-    }
-    hashedRows.reset(Math.max(0, expectedSize - directRowCount));
+    allocator.clear();
+    index.reset(0);
     size = 0;
     contentHash = 0;
   }
 
-  /**
-   * Adds the key and values at {@code offset}. It evicts nothing, so a snapshot loads in the order
-   * of memory.
-   */
-  void loadRow(long[] source, int offset) {
-    long key = source[offset];
-    int row =
-        segments.isOccupied(getDirectRow(key)) ? hashedRows.findVacantRow(key) : getDirectRow(key);
-    segments.loadRow(row, source, offset);
-    contentHash += hasher.hashRow(row);
-    size++;
+  /** Derives all else from the first {@code segmentCount} segments, which a load has written. */
+  void adoptLoadedRows(int segmentCount, long expectedSize) {
+    clear();
+    index.reset(expectedSize);
+    capture.includeSegment(segmentCount - 1);
+    RowPrefetcher prefetcher = new RowPrefetcher(this, RowPrefetcher.Operation.INSERT);
+    for (int segment = 0; segment < segmentCount; segment++) {
+      adoptLoadedSegment(segment, prefetcher);
+    }
   }
 
-  int getDirectRow(long key) {
-    return (int) key & (directRowCount - 1);
+  private void adoptLoadedSegment(int segment, RowPrefetcher prefetcher) {
+    long occupiedMask = 0;
+    for (int row = segment * SEGMENT_ROWS; row < (segment + 1) * SEGMENT_ROWS; row++) {
+      if (rows.getKey(row) != 0) {
+        occupiedMask |= 1L << row;
+        contentHash += hasher.hashRow(rows.getSlab(row), rows.getOffset(row));
+        prefetcher.addKey(rows.getKey(row));
+      }
+    }
+    prefetcher.prefetchRows();
+    for (long mask = occupiedMask; mask != 0; mask &= mask - 1) {
+      int row = Rows.getFirstRow(segment, mask);
+      index.addRow(KeyIndex.hashKey(rows.getKey(row)), row);
+    }
+    allocator.addSegment(occupiedMask);
+    size += Long.bitCount(occupiedMask);
   }
 
-  Segments getSegments() {
-    return segments;
+  void beginCapture() {
+    capture.begin(new TableSummary(allocator.getSegmentCount(), size, contentHash));
   }
 
-  HashedRows getHashedRows() {
-    return hashedRows;
+  List<Slabs> listSlabs() {
+    return List.of(rows.getSlabs(), index.getSlabs(), capture.getSlabs());
   }
 
-  TableSnapshot getSnapshot() {
-    return snapshot;
+  Rows getRows() {
+    return rows;
+  }
+
+  KeyIndex getIndex() {
+    return index;
+  }
+
+  RowHasher getHasher() {
+    return hasher;
+  }
+
+  TableCapture getCapture() {
+    return capture;
   }
 
   long getContentHash() {

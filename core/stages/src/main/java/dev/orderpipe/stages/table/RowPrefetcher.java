@@ -1,7 +1,7 @@
 package dev.orderpipe.stages.table;
 
 /**
- * Loads the rows that upcoming operations need into the processor cache. It works on a group of
+ * Loads the memory that upcoming operations need into the processor cache. It works on a group of
  * keys in loops that do not branch on what they load, so that the cache misses overlap.
  */
 public final class RowPrefetcher {
@@ -13,63 +13,61 @@ public final class RowPrefetcher {
 
   private static final int GROUP_SIZE = 256;
 
-  private final LongTable table;
-  private final Segments segments;
-  private final HashedRows hashedRows;
+  private final Rows rows;
+  private final KeyIndex index;
   private final Operation operation;
-  private final long[] keys = new long[GROUP_SIZE];
-  private final int[] homeRows = new int[GROUP_SIZE];
+  private final int[] hashes = new int[GROUP_SIZE];
+  private final int[] candidateRows = new int[GROUP_SIZE];
   private int keyCount;
 
   @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
   private long sink;
 
   public RowPrefetcher(LongTable table, Operation operation) {
-    this.table = table;
     this.operation = operation;
-    segments = table.getSegments();
-    hashedRows = table.getHashedRows();
+    rows = table.getRows();
+    index = table.getIndex();
   }
 
   public void addKey(long key) {
-    keys[keyCount++] = key;
+    hashes[keyCount++] = KeyIndex.hashKey(key);
     if (keyCount == GROUP_SIZE) {
       prefetchRows();
     }
   }
 
-  /** Loads the rows for the keys that were added since the last call. */
+  /** Loads the memory for the keys that were added since the last call. */
   public void prefetchRows() {
-    sink = prefetchDirectRows() + prefetchHashedRows(collectHomeRows());
+    sink = prefetchEntries();
+    if (operation == Operation.FIND) {
+      sink += prefetchCandidateRows(collectCandidateRows());
+    }
     keyCount = 0;
   }
 
-  private long prefetchDirectRows() {
+  private long prefetchEntries() {
     long sum = 0;
     for (int i = 0; i < keyCount; i++) {
-      sum += segments.prefetchRow(table.getDirectRow(keys[i]));
+      sum += index.prefetchSearch(hashes[i]);
     }
     return sum;
   }
 
-  /** Finds the operations that also access a hashed row, and returns their number. */
-  private int collectHomeRows() {
+  private int collectCandidateRows() {
     int count = 0;
     for (int i = 0; i < keyCount; i++) {
-      long occupant = segments.getKey(table.getDirectRow(keys[i]));
-      if (operation == Operation.FIND && occupant != keys[i]) {
-        homeRows[count++] = hashedRows.getHomeRow(keys[i]);
-      } else if (operation == Operation.INSERT && occupant != 0) {
-        homeRows[count++] = hashedRows.getHomeRow(occupant);
+      int row = index.findCandidateRow(hashes[i]);
+      if (row != LongTable.ABSENT) {
+        candidateRows[count++] = row;
       }
     }
     return count;
   }
 
-  private long prefetchHashedRows(int count) {
+  private long prefetchCandidateRows(int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += hashedRows.prefetchSearch(homeRows[i]);
+      sum += rows.prefetchRow(candidateRows[i]);
     }
     return sum;
   }

@@ -3,45 +3,40 @@ package dev.orderpipe.stages.table;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.StoredFileReader;
+import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** The tables of one state machine, with their common hash and their common snapshot file. */
+/** The tables of one state machine, with their common hash and their common snapshot. */
 public final class TableSet implements Agent, AutoCloseable {
-  /** Bounds the delay that a sweep step adds to a batch: each segment takes about 1 us. */
-  private static final int SEGMENTS_PER_STEP = 32;
-
-  /** Keeps a sweep from taking a whole core, since all replicas sweep at the same time. */
-  private static final long STEP_INTERVAL_NS = 200_000;
-
-  private record Callbacks(Consumer<StoredFile> onSuccess, Consumer<IOException> onFailure) {}
-
-  private final SnapshotStream stream;
+  private final FileStore store;
+  private final Worker writer;
   private final Worker allocator;
   private final List<LongTable> tables = new ArrayList<>();
-  private @Nullable Callbacks snapshot;
-  private long nextStepNs;
+  private final List<Slabs> allSlabs = new ArrayList<>();
   private boolean isAllocating;
+  private boolean isClosed;
 
-  public TableSet(Environment environment, FileStore store, String fileName) {
-    stream = new SnapshotStream(environment, store, fileName);
+  public TableSet(Environment environment, FileStore store) {
+    this.store = store;
+    writer = environment.createWorker("table-writer", Environment.Priority.BACKGROUND);
     allocator = environment.createWorker("table-allocator", Environment.Priority.BACKGROUND);
   }
 
-  /**
-   * Adds a table. The order of the calls is part of the snapshot format. {@code directRowCount} is
-   * a power of two, and affects only speed and memory.
-   */
-  public LongTable createTable(int columnCount, int directRowCount) {
-    LongTable table = new LongTable(tables.size(), columnCount, directRowCount, stream);
+  /** Returns whether {@code snapshot} has format version 2, and so the tables of that version. */
+  public static boolean isFormat2(List<StoredFile> snapshot) {
+    return !snapshot.isEmpty() && snapshot.getFirst().name().equals(Format2Reader.FILE_NAME);
+  }
+
+  /** Adds a table. The order of the calls is part of the snapshot format. */
+  public LongTable createTable(int columnCount) {
+    LongTable table = new LongTable(tables.size(), columnCount);
     tables.add(table);
+    allSlabs.addAll(table.listSlabs());
     return table;
   }
 
@@ -53,72 +48,79 @@ public final class TableSet implements Agent, AutoCloseable {
     return hash;
   }
 
-  /** Replaces all rows by those of a verified snapshot file. */
-  public void readSnapshot(StoredFileReader input) throws IOException {
-    new SnapshotReader(tables, input).readRows();
+  /** Replaces all rows by those of {@code snapshot}, unless that is empty. Blocking. */
+  public void load(List<StoredFile> snapshot) throws IOException {
+    for (StoredFile file : snapshot) {
+      store.verify(file);
+      if (isFormat2(snapshot)) {
+        new Format2Reader(tables, store, file).loadTables();
+      } else {
+        readFile(file);
+      }
+    }
   }
 
-  /** Starts a snapshot of the current rows, which {@link #doWork} completes. */
-  public void writeSnapshot(Consumer<StoredFile> onSuccess, Consumer<IOException> onFailure) {
-    snapshot = new Callbacks(onSuccess, onFailure);
-    stream.writeLongs(tables.stream().mapToLong(LongTable::size).toArray(), tables.size());
-    tables.forEach(table -> table.getSnapshot().begin(table.getContentHash()));
+  /**
+   * Saves the current rows in the background. The reported files are durable and pinned once. No
+   * other snapshot may start before one of the callbacks.
+   */
+  public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
+    tables.forEach(LongTable::beginCapture);
+    writer.submit(() -> List.of(writeFile()), onSuccess, onFailure);
   }
 
   @Override
   public int doWork(long nowNs) {
-    for (int i = 0; i < tables.size() && !isAllocating; i++) {
-      if (tables.get(i).getSegments().needsSlab()) {
-        allocateSlabInAdvance(tables.get(i).getSegments());
+    for (int i = 0; i < allSlabs.size() && !isAllocating && !isClosed; i++) {
+      if (allSlabs.get(i).needsSpareSlab()) {
+        allocateSpareSlab(allSlabs.get(i));
       }
     }
-    return advanceSnapshot(nowNs);
+    return 0;
   }
 
-  private void allocateSlabInAdvance(Segments segments) {
+  @Override
+  public long getNextDeadlineNs() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    writer.close();
+    allocator.close();
+  }
+
+  private void allocateSpareSlab(Slabs slabs) {
     isAllocating = true;
     allocator.submit(
-        segments::allocateSlab,
+        slabs::allocateSlab,
         slab -> {
-          segments.addSlab(slab);
+          slabs.addSlab(slab);
           isAllocating = false;
         },
         _ -> isAllocating = false);
   }
 
-  private int advanceSnapshot(long nowNs) {
-    Callbacks callbacks = snapshot;
-    if (callbacks == null || nowNs < getNextDeadlineNs()) {
-      return 0;
-    }
-    nextStepNs = nowNs + STEP_INTERVAL_NS;
-    for (int i = 0; i < tables.size(); i++) {
-      if (!tables.get(i).getSnapshot().sweepSegments(SEGMENTS_PER_STEP)) {
-        return 1;
+  private void readFile(StoredFile file) throws IOException {
+    try (PackedLongReader input = new PackedLongReader(store, file, /* firstBlockPosition= */ 0)) {
+      for (LongTable table : tables) {
+        new TableReader(table).readTable(input);
       }
     }
-    snapshot = null;
-    if (tables.stream().allMatch(table -> table.getSnapshot().isConsistent())) {
-      stream.finish(callbacks.onSuccess(), callbacks.onFailure());
-    } else {
-      stream.abort(
-          new CorruptFileException("snapshot", "the rows differ from the state hash"),
-          callbacks.onFailure());
-    }
-    return 1;
   }
 
-  @Override
-  public long getNextDeadlineNs() {
-    return snapshot != null && stream.hasCapacity() ? nextStepNs : Long.MAX_VALUE;
-  }
-
-  @Override
-  public void close() {
-    if (snapshot != null) {
-      stream.abort(new IOException("closed during the snapshot"), snapshot.onFailure());
-      snapshot = null;
+  private StoredFile writeFile() throws IOException {
+    tables.forEach(table -> table.getCapture().clearChanges());
+    try (StoredFileWriter file = store.createWriter("tables")) {
+      PackedLongWriter output = new PackedLongWriter(file);
+      for (LongTable table : tables) {
+        new TableWriter(table).writeTable(output);
+      }
+      output.flush();
+      return file.finish();
+    } finally {
+      tables.forEach(table -> table.getCapture().end());
     }
-    stream.close();
   }
 }

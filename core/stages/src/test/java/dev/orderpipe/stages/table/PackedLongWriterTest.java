@@ -5,24 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class PackedLongsTest {
+class PackedLongWriterTest {
   @Test
   void restoresValuesOfEveryLengthAfterALongerBlock() throws IOException {
-    long[] fullBlock = new long[PackedLongs.MAX_BLOCK_VALUES];
+    long[] fullBlock = new long[PackedLongWriter.MAX_BLOCK_VALUES];
     Arrays.fill(fullBlock, -1);
     long[] boundaries =
         LongStream.range(0, Long.SIZE)
             .flatMap(bit -> LongStream.of(1L << bit, (1L << bit) - 1))
             .toArray();
 
-    assertRoundTrip(fullBlock, boundaries, new long[] {0}, new long[0]);
+    assertRoundTrip(fullBlock, boundaries, new long[] {0});
   }
 
   @Test
@@ -34,18 +33,23 @@ class PackedLongsTest {
 
   private static StoredFile assertRoundTrip(long[]... blocks) throws IOException {
     FileStore store = new FileStore(new Simulation(1).createDisk());
-    PackedLongs packer = new PackedLongs();
     StoredFileWriter output = store.createWriter("longs");
+    PackedLongWriter writer = new PackedLongWriter(output);
     for (long[] block : blocks) {
-      packer.writeBlock(block, block.length, output);
+      for (long value : block) {
+        writer.writeLong(value);
+      }
+      writer.flush();
     }
     StoredFile file = output.finish();
-    long[] values = new long[PackedLongs.MAX_BLOCK_VALUES];
-    try (StoredFileReader input = store.openReader(file)) {
-      for (long[] block : blocks) {
-        assertThat(Arrays.copyOf(values, packer.readBlock(input, values))).isEqualTo(block);
+    LongStream.Builder actual = LongStream.builder();
+    try (PackedLongReader input = new PackedLongReader(store, file, /* firstBlockPosition= */ 0)) {
+      while (input.hasNext()) {
+        actual.add(input.readLong());
       }
     }
+    assertThat(actual.build().toArray())
+        .isEqualTo(Arrays.stream(blocks).flatMapToLong(Arrays::stream).toArray());
     return file;
   }
 }

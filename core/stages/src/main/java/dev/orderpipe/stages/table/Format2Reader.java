@@ -1,0 +1,81 @@
+package dev.orderpipe.stages.table;
+
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Loads a verified snapshot file of format version 2. After an 8-byte marker its packed values are
+ * each table's size, and then groups of table ID, row count and rows.
+ *
+ * <p>Each replica wrote the rows in another order. They are inserted by key, so that they get the
+ * same indexes everywhere.
+ */
+final class Format2Reader {
+  static final String FILE_NAME = "risk-tables";
+
+  private final List<LongTable> tables;
+  private final FileStore store;
+  private final StoredFile file;
+
+  Format2Reader(List<LongTable> tables, FileStore store, StoredFile file) {
+    this.tables = tables;
+    this.store = store;
+    this.file = file;
+  }
+
+  void loadTables() throws IOException {
+    insertKeys();
+    try (PackedLongReader input = openFile()) {
+      for (int tableId = 0; tableId < tables.size(); tableId++) {
+        input.readLong();
+      }
+      readRows(input, this::setValues);
+    }
+  }
+
+  private void insertKeys() throws IOException {
+    long[][] keys = new long[tables.size()][];
+    int[] keyCounts = new int[tables.size()];
+    try (PackedLongReader input = openFile()) {
+      for (int tableId = 0; tableId < tables.size(); tableId++) {
+        keys[tableId] = new long[(int) input.readLong()];
+      }
+      readRows(input, (row, tableId) -> keys[tableId][keyCounts[tableId]++] = row[0]);
+    }
+    for (int tableId = 0; tableId < tables.size(); tableId++) {
+      tables.get(tableId).clear();
+      Arrays.sort(keys[tableId]);
+      Arrays.stream(keys[tableId]).forEach(tables.get(tableId)::insertRow);
+    }
+  }
+
+  private void setValues(long[] keyAndValues, int tableId) {
+    LongTable table = tables.get(tableId);
+    int row = table.findRow(keyAndValues[0]);
+    for (int column = 0; column < keyAndValues.length - 1; column++) {
+      table.setValue(row, column, keyAndValues[1 + column]);
+    }
+  }
+
+  private PackedLongReader openFile() throws IOException {
+    return new PackedLongReader(store, file, /* firstBlockPosition= */ Long.BYTES);
+  }
+
+  private void readRows(PackedLongReader input, ObjIntConsumer<long[]> consumer)
+      throws IOException {
+    while (input.hasNext()) {
+      int tableId = (int) input.readLong();
+      long[] keyAndValues = new long[tables.get(tableId).getRows().getWidth()];
+      for (long rowCount = input.readLong(); rowCount > 0; rowCount--) {
+        for (int i = 0; i < keyAndValues.length; i++) {
+          keyAndValues[i] = input.readLong();
+        }
+        consumer.accept(keyAndValues, tableId);
+      }
+    }
+  }
+}

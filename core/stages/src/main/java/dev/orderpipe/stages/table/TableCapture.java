@@ -1,0 +1,91 @@
+package dev.orderpipe.stages.table;
+
+import static dev.orderpipe.stages.table.Rows.EVEN_CHANGED_MASK;
+import static dev.orderpipe.stages.table.Rows.ODD_CHANGED_MASK;
+
+/**
+ * Lets a worker read one table as it was at a checkpoint, while the polling thread changes it.
+ *
+ * <p>Each segment has two masks of changed rows, which swap roles at each {@link #begin}: the
+ * polling thread fills one, and the worker empties the other. So a checkpoint takes constant time.
+ */
+final class TableCapture {
+  private static final int PROGRESS_STEP_SEGMENTS = 64;
+
+  private final Rows rows;
+  private final UndoLog undoLog;
+  private int changedMaskField = EVEN_CHANGED_MASK;
+
+  /** The most segments that the table has had. No other segment has a changed row. */
+  private int maxSegmentCount;
+
+  // The table at the last call of begin.
+  private int capturedMaskField = ODD_CHANGED_MASK;
+  private int capturedMaxSegmentCount;
+  private TableSummary summary = TableSummary.EMPTY;
+
+  /** The worker has finished with all earlier segments. */
+  private volatile int firstPendingSegment = Integer.MAX_VALUE;
+
+  TableCapture(Rows rows) {
+    this.rows = rows;
+    undoLog = new UndoLog(rows);
+  }
+
+  Slabs getSlabs() {
+    return undoLog.getSlabs();
+  }
+
+  /** Must precede the first {@link #recordChange} in {@code segment} or an earlier one. */
+  void includeSegment(int segment) {
+    maxSegmentCount = Math.max(maxSegmentCount, segment + 1);
+  }
+
+  /** Must precede every change of {@code row}, also of a vacant one. */
+  void recordChange(int row) {
+    int segment = Rows.getSegment(row);
+    long changedMask = rows.getHeaderField(segment, changedMaskField);
+    if ((changedMask & (1L << row)) == 0) {
+      rows.setHeaderField(segment, changedMaskField, changedMask | (1L << row));
+      if (segment >= firstPendingSegment && segment < summary.segmentCount()) {
+        undoLog.saveRow(row);
+      }
+    }
+  }
+
+  /**
+   * Captures the table. A worker must then call {@link #clearChanges}, may read segments in
+   * ascending order, and must call {@link #end}.
+   */
+  void begin(TableSummary summary) {
+    this.summary = summary;
+    capturedMaxSegmentCount = maxSegmentCount;
+    int emptyMaskField = capturedMaskField;
+    capturedMaskField = changedMaskField;
+    changedMaskField = emptyMaskField;
+    undoLog.clear();
+    firstPendingSegment = 0;
+  }
+
+  TableSummary getSummary() {
+    return summary;
+  }
+
+  void clearChanges() {
+    for (int segment = 0; segment < capturedMaxSegmentCount; segment++) {
+      rows.takeHeaderField(segment, capturedMaskField);
+    }
+  }
+
+  void readSegment(int segment, long[] target) {
+    undoLog.copyOriginalSegment(segment, target);
+    // Each update costs the polling thread a cache miss.
+    if (segment - firstPendingSegment >= PROGRESS_STEP_SEGMENTS) {
+      firstPendingSegment = segment;
+    }
+  }
+
+  void end() {
+    firstPendingSegment = Integer.MAX_VALUE;
+  }
+}

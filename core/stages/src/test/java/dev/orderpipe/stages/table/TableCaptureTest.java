@@ -1,0 +1,62 @@
+package dev.orderpipe.stages.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TableCaptureTest {
+  private static final int COLUMN_COUNT = 5;
+  private static final int KEY_COUNT = 2000;
+
+  private final LongTable table = new LongTable(0, COLUMN_COUNT);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void anotherThreadReadsTheCapturedRowsWhileTheyChange() {
+    for (int round = 0; round < 200; round++) {
+      long expectedHash = table.getContentHash();
+      table.beginCapture();
+      CompletableFuture<Boolean> started = new CompletableFuture<>();
+      CompletableFuture<Long> hash =
+          CompletableFuture.supplyAsync(
+              () -> {
+                started.complete(true);
+                return hashCapturedRows();
+              });
+      while (!hash.isDone()) {
+        if (started.isDone()) {
+          toggleRandomKey();
+        }
+      }
+
+      assertThat(hash.join()).isEqualTo(expectedHash);
+    }
+  }
+
+  private void toggleRandomKey() {
+    long key = 1L + random.nextInt(KEY_COUNT);
+    int row = table.findRow(key);
+    if (row == LongTable.ABSENT) {
+      table.setValue(table.insertRow(key), random.nextInt(COLUMN_COUNT), random.nextLong());
+    } else {
+      table.removeRow(row);
+    }
+  }
+
+  private long hashCapturedRows() {
+    TableCapture capture = table.getCapture();
+    long[] rows = new long[Rows.SEGMENT_ROWS * (1 + COLUMN_COUNT)];
+    long hash = 0;
+    capture.clearChanges();
+    for (int segment = 0; segment < capture.getSummary().segmentCount(); segment++) {
+      capture.readSegment(segment, rows);
+      for (int offset = 0; offset < rows.length; offset += 1 + COLUMN_COUNT) {
+        hash += rows[offset] == 0 ? 0 : table.getHasher().hashRow(rows, offset);
+      }
+    }
+    capture.end();
+    return hash;
+  }
+}

@@ -89,7 +89,11 @@ public final class ScenarioRunner implements AutoCloseable {
             .plus(settings.faultDuration())
             .multipliedBy(MAX_STEP_COUNT);
     Phase phase = new Phase(settings.rate(), Math.toIntExact(limit.toSeconds()));
-    return LoadPlan.of(seed, scenario.getTraffic().getTraffic(), settings.warmUpSeconds(), phase);
+    return LoadPlan.of(
+        seed,
+        scenario.getTraffic().getTraffic(phase.getRequestCount()),
+        settings.warmUpSeconds(),
+        phase);
   }
 
   private static boolean hasConverged(ClusterStatus status) {

@@ -84,9 +84,10 @@ public final class LoadOptions {
           IntStream.range(0, rates.size())
               .mapToObj(index -> new Phase(share.divideTotal(rates.get(index)), seconds.get(index)))
               .toList();
+      phases = profile.insertSilence(phases);
       return new LoadPlan(
           seed + share.number() - 1,
-          profile.getTraffic(),
+          profile.getTraffic(LoadPlan.countRequests(warmUpSeconds, phases)),
           warmUpSeconds,
           phases,
           Duration.ofSeconds(timeoutSeconds),

@@ -63,7 +63,7 @@ public final class HistoryChecker {
     int sorterCapacity = (int) Math.min(requestCount, MAX_INITIAL_SORTER_CAPACITY) / sorters.length;
     Arrays.setAll(sorters, _ -> new SequenceSorter(Math.max(1, sorterCapacity)));
     model = new ModelChecker(workload, rules);
-    retries = new RetryChecker(Workload.getRepeatableCount(requestCount));
+    retries = new RetryChecker(workload.getRepeatableCount(requestCount));
     gatewayOrder = new GatewayOrderChecker(workload.getGateways(), sorters.length);
     refusals = new RefusalSample(workload.getSeed(), requestCount);
   }

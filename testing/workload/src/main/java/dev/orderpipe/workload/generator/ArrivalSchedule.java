@@ -18,6 +18,8 @@ public final class ArrivalSchedule {
   /** The fraction of a period's requests that belong to its burst. */
   private final double burstShare;
 
+  private final double maxShareBeforeBurst;
+
   // Intervals between two requests, relative to the mean interval.
   private final double burstInterval;
   private final double baseInterval;
@@ -31,6 +33,7 @@ public final class ArrivalSchedule {
     periodsPerSecond = 1000 / bursts.periodMs();
     double burstDuration = (double) bursts.durationMs() / bursts.periodMs();
     burstShare = burstDuration * bursts.rateFactor();
+    maxShareBeforeBurst = bursts.aligned() ? 0 : 1 - burstShare;
     burstInterval = 1.0 / bursts.rateFactor();
     baseInterval = (1 - burstDuration) / (1 - burstShare);
   }
@@ -58,7 +61,7 @@ public final class ArrivalSchedule {
 
   /** Returns the time by which {@code sentShare} of the requests of {@code period} are due. */
   private long getTimeNs(long period, double sentShare) {
-    double shareBeforeBurst = burstOffsets.getFraction(period) * (1 - burstShare);
+    double shareBeforeBurst = burstOffsets.getFraction(period) * maxShareBeforeBurst;
     double shareInBurst = Math.clamp(sentShare - shareBeforeBurst, 0, burstShare);
     double offset = shareInBurst * burstInterval + (sentShare - shareInBurst) * baseInterval;
     return period * periodNs + (long) (offset * periodNs);

@@ -1,10 +1,17 @@
 package dev.orderpipe.workload.generator;
 
 /**
- * Once per period, at a random offset, all gateways together send at {@code rateFactor} times the
- * mean rate for {@code durationMs}. The rest of the period is slower, so the mean rate is exact.
+ * Once per period, all gateways together send at {@code rateFactor} times the mean rate for {@code
+ * durationMs}. The rest of the period is slower, so the mean rate is exact.
+ *
+ * @param aligned whether a burst starts its period, also in concurrent runs, instead of having a
+ *     random offset
  */
-public record Bursts(int periodMs, int durationMs, int rateFactor) {
+public record Bursts(int periodMs, int durationMs, int rateFactor, boolean aligned) {
+  public Bursts(int periodMs, int durationMs, int rateFactor) {
+    this(periodMs, durationMs, rateFactor, /* aligned= */ false);
+  }
+
   public Bursts {
     if (durationMs < 1 || rateFactor < 1 || durationMs * rateFactor >= periodMs) {
       throw new IllegalArgumentException(

@@ -72,6 +72,9 @@ public final class GeneratedRequest {
 
   /** Retries use any gateway. Most cancels use that of their order; the others may overtake it. */
   public int getGatewayId() {
+    if (isRetry && workload.getColdGatewayId() != 0) {
+      return workload.getColdGatewayId();
+    }
     if (isRetry || workload.draw(Draw.REROUTING, key, 32) == 0) {
       return workload.drawGatewayId(~number);
     }

@@ -9,14 +9,18 @@ import java.util.random.RandomGenerator;
  * <p>Request numbers and keys both form blocks of 100, and each block's numbers map to its keys by
  * a random permutation. A key's slot in its block fixes its type: orders come first, then cancels,
  * deposits and retries. Each cancel slot names one order slot a fixed number of blocks earlier.
- * Each block has one repeatable key, and a retry repeats that of a block of log-uniform age.
+ * Each block has one repeatable key, and a retry repeats that of a block of log-uniform age. With
+ * {@link Storms}, the permutations omit some slots, whose keys follow at the end of a cycle.
  */
 final class KeySpace {
   static final int BLOCK_SIZE = 100;
   private static final int PERMUTATION_COUNT = 64;
 
   private final RequestMix mix;
+  private final Storms storms;
+  private final boolean coldRetries;
   private final int firstRetrySlot;
+  private final int firstStormSlot;
   private final SeededHash permutationChoices;
   private final SeededHash repeatableSlots;
   private final SeededHash retryAges;
@@ -26,8 +30,15 @@ final class KeySpace {
   /** By slot, a cancel's key minus that of its order. 0 for the other types. */
   private final long[] orderDistances = new long[BLOCK_SIZE];
 
-  KeySpace(RequestMix mix, RandomGenerator random) {
-    this.mix = mix;
+  KeySpace(Traffic traffic, RandomGenerator random) {
+    mix = traffic.mix();
+    storms = traffic.storms();
+    coldRetries = traffic.coldRetries();
+    int stormEndSlot =
+        storms.kind() == Storms.Kind.CANCELS
+            ? mix.orderPercent() + mix.cancelPercent()
+            : BLOCK_SIZE;
+    firstStormSlot = stormEndSlot - storms.percent();
     firstRetrySlot = BLOCK_SIZE - mix.retryPercent();
     permutationChoices = new SeededHash(random);
     repeatableSlots = new SeededHash(random);
@@ -47,9 +58,18 @@ final class KeySpace {
   }
 
   long getKey(long number) {
-    long block = number / BLOCK_SIZE;
-    byte[] permutation = permutations[permutationChoices.getInt(block, PERMUTATION_COUNT)];
-    return block * BLOCK_SIZE + permutation[getSlot(number)];
+    if (storms.percent() == 0) {
+      return getPermutedKey(number / BLOCK_SIZE, getSlot(number));
+    }
+    long firstBlock = number / storms.cycleLength() * storms.getBlockCount();
+    int offset = (int) (number % storms.cycleLength());
+    int stormOffset = offset - storms.getStartOffset();
+    if (stormOffset < 0) {
+      int slotCount = BLOCK_SIZE - storms.percent();
+      return getPermutedKey(firstBlock + offset / slotCount, offset % slotCount);
+    }
+    long block = firstBlock + stormOffset / storms.percent();
+    return block * BLOCK_SIZE + firstStormSlot + stormOffset % storms.percent();
   }
 
   RequestType getType(long key) {
@@ -74,7 +94,11 @@ final class KeySpace {
   /** At an age of 0 blocks, a retry may be sent before the request that it repeats. */
   long getRetriedKey(long retryKey) {
     long block = retryKey / BLOCK_SIZE;
-    long age = (long) StrictMath.pow(block + 2.0, retryAges.getFraction(retryKey)) - 1;
+    double fraction = retryAges.getFraction(retryKey);
+    long age =
+        coldRetries
+            ? (long) (block * (1 + fraction) / 2)
+            : (long) StrictMath.pow(block + 2.0, fraction) - 1;
     return getRepeatableKey(Math.max(0, block - age));
   }
 
@@ -89,7 +113,16 @@ final class KeySpace {
     for (int index = 0; index < Math.min(mix.orderPercent(), mix.cancelPercent()); index++) {
       count += getLifetimeBlocks(index);
     }
+    if (storms.kind() == Storms.Kind.CANCELS) {
+      // The deferred cancels of the current cycle.
+      count += (long) storms.percent() * storms.getBlockCount();
+    }
     return count;
+  }
+
+  private long getPermutedKey(long block, int index) {
+    return block * BLOCK_SIZE
+        + permutations[permutationChoices.getInt(block, PERMUTATION_COUNT)][index];
   }
 
   private long getRepeatableKey(long block) {
@@ -97,6 +130,9 @@ final class KeySpace {
   }
 
   private long getLifetimeBlocks(int cancelIndex) {
+    if (mix.orderPercent() + cancelIndex >= firstStormSlot) {
+      return storms.getBlockCount();
+    }
     double ratio = (double) mix.maxOrderLifetime() / mix.minOrderLifetime();
     double exponent = (cancelIndex + 0.5) / mix.cancelPercent();
     return Math.max(
@@ -107,12 +143,12 @@ final class KeySpace {
     return (int) (key % BLOCK_SIZE);
   }
 
-  private static byte[] createPermutation(RandomGenerator random) {
-    byte[] permutation = new byte[BLOCK_SIZE];
-    for (int slot = 0; slot < BLOCK_SIZE; slot++) {
-      int swapIndex = random.nextInt(slot + 1);
-      permutation[slot] = permutation[swapIndex];
-      permutation[swapIndex] = (byte) slot;
+  private byte[] createPermutation(RandomGenerator random) {
+    byte[] permutation = new byte[BLOCK_SIZE - storms.percent()];
+    for (int index = 0; index < permutation.length; index++) {
+      int swapIndex = random.nextInt(index + 1);
+      permutation[index] = permutation[swapIndex];
+      permutation[swapIndex] = (byte) (index < firstStormSlot ? index : index + storms.percent());
     }
     return permutation;
   }

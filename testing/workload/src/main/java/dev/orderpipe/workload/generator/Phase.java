@@ -1,11 +1,11 @@
 package dev.orderpipe.workload.generator;
 
-/** A part of a run with a constant mean rate, in requests per second. */
+/** A part of a run with a constant mean rate, in requests per second. A rate of 0 is silence. */
 public record Phase(int rate, int seconds) {
   public Phase {
-    if (rate < 1 || seconds < 1) {
+    if (rate < 0 || seconds < 1) {
       throw new IllegalArgumentException(
-          "rate=" + rate + " and seconds=" + seconds + " must both be positive");
+          "rate=" + rate + " must not be negative, and seconds=" + seconds + " must be positive");
     }
   }
 

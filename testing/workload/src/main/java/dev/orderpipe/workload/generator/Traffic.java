@@ -1,12 +1,22 @@
 package dev.orderpipe.workload.generator;
 
+import dev.orderpipe.protocol.Ranges;
+
 /**
  * The statistical shape of generated requests.
  *
  * @param hotAccountPercent the share of one account, in addition to its Zipf share of the rest
  * @param longIdPercent the share of IDs with 64 characters; the rest are counters and UUIDs
+ * @param coldRetries whether the last gateway sends all retries and nothing else, and they repeat
+ *     requests from the older half of the run
  */
-public record Traffic(RequestMix mix, int hotAccountPercent, int longIdPercent, Bursts bursts) {
+public record Traffic(
+    RequestMix mix,
+    int hotAccountPercent,
+    int longIdPercent,
+    Bursts bursts,
+    Storms storms,
+    boolean coldRetries) {
   public static final Traffic STANDARD =
       new Traffic(new RequestMix(52, 45, 2, 1, 100, 3_000_000), 0, 5, new Bursts(100, 1, 4));
 
@@ -17,21 +27,37 @@ public record Traffic(RequestMix mix, int hotAccountPercent, int longIdPercent, 
           "hotAccountPercent=%d and longIdPercent=%d must be between 0 and 100"
               .formatted(hotAccountPercent, longIdPercent));
     }
+    int maxStormPercent =
+        storms.kind() == Storms.Kind.CANCELS ? mix.cancelPercent() : mix.retryPercent();
+    Ranges.checkRange("the storms' percent", storms.percent(), 0, maxStormPercent);
+  }
+
+  public Traffic(RequestMix mix, int hotAccountPercent, int longIdPercent, Bursts bursts) {
+    this(mix, hotAccountPercent, longIdPercent, bursts, Storms.NONE, /* coldRetries= */ false);
   }
 
   public Traffic withMix(RequestMix newMix) {
-    return new Traffic(newMix, hotAccountPercent, longIdPercent, bursts);
+    return new Traffic(newMix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries);
+  }
+
+  public Traffic withStorms(Storms newStorms) {
+    return new Traffic(mix, hotAccountPercent, longIdPercent, bursts, newStorms, coldRetries);
   }
 
   Traffic withHotAccountPercent(int percent) {
-    return new Traffic(mix, percent, longIdPercent, bursts);
+    return new Traffic(mix, percent, longIdPercent, bursts, storms, coldRetries);
   }
 
   Traffic withLongIdPercent(int percent) {
-    return new Traffic(mix, hotAccountPercent, percent, bursts);
+    return new Traffic(mix, hotAccountPercent, percent, bursts, storms, coldRetries);
   }
 
   Traffic withBursts(Bursts newBursts) {
-    return new Traffic(mix, hotAccountPercent, longIdPercent, newBursts);
+    return new Traffic(mix, hotAccountPercent, longIdPercent, newBursts, storms, coldRetries);
+  }
+
+  Traffic withColdRetries() {
+    return new Traffic(
+        mix, hotAccountPercent, longIdPercent, bursts, storms, /* coldRetries= */ true);
   }
 }

@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.generator;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 
 /** The named kinds of traffic. Each differs from the standard one in one respect. */
@@ -10,9 +12,21 @@ public enum TrafficProfile {
   BURSTS,
   REJECTIONS,
   CANCELS,
-  OPEN_ORDERS;
+  OPEN_ORDERS,
+  OLD_CANCELS,
+  CANCEL_STORMS,
+  RECONNECT_STORMS,
+  COLD_RETRIES,
+  SIMULTANEOUS_BURSTS,
+  SILENCE;
 
-  public Traffic getTraffic() {
+  private static final int MIN_STORM_COUNT = 3;
+  private static final int MAX_STORM_CYCLE_BLOCKS = 80_000;
+  private static final int SILENCE_CYCLE_SECONDS = 5;
+  private static final int ACTIVE_SECONDS_PER_CYCLE = 2;
+
+  /** Returns the traffic for a run of {@code requestCount} requests, the warm-up included. */
+  public Traffic getTraffic(long requestCount) {
     Traffic standard = Traffic.STANDARD;
     return switch (this) {
       case STANDARD -> standard;
@@ -22,11 +36,50 @@ public enum TrafficProfile {
       case REJECTIONS -> standard.withMix(new RequestMix(92, 5, 2, 1, 100, 3_000_000));
       case CANCELS -> standard.withMix(new RequestMix(10, 87, 2, 1, 100, 3_000_000));
       case OPEN_ORDERS -> standard.withMix(new RequestMix(52, 45, 2, 1, 2_400_000, 3_200_000));
+      case OLD_CANCELS ->
+          standard.withMix(
+              new RequestMix(
+                  52, 45, 2, 1, 1000, Math.clamp(requestCount, 1000, Integer.MAX_VALUE)));
+      case CANCEL_STORMS ->
+          standard.withStorms(
+              new Storms(Storms.Kind.CANCELS, 25, getStormCycleLength(requestCount)));
+      case RECONNECT_STORMS ->
+          standard
+              .withMix(new RequestMix(50, 43, 2, 5, 100, 3_000_000))
+              .withStorms(new Storms(Storms.Kind.RECONNECTS, 4, getStormCycleLength(requestCount)));
+      case COLD_RETRIES ->
+          standard.withMix(new RequestMix(42, 36, 2, 20, 100, 3_000_000)).withColdRetries();
+      case SIMULTANEOUS_BURSTS, SILENCE ->
+          standard.withBursts(new Bursts(1000, 1, 10, /* aligned= */ true));
     };
+  }
+
+  /** Returns {@code phases} with this profile's periods of silence. */
+  public List<Phase> insertSilence(List<Phase> phases) {
+    if (this != SILENCE) {
+      return phases;
+    }
+    List<Phase> result = new ArrayList<>();
+    for (Phase phase : phases) {
+      for (int remaining = phase.seconds(); remaining > 0; remaining -= SILENCE_CYCLE_SECONDS) {
+        int silentSeconds = Math.min(remaining, SILENCE_CYCLE_SECONDS) - ACTIVE_SECONDS_PER_CYCLE;
+        if (silentSeconds > 0) {
+          result.add(new Phase(0, silentSeconds));
+        }
+        result.add(new Phase(phase.rate(), Math.min(remaining, ACTIVE_SECONDS_PER_CYCLE)));
+      }
+    }
+    return result;
   }
 
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private static int getStormCycleLength(long requestCount) {
+    return KeySpace.BLOCK_SIZE
+        * Math.clamp(
+            requestCount / KeySpace.BLOCK_SIZE / MIN_STORM_COUNT, 1, MAX_STORM_CYCLE_BLOCKS);
   }
 }

@@ -27,16 +27,25 @@ public final class Workload {
     this.accounts = accounts;
     SplittableRandom random = new SplittableRandom(seed);
     seedsByDraw = random.longs(Draw.values().length).toArray();
-    keys = new KeySpace(traffic.mix(), random);
+    keys = new KeySpace(traffic, random);
     expectedOpenOrderCount = keys.getExpectedOpenOrderCount();
-    gatewayDistribution = new ZipfDistribution(gateways, 0.5, 0, random);
+    Range ordinaryGateways =
+        getColdGatewayId() == 0 ? gateways : new Range(gateways.first(), gateways.last() - 1);
+    gatewayDistribution = new ZipfDistribution(ordinaryGateways, 0.5, 0, random);
     accountDistribution =
         new ZipfDistribution(accounts, 1, traffic.hotAccountPercent() / 100.0, random);
   }
 
   /** Returns how many IDs among the first {@code requestCount} requests may be used repeatedly. */
-  public static int getRepeatableCount(long requestCount) {
-    return Math.toIntExact(Math.ceilDiv(requestCount, KeySpace.BLOCK_SIZE));
+  public int getRepeatableCount(long requestCount) {
+    Storms storms = traffic.storms();
+    return Math.toIntExact(
+        Math.ceilDiv(requestCount, storms.cycleLength()) * storms.getBlockCount());
+  }
+
+  /** Returns the gateway that sends only cold retries, or 0 if there is none. */
+  public int getColdGatewayId() {
+    return traffic.coldRetries() && gateways.getCount() > 1 ? gateways.last() : 0;
   }
 
   public long getSeed() {

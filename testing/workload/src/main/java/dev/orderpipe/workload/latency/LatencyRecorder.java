@@ -44,6 +44,11 @@ public final class LatencyRecorder {
     this.listener = listener;
   }
 
+  /** Returns a recorder with the same warm-up and timeout, and no listener. */
+  public LatencyRecorder createEmptyCopy() {
+    return new LatencyRecorder(warmUpSeconds, Duration.ofNanos(timeoutNs), _ -> {});
+  }
+
   /** The listener receives each measured second when it is complete. */
   public void setHistogramListener(Consumer<SecondHistogram> newListener) {
     histogramListener = newListener;

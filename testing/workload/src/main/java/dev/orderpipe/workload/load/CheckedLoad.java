@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a run to its checker: the requests before and after it, and the answers during it. */
 final class CheckedLoad {
@@ -35,12 +36,19 @@ final class CheckedLoad {
   private final Range accounts;
   private final HistoryChecker checker;
   private final LatencyRecorder latencies;
+
+  /** For the gateway that sends only cold retries, whose latency is reported apart. */
+  private final @Nullable LatencyRecorder coldLatencies;
+
+  private final GeneratedRequest timedRequest;
   private final RequestFactory factory;
   private final HistoryChecker.AnswerListener latencyListener = this::recordLatency;
 
   CheckedLoad(LoadState state, ClusterConfig config, LatencyRecorder latencies) {
     this.state = state;
     this.latencies = latencies;
+    coldLatencies = state.workload().getColdGatewayId() == 0 ? null : latencies.createEmptyCopy();
+    timedRequest = new GeneratedRequest(state.workload());
     defersCheck =
         state.history().holdsAllRequests()
             && state.history().getRequestCount() >= MIN_DEFERRED_REQUESTS;
@@ -109,7 +117,10 @@ final class CheckedLoad {
   }
 
   LoadResult finishRun() {
-    return new LoadResult(latencies.finishReport(), checker.finishCheck());
+    return new LoadResult(
+        latencies.finishReport(),
+        coldLatencies == null ? null : coldLatencies.finishReport(),
+        checker.finishCheck());
   }
 
   /** A probe cancels an order that never existed. */
@@ -152,12 +163,17 @@ final class CheckedLoad {
   private void recordLatency(long number, Answer answer) {
     long sendTimeNs = state.schedule().getSendTimeNs(number);
     Outcome outcome = answer.getReason().outcome();
+    LatencyRecorder recorder =
+        coldLatencies != null
+                && timedRequest.moveTo(number).getGatewayId() == state.workload().getColdGatewayId()
+            ? coldLatencies
+            : latencies;
     if (outcome.isDecision()) {
-      latencies.recordDecided(sendTimeNs, answer.getTimeNs());
+      recorder.recordDecided(sendTimeNs, answer.getTimeNs());
     } else if (outcome == Outcome.REFUSED) {
-      latencies.recordRefused(sendTimeNs);
+      recorder.recordRefused(sendTimeNs);
     } else {
-      latencies.recordUnanswered(sendTimeNs);
+      recorder.recordUnanswered(sendTimeNs);
     }
   }
 }

@@ -13,7 +13,7 @@ import java.util.List;
  * What a run sends, and when.
  *
  * @param seed determines every request. A cluster needs a new seed for each run.
- * @param warmUpSeconds sent first, at the rate of the first phase, and checked but not measured
+ * @param warmUpSeconds sent first, at the first positive rate, and checked but not measured
  * @param timeout a request that is not decided within it counts as unanswered
  * @param tick the minimum time for which a sender blocks. The wait counts as latency.
  */
@@ -34,9 +34,12 @@ public record LoadPlan(
 
   public LoadPlan {
     phases = List.copyOf(phases);
-    if (phases.isEmpty() || warmUpSeconds < 0 || !timeout.isPositive() || !tick.isPositive()) {
+    if (countRequests(0, phases) == 0
+        || warmUpSeconds < 0
+        || !timeout.isPositive()
+        || !tick.isPositive()) {
       throw new IllegalArgumentException(
-          "a run needs phases, warmUpSeconds >= 0, timeout > 0 and tick > 0, but has %s, %d, %s and %s"
+          "a run needs requests, warmUpSeconds >= 0, timeout > 0 and tick > 0, but has %s, %d, %s and %s"
               .formatted(phases, warmUpSeconds, timeout, tick));
     }
   }
@@ -57,11 +60,11 @@ public record LoadPlan(
   }
 
   public ArrivalSchedule createSchedule() {
-    List<Phase> allPhases = new ArrayList<>(phases);
-    if (warmUpSeconds > 0) {
-      allPhases.addFirst(new Phase(phases.getFirst().rate(), warmUpSeconds));
-    }
-    return new ArrivalSchedule(seed, allPhases, traffic.bursts());
+    return new ArrivalSchedule(seed, prependWarmUp(warmUpSeconds, phases), traffic.bursts());
+  }
+
+  public static long countRequests(int warmUpSeconds, List<Phase> phases) {
+    return prependWarmUp(warmUpSeconds, phases).stream().mapToLong(Phase::getRequestCount).sum();
   }
 
   /**
@@ -77,5 +80,15 @@ public record LoadPlan(
             ? requestCount
             : Math.min((long) getPeakRate() * HISTORY_SECONDS, MAX_HISTORY_WINDOW);
     return new History(requestCount, (int) window);
+  }
+
+  private static List<Phase> prependWarmUp(int warmUpSeconds, List<Phase> phases) {
+    List<Phase> allPhases = new ArrayList<>(phases);
+    if (warmUpSeconds > 0) {
+      int firstRate =
+          phases.stream().mapToInt(Phase::rate).filter(rate -> rate > 0).findFirst().orElse(0);
+      allPhases.addFirst(new Phase(firstRate, warmUpSeconds));
+    }
+    return allPhases;
   }
 }

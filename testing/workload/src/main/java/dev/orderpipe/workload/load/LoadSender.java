@@ -9,6 +9,8 @@ import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.send.GatewayGroup;
 import dev.orderpipe.workload.send.RequestSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongArrayQueue;
 
@@ -34,6 +36,8 @@ final class LoadSender implements RequestSource {
   private final LongArrayQueue unknownRequests = new LongArrayQueue(-1);
 
   private long nextNumber;
+  private long reconnectNumber;
+  private boolean isReconnecting;
   private long unresolvedCount;
   private long resubmitTimeNs;
 
@@ -43,10 +47,14 @@ final class LoadSender implements RequestSource {
     this.startNs = startNs;
     generated = new GeneratedRequest(state.workload());
     factory = new RequestFactory(state.workload());
+    reconnectNumber = state.workload().getTraffic().storms().findNextReconnect(0);
   }
 
   @Override
   public boolean submitDueRequests(long nowNs) {
+    if (nextNumber >= reconnectNumber) {
+      reconnectGateways();
+    }
     if (nowNs >= getResubmitDeadlineNs()) {
       resubmitUnknownRequests(nowNs);
     }
@@ -70,7 +78,7 @@ final class LoadSender implements RequestSource {
     boolean isFinal =
         switch (result.getOutcome()) {
           case ACCEPTED, REJECTED -> true;
-          case REFUSED -> !resubmitted;
+          case REFUSED -> !resubmitted && !isReconnecting;
           case UNKNOWN -> result.getReason() == Reason.DAY_EXPIRED;
         };
     if (isFinal) {
@@ -113,6 +121,19 @@ final class LoadSender implements RequestSource {
       }
     }
     return low;
+  }
+
+  /** The requests that the old sessions leave unanswered are resubmitted. */
+  private void reconnectGateways() {
+    reconnectNumber = state.workload().getTraffic().storms().findNextReconnect(nextNumber);
+    isReconnecting = true;
+    try {
+      gateways.restartAll();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      isReconnecting = false;
+    }
   }
 
   private void submitFirstAttempt(Gateway gateway, long nowNs) {

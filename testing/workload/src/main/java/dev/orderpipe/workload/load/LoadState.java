@@ -16,11 +16,12 @@ record LoadState(
 
   static LoadState create(LoadPlan plan, Range gateways, Range accounts) {
     ArrivalSchedule schedule = plan.createSchedule();
+    Workload workload = new Workload(plan.seed(), plan.traffic(), gateways, accounts);
     return new LoadState(
-        new Workload(plan.seed(), plan.traffic(), gateways, accounts),
+        workload,
         schedule,
         plan.createHistory(),
-        new AtomicIntegerArray(Workload.getRepeatableCount(schedule.getRequestCount())));
+        new AtomicIntegerArray(workload.getRepeatableCount(schedule.getRequestCount())));
   }
 
   /** Returns the day for every attempt of an ID, which is {@code currentDay} on the first call. */

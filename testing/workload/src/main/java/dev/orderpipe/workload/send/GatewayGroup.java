@@ -107,6 +107,12 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     environment.wakeUp();
   }
 
+  public void restartAll() throws IOException {
+    for (ClusterAccess access : accesses) {
+      restartGateway(access.principal());
+    }
+  }
+
   @Override
   public int doWork(long nowNs) {
     lastWorkNs = nowNs;

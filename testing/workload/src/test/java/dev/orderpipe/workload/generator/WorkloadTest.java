@@ -10,6 +10,7 @@ import dev.orderpipe.workload.RequestType;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -106,8 +107,64 @@ class WorkloadTest {
         .isGreaterThan(1_200_000);
   }
 
+  @Test
+  void cancelsOrdersOfAgesUpToTheWholeRun() {
+    Set<Long> ages =
+        countBy(
+                createWorkload(1, TrafficProfile.OLD_CANCELS),
+                request -> request.getKey() - request.getOrderKey())
+            .keySet();
+
+    assertThat(Collections.max(ages)).isBetween(REQUEST_COUNT * 9L / 10, (long) REQUEST_COUNT);
+  }
+
+  @Test
+  void cancelsThePreviousCyclesOrdersInAStorm() {
+    Workload storms = createWorkload(1, TrafficProfile.CANCEL_STORMS);
+    int cycleLength = storms.getTraffic().storms().cycleLength();
+    GeneratedRequest request = new GeneratedRequest(storms);
+
+    for (int number = 2 * cycleLength - cycleLength / 4; number < 2 * cycleLength; number++) {
+      assertThat(request.moveTo(number).getType()).isEqualTo(RequestType.CANCEL);
+      assertThat(request.getOrderKey()).isBetween(0L, cycleLength - 1L);
+    }
+    assertThat(collectIds(storms).size()).isBetween(98_998, 99_000);
+  }
+
+  @Test
+  void sendsOnlyRetriesAfterAReconnect() {
+    Workload storms = createWorkload(1, TrafficProfile.RECONNECT_STORMS);
+    int cycleLength = storms.getTraffic().storms().cycleLength();
+    long reconnectNumber = storms.getTraffic().storms().findNextReconnect(0);
+    GeneratedRequest request = new GeneratedRequest(storms);
+
+    assertThat(reconnectNumber).isEqualTo(cycleLength * 96L / 100);
+    assertThat(storms.getTraffic().storms().findNextReconnect(reconnectNumber))
+        .isEqualTo(reconnectNumber + cycleLength);
+    assertThat(LongStream.range(reconnectNumber, cycleLength))
+        .allMatch(number -> request.moveTo(number).getRepeatableIndex() >= 0);
+  }
+
+  @Test
+  void sendsOnlyOldRetriesThroughTheColdGateway() {
+    GeneratedRequest request = new GeneratedRequest(createWorkload(1, TrafficProfile.COLD_RETRIES));
+
+    assertThat(
+            LongStream.range(0, REQUEST_COUNT)
+                .filter(number -> request.moveTo(number).getGatewayId() == 20))
+        .hasSize(REQUEST_COUNT / 5)
+        .allMatch(number -> request.moveTo(number).getKey() < number / 2 + 2 * KeySpace.BLOCK_SIZE);
+  }
+
+  @Test
+  void insertsSilenceWithoutChangingTheDuration() {
+    assertThat(TrafficProfile.SILENCE.insertSilence(List.of(new Phase(9, 6))))
+        .containsExactly(new Phase(0, 3), new Phase(9, 2), new Phase(9, 1));
+  }
+
   private static Workload createWorkload(long seed, TrafficProfile profile) {
-    return new Workload(seed, profile.getTraffic(), new Range(1, 20), new Range(1, 60_000));
+    return new Workload(
+        seed, profile.getTraffic(REQUEST_COUNT), new Range(1, 20), new Range(1, 60_000));
   }
 
   private static <T> Map<T, Long> countBy(Workload source, Function<GeneratedRequest, T> field) {

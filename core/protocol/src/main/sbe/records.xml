@@ -130,9 +130,19 @@
     <data name="cause" id="5" type="Utf8"/>
   </sbe:message>
 
+  <!-- Raises the numbers of accounts and gateways, and sets the ceiling of the open-order limit. A
+       value of 0 changes nothing, and neither does a lower number of accounts. -->
+  <sbe:message name="Resize" id="19">
+    <field name="accountCount" id="1" type="int64"/>
+    <field name="gatewayCount" id="2" type="int32"/>
+    <field name="maxOpenOrders" id="3" type="int64"/>
+    <data name="operator" id="4" type="Utf8"/>
+    <data name="cause" id="5" type="Utf8"/>
+  </sbe:message>
+
   <!-- Types 20 to 39: the sequencer's own records. Every stage copies them. -->
 
-  <!-- The first record of a log. The hash key is the secret of the request index. -->
+  <!-- Precedes every session. The hash key is the secret of the request index. -->
   <sbe:message name="Configure" id="20">
     <field name="partition" id="1" type="int32"/>
     <field name="partitionCount" id="2" type="int32"/>
@@ -182,6 +192,24 @@
     <field name="nodeIndex" id="1" type="int8"/>
     <field name="address" id="2" type="IpAddress"/>
     <field name="port" id="3" type="uint16"/>
+  </sbe:message>
+
+  <!-- The limits in effect, which follow from the risk replicas' memory. Lower ones evict nothing. -->
+  <sbe:message name="OpenOrderLimit" id="28">
+    <field name="maxOpenOrders" id="1" type="int64"/>
+    <field name="maxAccountRows" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Permits generated load, for good. It has an effect only before Configure. -->
+  <sbe:message name="TestCluster" id="29"/>
+
+  <!-- The date and start of the current day, by two sequencers' clocks. It follows Configure and
+       each EndOfDay, and is repeated to correct a start that lies in the future. -->
+  <sbe:message name="DayStarted" id="30">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="epochDay" id="2" type="int32"/>
+    <field name="startMicros" id="3" type="int64"/>
+    <field name="previousStartMicros" id="4" type="int64"/>
   </sbe:message>
 
   <!-- Types 40 to 49: stage output. -->

@@ -7,8 +7,11 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
@@ -98,8 +101,8 @@ final class CommitHandler {
       }
       case CheckpointStable _ -> trimLog();
       case Rewind _ -> restartStream(stable.index(), stable.logDigest());
-      case EndOfDay _ -> clients.notifyAllClients();
-      case Configure _, SessionClosed _, SlotReplaced _ -> {}
+      case EndOfDay _, DayStarted _, Resize _, OpenOrderLimit _ -> clients.notifyAllClients();
+      case Configure _, SessionClosed _, SlotReplaced _, ControlRecord.TestCluster _ -> {}
     }
   }
 

@@ -4,8 +4,11 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
@@ -14,6 +17,9 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.HostAndPort;
 import dev.orderpipe.protocol.record.EjectionCause;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -69,6 +75,21 @@ final class ControlEventLog {
               "epoch " + rewind.epoch() + " starts at checkpoint " + rewind.checkpointIndex());
       case EndOfDay endOfDay ->
           new Event(Level.INFO, "closed_days", "trading day " + endOfDay.tradingDay() + " closed");
+      case DayStarted started ->
+          new Event(
+              Level.INFO,
+              "dated_days",
+              "trading day %d is dated %s, and began at %s"
+                  .formatted(
+                      started.tradingDay(),
+                      LocalDate.ofEpochDay(started.epochDay()),
+                      Instant.EPOCH.plus(started.startMicros(), ChronoUnit.MICROS)));
+      case Resize resize -> new Event(Level.INFO, "resizes", resize.toString());
+      case OpenOrderLimit limit ->
+          new Event(
+              Level.INFO, "limit_changes", "the limit of open orders is " + limit.maxOpenOrders());
+      case ControlRecord.TestCluster _ ->
+          new Event(Level.INFO, "configurations", "this is a test cluster");
     };
   }
 }

@@ -3,6 +3,7 @@ package dev.orderpipe.control.policy;
 import dev.orderpipe.control.health.ClusterHealth;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
 import java.util.random.RandomGenerator;
@@ -21,8 +22,11 @@ public final class ConfigurePolicy implements Policy {
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
-    return state.getSettings() == null
-        ? new Configure(settings, random.nextLong(), random.nextLong())
-        : null;
+    if (state.getSettings() != null) {
+      return null;
+    }
+    return settings.testCluster() && !state.isTestCluster()
+        ? new TestCluster()
+        : new Configure(settings, random.nextLong(), random.nextLong());
   }
 }

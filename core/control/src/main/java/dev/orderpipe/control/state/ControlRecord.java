@@ -6,7 +6,7 @@ import java.net.InetSocketAddress;
 
 /**
  * A record of {@code records.xml} that changes the {@link SequencerState}. The leader gives each of
- * its own records a batch of its own; only an operator's {@link EndOfDay} shares one with requests.
+ * its own records a batch of its own; only an operator's command shares one with requests.
  */
 public sealed interface ControlRecord {
   record Configure(PartitionSettings settings, long hashKeyHigh, long hashKeyLow)
@@ -28,4 +28,13 @@ public sealed interface ControlRecord {
   record Rewind(int epoch, long checkpointIndex) implements ControlRecord {}
 
   record EndOfDay(int tradingDay) implements ControlRecord {}
+
+  record DayStarted(int tradingDay, int epochDay, long startMicros, long previousStartMicros)
+      implements ControlRecord {}
+
+  record Resize(long accountCount, int gatewayCount, long maxOpenOrders) implements ControlRecord {}
+
+  record OpenOrderLimit(long maxOpenOrders, long maxAccountRows) implements ControlRecord {}
+
+  record TestCluster() implements ControlRecord {}
 }

@@ -3,12 +3,16 @@ package dev.orderpipe.control.state;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
@@ -16,12 +20,16 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CheckpointDecoder;
 import dev.orderpipe.protocol.record.CheckpointStableDecoder;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
+import dev.orderpipe.protocol.record.DayStartedDecoder;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.MembershipChangedDecoder;
+import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
+import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.protocol.record.RewindDecoder;
 import dev.orderpipe.protocol.record.SessionClosedDecoder;
 import dev.orderpipe.protocol.record.SessionOpenedDecoder;
 import dev.orderpipe.protocol.record.SlotReplacedDecoder;
+import dev.orderpipe.protocol.record.TestClusterDecoder;
 
 /** Reads a {@link ControlRecord} from a batch. */
 final class ControlRecordDecoder {
@@ -43,6 +51,10 @@ final class ControlRecordDecoder {
       case CheckpointStableDecoder.TEMPLATE_ID -> decodeCheckpointStable(buffer, offset);
       case RewindDecoder.TEMPLATE_ID -> decodeRewind(buffer, offset);
       case EndOfDayDecoder.TEMPLATE_ID -> decodeEndOfDay(buffer, offset);
+      case DayStartedDecoder.TEMPLATE_ID -> decodeDayStarted(buffer, offset);
+      case ResizeDecoder.TEMPLATE_ID -> decodeResize(buffer, offset);
+      case OpenOrderLimitDecoder.TEMPLATE_ID -> decodeOpenOrderLimit(buffer, offset);
+      case TestClusterDecoder.TEMPLATE_ID -> new TestCluster();
       default ->
           throw new IllegalStateException(
               "unknown control record type "
@@ -114,5 +126,24 @@ final class ControlRecordDecoder {
   private static EndOfDay decodeEndOfDay(Buffer buffer, int offset) {
     var record = new EndOfDayDecoder().wrap(buffer, offset, EndOfDayDecoder.BLOCK_LENGTH, VERSION);
     return new EndOfDay(record.tradingDay());
+  }
+
+  private static DayStarted decodeDayStarted(Buffer buffer, int offset) {
+    var record =
+        new DayStartedDecoder().wrap(buffer, offset, DayStartedDecoder.BLOCK_LENGTH, VERSION);
+    return new DayStarted(
+        record.tradingDay(), record.epochDay(), record.startMicros(), record.previousStartMicros());
+  }
+
+  private static Resize decodeResize(Buffer buffer, int offset) {
+    var record = new ResizeDecoder().wrap(buffer, offset, ResizeDecoder.BLOCK_LENGTH, VERSION);
+    return new Resize(record.accountCount(), record.gatewayCount(), record.maxOpenOrders());
+  }
+
+  private static OpenOrderLimit decodeOpenOrderLimit(Buffer buffer, int offset) {
+    var record =
+        new OpenOrderLimitDecoder()
+            .wrap(buffer, offset, OpenOrderLimitDecoder.BLOCK_LENGTH, VERSION);
+    return new OpenOrderLimit(record.maxOpenOrders(), record.maxAccountRows());
   }
 }

@@ -3,23 +3,31 @@ package dev.orderpipe.control.state;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CheckpointEncoder;
 import dev.orderpipe.protocol.record.CheckpointStableEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.DayStartedEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.MembershipChangedEncoder;
+import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
+import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.RewindEncoder;
 import dev.orderpipe.protocol.record.SessionClosedEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.SlotReplacedEncoder;
+import dev.orderpipe.protocol.record.TestClusterEncoder;
 
 /** Appends a {@link ControlRecord} to a batch. */
 public final class ControlRecordEncoder {
@@ -37,7 +45,42 @@ public final class ControlRecordEncoder {
       case CheckpointStable stable -> appendCheckpointStable(stable, batch);
       case Rewind rewind -> appendRewind(rewind, batch);
       case EndOfDay endOfDay -> appendEndOfDay(endOfDay, batch);
+      case DayStarted started -> appendDayStarted(started, batch);
+      case Resize resize -> appendResize(resize, batch);
+      case OpenOrderLimit limit -> appendOpenOrderLimit(limit, batch);
+      case TestCluster _ ->
+          batch.endRecord(TestClusterEncoder.TEMPLATE_ID, TestClusterEncoder.BLOCK_LENGTH);
     }
+  }
+
+  private static void appendDayStarted(DayStarted record, BatchWriter batch) {
+    new DayStartedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .tradingDay(record.tradingDay())
+        .epochDay(record.epochDay())
+        .startMicros(record.startMicros())
+        .previousStartMicros(record.previousStartMicros());
+    batch.endRecord(DayStartedEncoder.TEMPLATE_ID, DayStartedEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendResize(Resize record, BatchWriter batch) {
+    ResizeEncoder encoder =
+        new ResizeEncoder()
+            .wrap(batch.getBuffer(), batch.getBodyOffset())
+            .accountCount(record.accountCount())
+            .gatewayCount(record.gatewayCount())
+            .maxOpenOrders(record.maxOpenOrders())
+            .operator("sequencer")
+            .cause("configuration");
+    batch.endRecord(ResizeEncoder.TEMPLATE_ID, encoder.encodedLength());
+  }
+
+  private static void appendOpenOrderLimit(OpenOrderLimit record, BatchWriter batch) {
+    new OpenOrderLimitEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .maxOpenOrders(record.maxOpenOrders())
+        .maxAccountRows(record.maxAccountRows());
+    batch.endRecord(OpenOrderLimitEncoder.TEMPLATE_ID, OpenOrderLimitEncoder.BLOCK_LENGTH);
   }
 
   private static void appendConfigure(Configure record, BatchWriter batch) {

@@ -1,21 +1,29 @@
 package dev.orderpipe.control.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordValidator;
+import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.protocol.slot.SlotTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -26,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * committed state. The leader also holds a speculative copy that includes its uncommitted batches.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
   private static final int MAX_FIXED_FIELD_BYTES = 256;
 
   private final BatchReader batch = new BatchReader();
@@ -34,6 +42,8 @@ public final class SequencerState {
   private final SessionTable sessions = new SessionTable();
   private final Membership membership = new Membership();
   private @Nullable PartitionSettings settings;
+  private boolean testCluster;
+  private OpenOrderLimit openOrderLimit = new OpenOrderLimit(0, 0);
   private SlotTable slotTable = SlotTable.INITIAL;
   private long lastSequence;
   private TradingDay tradingDay = TradingDay.createFirst(0);
@@ -78,7 +88,8 @@ public final class SequencerState {
 
   private boolean isControlRecord() {
     return batch.getSessionId() == Sessions.SEQUENCER
-        || (batch.getType() == EndOfDayDecoder.TEMPLATE_ID
+        || ((batch.getType() == EndOfDayDecoder.TEMPLATE_ID
+                || batch.getType() == ResizeDecoder.TEMPLATE_ID)
             && validator.validate(batch) == Reason.OK);
   }
 
@@ -86,7 +97,7 @@ public final class SequencerState {
     long timestampMicros = batch.getTimestampMicros();
     switch (record) {
       case Configure configure -> {
-        settings = configure.settings();
+        setInitialSettings(configure.settings().withTestCluster(testCluster));
         tradingDay = TradingDay.createFirst(timestampMicros);
       }
       case SessionOpened opened -> sessions.openSession(opened);
@@ -103,7 +114,23 @@ public final class SequencerState {
       case CheckpointStable checkpoint -> applyCheckpointStable(checkpoint);
       case Rewind rewind -> applyRewind(rewind);
       case EndOfDay _ -> tradingDay = tradingDay.createNext(timestampMicros);
+      case DayStarted started -> {
+        Invariants.check(
+            started.tradingDay() == tradingDay.number(),
+            "only the current day is dated",
+            started.tradingDay(),
+            tradingDay.number());
+        tradingDay = TradingDay.createConfirmed(started);
+      }
+      case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
+      case OpenOrderLimit limit -> openOrderLimit = limit;
+      case TestCluster _ -> testCluster |= settings == null;
     }
+  }
+
+  private void setInitialSettings(PartitionSettings initial) {
+    settings = initial;
+    openOrderLimit = new OpenOrderLimit(initial.maxOpenOrders(), Long.MAX_VALUE);
   }
 
   private void applyCheckpointStable(CheckpointStable record) {
@@ -146,9 +173,11 @@ public final class SequencerState {
     fallback.writeTo(output);
     membership.writeTo(output);
     sessions.writeTo(output);
+    output.put(Flags.encode(testCluster));
     if (settings != null) {
       output.putInt(settings.partition()).putInt(settings.partitionCount());
       output.putLong(settings.accountCount()).putLong(settings.maxOpenOrders());
+      output.putLong(openOrderLimit.maxOpenOrders()).putLong(openOrderLimit.maxAccountRows());
     }
     if (slotTable.getVersion() > 0) {
       slotTable.writeTo(output);
@@ -164,9 +193,9 @@ public final class SequencerState {
   public void restoreSnapshot(byte[] snapshot) {
     ByteBuffer input = ByteBuffer.wrap(snapshot);
     int version = input.getInt();
-    if (version != SNAPSHOT_VERSION) {
+    if (version < 1 || version > SNAPSHOT_VERSION) {
       throw new IllegalArgumentException(
-          "the sequencer snapshot has format version %d, but this build reads version %d"
+          "the sequencer snapshot has format version %d, but this build reads versions 1 to %d"
               .formatted(version, SNAPSHOT_VERSION));
     }
     lastSequence = input.getLong();
@@ -174,16 +203,21 @@ public final class SequencerState {
     checkpointIndex = input.getLong();
     checkpointLogDigest = input.getLong();
     recordsSinceCheckpoint = input.getLong();
-    tradingDay = TradingDay.readFrom(input);
+    tradingDay = TradingDay.readFrom(input, /* hasDate= */ version > 1);
     stable = StableCheckpoint.readFrom(input);
     fallback = StableCheckpoint.readFrom(input);
     membership.readFrom(input);
     sessions.readFrom(input);
-    settings =
-        input.hasRemaining()
-            ? new PartitionSettings(
-                input.getInt(), input.getInt(), input.getLong(), input.getLong())
-            : null;
+    testCluster = version > 1 && input.get() != 0;
+    settings = null;
+    if (input.hasRemaining()) {
+      setInitialSettings(
+          new PartitionSettings(
+              input.getInt(), input.getInt(), input.getLong(), input.getLong(), testCluster));
+      if (version > 1) {
+        openOrderLimit = new OpenOrderLimit(input.getLong(), input.getLong());
+      }
+    }
     slotTable = input.hasRemaining() ? SlotTable.readFrom(input) : SlotTable.INITIAL;
   }
 
@@ -202,6 +236,15 @@ public final class SequencerState {
   /** Returns the logged configuration, or null while the log is empty. */
   public @Nullable PartitionSettings getSettings() {
     return settings;
+  }
+
+  /** Returns the limits that the risk stage enforces. */
+  public OpenOrderLimit getOpenOrderLimit() {
+    return openOrderLimit;
+  }
+
+  public boolean isTestCluster() {
+    return testCluster;
   }
 
   public long getLastSequence() {

@@ -1,23 +1,61 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.protocol.Flags;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
 
-/** The current trading day, counted from 1. Start times are batch timestamps. */
-public record TradingDay(int number, long startMicros, long previousStartMicros) {
-  static TradingDay createFirst(long startMicros) {
-    return new TradingDay(1, startMicros, 0);
+/**
+ * The current trading day, counted from 1.
+ *
+ * @param confirmed whether a {@link DayStarted} has dated this day. Until then, {@code startMicros}
+ *     rests on one clock, and {@code epochDay} is the date of the last confirmed day
+ */
+public record TradingDay(
+    int number, long startMicros, long previousStartMicros, int epochDay, boolean confirmed) {
+  /** The {@code epochDay} while no day has been confirmed. */
+  public static final int NO_DATE = Integer.MIN_VALUE;
+
+  static TradingDay createFirst(long timestampMicros) {
+    return new TradingDay(1, timestampMicros, 0, NO_DATE, /* confirmed= */ false);
   }
 
-  static TradingDay readFrom(ByteBuffer input) {
-    return new TradingDay(input.getInt(), input.getLong(), input.getLong());
+  static TradingDay createConfirmed(DayStarted record) {
+    return new TradingDay(
+        record.tradingDay(),
+        record.startMicros(),
+        record.previousStartMicros(),
+        record.epochDay(),
+        /* confirmed= */ true);
   }
 
-  /** Start times never decrease, although the clocks of successive leaders may differ. */
+  /** {@code hasDate} is false for a snapshot of version 1. */
+  static TradingDay readFrom(ByteBuffer input, boolean hasDate) {
+    return new TradingDay(
+        input.getInt(),
+        input.getLong(),
+        input.getLong(),
+        hasDate ? input.getInt() : NO_DATE,
+        hasDate && input.get() != 0);
+  }
+
+  /** Returns the calendar date, or null until the day is confirmed. */
+  public @Nullable LocalDate getDate() {
+    return confirmed ? LocalDate.ofEpochDay(epochDay) : null;
+  }
+
   TradingDay createNext(long timestampMicros) {
-    return new TradingDay(number + 1, Math.max(timestampMicros, startMicros), startMicros);
+    return new TradingDay(
+        number + 1,
+        Math.max(timestampMicros, startMicros),
+        startMicros,
+        epochDay,
+        /* confirmed= */ false);
   }
 
   void writeTo(ByteBuffer output) {
     output.putInt(number).putLong(startMicros).putLong(previousStartMicros);
+    output.putInt(epochDay).put(Flags.encode(confirmed));
   }
 }

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
@@ -35,7 +39,10 @@ class SequencerStateTest {
           new SessionClosed(8),
           new MembershipChanged(RISK_1, EjectionCause.LAG),
           new Rewind(2, 2),
-          new EndOfDay(1));
+          new EndOfDay(1),
+          new DayStarted(2, 20_000, 7, 5),
+          new Resize(70_000, 30, 500),
+          new OpenOrderLimit(400, 300));
 
   private final TestLog log = new TestLog();
   private final SequencerState state = log.getState();
@@ -78,7 +85,8 @@ class SequencerStateTest {
       appendFromSession(Sessions.FIRST_OPERATOR, new EndOfDay(day));
     }
 
-    assertThat(state.getTradingDay()).isEqualTo(new TradingDay(2, 500, 0));
+    assertThat(state.getTradingDay())
+        .isEqualTo(new TradingDay(2, 500, 0, TradingDay.NO_DATE, /* confirmed= */ false));
   }
 
   @Test
@@ -91,6 +99,29 @@ class SequencerStateTest {
     assertThat(state.getTradingDay().number()).isEqualTo(1);
     assertThat(state.getEpoch()).isEqualTo(1);
     assertThat(state.getLastSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void becomesTestClusterOnlyBeforeItsConfiguration() {
+    TestLog testLog = new TestLog();
+    testLog.appendRecord(new TestCluster());
+    testLog.appendRecord(RECORDS.getFirst());
+    log.appendRecord(RECORDS.getFirst());
+    log.appendRecord(new TestCluster());
+    assertThat(state.isTestCluster()).isFalse();
+
+    state.restoreSnapshot(testLog.getState().createSnapshot());
+    assertThat(state.isTestCluster()).isTrue();
+  }
+
+  @Test
+  void resizeNeedsAnOperatorAndRemovesNoAccount() {
+    log.appendRecord(RECORDS.getFirst());
+    appendFromSession(1, new Resize(90_000, 0, 9));
+    appendFromSession(Sessions.FIRST_OPERATOR, new Resize(10, 0, 500));
+    appendFromSession(Sessions.FIRST_OPERATOR, new Resize(0, 0, 0));
+
+    assertThat(state.getSettings()).isEqualTo(new PartitionSettings(1, 4, 60_000, 500));
   }
 
   @Test

@@ -44,6 +44,7 @@ public final class RecordValidator {
           input.getBodyLength() == AccountQueryDecoder.BLOCK_LENGTH;
       case DecisionQueryDecoder.TEMPLATE_ID -> hasIds(input, DecisionQueryDecoder.BLOCK_LENGTH, 1);
       case EndOfDayDecoder.TEMPLATE_ID -> hasOperatorAndCause(input, EndOfDayDecoder.BLOCK_LENGTH);
+      case ResizeDecoder.TEMPLATE_ID -> hasOperatorAndCause(input, ResizeDecoder.BLOCK_LENGTH);
       case KillSwitchDecoder.TEMPLATE_ID ->
           hasOperatorAndCause(input, KillSwitchDecoder.BLOCK_LENGTH) && isValidKillSwitch(input);
       case OrderLimitDecoder.TEMPLATE_ID ->

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.control.CloseSessionEncoder;
 import dev.orderpipe.protocol.control.OpenSessionEncoder;
 import dev.orderpipe.protocol.control.ReplyNakEncoder;
 import dev.orderpipe.protocol.control.SessionProbeEncoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,7 +58,7 @@ final class ControlSender {
     }
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
       Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
-      int offset = outbox.claim(SessionProbeEncoder.TEMPLATE_ID, SessionProbeEncoder.BLOCK_LENGTH);
+      int offset = outbox.claim(MessageType.SESSION_PROBE, SessionProbeEncoder.BLOCK_LENGTH);
       probe
           .wrap(outbox.getBuffer(), offset)
           .sessionId(session.getId())
@@ -72,7 +73,7 @@ final class ControlSender {
 
   void sendOpen(Session session) {
     Outbox outbox = transport.getOutbox(sequencers.getTarget());
-    int offset = outbox.claim(OpenSessionEncoder.TEMPLATE_ID, OpenSessionEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.OPEN_SESSION, OpenSessionEncoder.BLOCK_LENGTH);
     new OpenSessionEncoder()
         .wrap(outbox.getBuffer(), offset)
         .expectedSessionNumber(session.getNumber())
@@ -81,7 +82,7 @@ final class ControlSender {
 
   void sendClose(Session session) {
     Outbox outbox = transport.getOutbox(sequencers.getTarget());
-    int offset = outbox.claim(CloseSessionEncoder.TEMPLATE_ID, CloseSessionEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.CLOSE_SESSION, CloseSessionEncoder.BLOCK_LENGTH);
     new CloseSessionEncoder()
         .wrap(outbox.getBuffer(), offset)
         .sessionId(session.getId())
@@ -98,7 +99,7 @@ final class ControlSender {
   }
 
   private void sendNak(Outbox outbox, Session session, long startNumber) {
-    int offset = outbox.claim(ReplyNakEncoder.TEMPLATE_ID, ReplyNakEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.REPLY_NAK, ReplyNakEncoder.BLOCK_LENGTH);
     nak.wrap(outbox.getBuffer(), offset)
         .sessionId(session.getId())
         .sessionNumber(session.getNumber())

@@ -12,6 +12,7 @@ import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import java.time.Instant;
@@ -120,18 +121,18 @@ final class PartitionClient implements MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender source, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender source, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = source.getNode();
     if (node == null) {
       return;
     }
     if (node.role() == Role.REPLY
-        && type == RepliesDecoder.TEMPLATE_ID
+        && type == MessageType.REPLIES
         && length >= RepliesDecoder.BLOCK_LENGTH) {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
     } else if (node.role() == Role.SEQUENCER
-        && type == SessionStatusDecoder.TEMPLATE_ID
+        && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
       status.wrap(buffer, offset, length, SessionStatusDecoder.SCHEMA_VERSION);
       onStatus(node.slot());

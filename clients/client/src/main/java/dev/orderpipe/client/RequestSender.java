@@ -4,6 +4,7 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -154,8 +155,7 @@ final class RequestSender {
 
   /** Encodes the fields of a message, and returns the offset of its records. */
   private int claimMessage(Session session, Outbox outbox, long firstNumber, int recordBytes) {
-    int offset =
-        outbox.claim(RequestsEncoder.TEMPLATE_ID, RequestsEncoder.BLOCK_LENGTH + recordBytes);
+    int offset = outbox.claim(MessageType.REQUESTS, RequestsEncoder.BLOCK_LENGTH + recordBytes);
     return header
         .wrap(outbox.getBuffer(), offset)
         .sessionId(session.getId())

@@ -16,7 +16,6 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
-import dev.orderpipe.protocol.control.CloseSessionDecoder;
 import dev.orderpipe.protocol.control.OpenSessionDecoder;
 import dev.orderpipe.protocol.control.RepliesEncoder;
 import dev.orderpipe.protocol.control.ReplyNakDecoder;
@@ -26,6 +25,7 @@ import dev.orderpipe.protocol.control.SessionStatusEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
 import dev.orderpipe.protocol.reply.ReplyRuns;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
@@ -146,17 +146,17 @@ final class FakePartition {
     return sessionNonce != 0;
   }
 
-  private void handleMessage(NodeId node, Sender client, int type, Buffer body) {
+  private void handleMessage(NodeId node, Sender client, MessageType type, Buffer body) {
     boolean gap = false;
     switch (type) {
-      case ReplyNakDecoder.TEMPLATE_ID -> {
+      case REPLY_NAK -> {
         nakCount++;
         sendReplies(
             node.slot(),
             new ReplyNakDecoder().wrap(body, 0, body.capacity(), VERSION).firstRequestNumber());
         return;
       }
-      case SessionProbeDecoder.TEMPLATE_ID -> {
+      case SESSION_PROBE -> {
         SessionProbeDecoder probe =
             new SessionProbeDecoder().wrap(body, 0, body.capacity(), VERSION);
         probeCount++;
@@ -166,9 +166,9 @@ final class FakePartition {
             .sessionId(isKnown ? toSessionId(client) : 0);
         return;
       }
-      case OpenSessionDecoder.TEMPLATE_ID ->
+      case OPEN_SESSION ->
           openSession(client, new OpenSessionDecoder().wrap(body, 0, body.capacity(), VERSION));
-      case CloseSessionDecoder.TEMPLATE_ID -> closeSession();
+      case CLOSE_SESSION -> closeSession();
       default -> gap = !stampRequests(body);
     }
     claimStatus(node, client).gap(Flags.encode(gap));
@@ -225,7 +225,7 @@ final class FakePartition {
       writer.addDecision(replyReasons[slot].code());
       Buffer run = writer.finishRun(number, sessionStartIndex + number + 1, 0);
       int length = ReplyRuns.getLength(run, 0);
-      int offset = outbox.claim(RepliesEncoder.TEMPLATE_ID, RepliesEncoder.BLOCK_LENGTH + length);
+      int offset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
       RepliesEncoder replies =
           new RepliesEncoder()
               .wrap(outbox.getBuffer(), offset)
@@ -240,7 +240,7 @@ final class FakePartition {
   private SessionStatusEncoder claimStatus(NodeId node, Sender client) {
     Outbox outbox =
         transports.get(node.index()).getClientOutbox(client.getPrincipal(), client.getAddress());
-    int offset = outbox.claim(SessionStatusEncoder.TEMPLATE_ID, SessionStatusEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.SESSION_STATUS, SessionStatusEncoder.BLOCK_LENGTH);
     return new SessionStatusEncoder()
         .wrap(outbox.getBuffer(), offset)
         .view(view)

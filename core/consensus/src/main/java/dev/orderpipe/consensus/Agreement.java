@@ -2,14 +2,12 @@ package dev.orderpipe.consensus;
 
 import dev.orderpipe.consensus.codec.RecoveryRequestDecoder;
 import dev.orderpipe.consensus.codec.RecoveryResponseDecoder;
-import dev.orderpipe.consensus.codec.RepairEndDecoder;
-import dev.orderpipe.consensus.codec.RepairRequestDecoder;
-import dev.orderpipe.consensus.codec.ReplicateDecoder;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 
 /** Runs the protocol between the members, whose result is the local log's commit index. */
@@ -41,7 +39,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     if (node == null
         || node.role() != Role.SEQUENCER
@@ -52,17 +50,17 @@ final class Agreement implements MessageHandler, AutoCloseable {
     }
     int slot = node.slot();
     switch (type) {
-      case StatusDecoder.TEMPLATE_ID -> {
+      case LOG_STATUS -> {
         context.clock().advanceTo(context.environment().getClock().getMonotonicNs());
         context.members().onStatus(slot, status.wrap(buffer, offset, length, VERSION));
       }
-      case ReplicateDecoder.TEMPLATE_ID -> replication.onEntry(slot, buffer, offset);
-      case RepairRequestDecoder.TEMPLATE_ID -> replication.onRepairRequest(slot, buffer, offset);
-      case RepairEndDecoder.TEMPLATE_ID -> replication.onRepairEnd(slot, buffer, offset);
-      case RecoveryRequestDecoder.TEMPLATE_ID ->
+      case LOG_REPLICATE -> replication.onEntry(slot, buffer, offset);
+      case LOG_REPAIR_REQUEST -> replication.onRepairRequest(slot, buffer, offset);
+      case LOG_REPAIR_END -> replication.onRepairEnd(slot, buffer, offset);
+      case LOG_RECOVERY_REQUEST ->
           recovery.onRequest(
               slot, new RecoveryRequestDecoder().wrap(buffer, offset, length, VERSION));
-      case RecoveryResponseDecoder.TEMPLATE_ID ->
+      case LOG_RECOVERY_RESPONSE ->
           recovery.onResponse(
               slot, new RecoveryResponseDecoder().wrap(buffer, offset, length, VERSION));
       default -> throw new IllegalStateException("message type " + type + " has no handler");

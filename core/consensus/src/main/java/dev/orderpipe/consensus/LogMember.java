@@ -11,6 +11,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import java.io.Closeable;
@@ -18,7 +19,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member of the replicated log. It handles the message types 40 to 79 and the node's bulk
+ * A member of the replicated log. It handles the messages of the other members and the node's bulk
  * requests. docs/replicated-log.md describes the protocol.
  */
 public final class LogMember
@@ -67,7 +68,7 @@ public final class LogMember
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     agreement.onMessage(sender, type, buffer, offset, length);
   }
 

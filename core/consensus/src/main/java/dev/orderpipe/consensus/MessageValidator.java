@@ -9,6 +9,7 @@ import dev.orderpipe.consensus.codec.ReplicateDecoder;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.transport.MessageType;
 
 /** Checks that a member's message can be decoded within its length. */
 final class MessageValidator {
@@ -16,16 +17,15 @@ final class MessageValidator {
 
   private final Entry entry = new Entry();
 
-  boolean isWellFormed(int type, Buffer buffer, int offset, int length) {
+  boolean isWellFormed(MessageType type, Buffer buffer, int offset, int length) {
     return switch (type) {
-      case StatusDecoder.TEMPLATE_ID ->
-          length == StatusDecoder.BLOCK_LENGTH && hasKnownPhase(buffer, offset);
-      case ReplicateDecoder.TEMPLATE_ID ->
+      case LOG_STATUS -> length == StatusDecoder.BLOCK_LENGTH && hasKnownPhase(buffer, offset);
+      case LOG_REPLICATE ->
           length >= PAYLOAD_OFFSET && length - PAYLOAD_OFFSET == getPayloadLength(buffer, offset);
-      case RepairRequestDecoder.TEMPLATE_ID -> length == RepairRequestDecoder.BLOCK_LENGTH;
-      case RepairEndDecoder.TEMPLATE_ID -> length == RepairEndDecoder.BLOCK_LENGTH;
-      case RecoveryRequestDecoder.TEMPLATE_ID -> length == RecoveryRequestDecoder.BLOCK_LENGTH;
-      case RecoveryResponseDecoder.TEMPLATE_ID -> length == RecoveryResponseDecoder.BLOCK_LENGTH;
+      case LOG_REPAIR_REQUEST -> length == RepairRequestDecoder.BLOCK_LENGTH;
+      case LOG_REPAIR_END -> length == RepairEndDecoder.BLOCK_LENGTH;
+      case LOG_RECOVERY_REQUEST -> length == RecoveryRequestDecoder.BLOCK_LENGTH;
+      case LOG_RECOVERY_RESPONSE -> length == RecoveryResponseDecoder.BLOCK_LENGTH;
       default -> false;
     };
   }

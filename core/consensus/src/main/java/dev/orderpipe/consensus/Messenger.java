@@ -10,6 +10,7 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 
@@ -27,7 +28,7 @@ final class Messenger {
   }
 
   void broadcastStatus(Buffer status) {
-    groupOutbox.append(StatusEncoder.TEMPLATE_ID, status, 0, StatusEncoder.BLOCK_LENGTH);
+    groupOutbox.append(MessageType.LOG_STATUS, status, 0, StatusEncoder.BLOCK_LENGTH);
   }
 
   void broadcastEntry(long view, Entry entry) {
@@ -40,7 +41,7 @@ final class Messenger {
 
   void sendRepairRequest(int slot, long view, long firstIndex, long lastIndex) {
     Outbox outbox = getOutbox(slot);
-    int offset = outbox.claim(RepairRequestEncoder.TEMPLATE_ID, RepairRequestEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.LOG_REPAIR_REQUEST, RepairRequestEncoder.BLOCK_LENGTH);
     repairRequest
         .wrap(outbox.getBuffer(), offset)
         .view(view)
@@ -50,7 +51,7 @@ final class Messenger {
 
   void sendRepairEnd(int slot, long view, long firstIndex, int entryCount) {
     Outbox outbox = getOutbox(slot);
-    int offset = outbox.claim(RepairEndEncoder.TEMPLATE_ID, RepairEndEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.LOG_REPAIR_END, RepairEndEncoder.BLOCK_LENGTH);
     repairEnd
         .wrap(outbox.getBuffer(), offset)
         .view(view)
@@ -60,14 +61,14 @@ final class Messenger {
 
   void broadcastRecoveryRequest(long nonce) {
     int offset =
-        groupOutbox.claim(RecoveryRequestEncoder.TEMPLATE_ID, RecoveryRequestEncoder.BLOCK_LENGTH);
+        groupOutbox.claim(MessageType.LOG_RECOVERY_REQUEST, RecoveryRequestEncoder.BLOCK_LENGTH);
     new RecoveryRequestEncoder().wrap(groupOutbox.getBuffer(), offset).nonce(nonce);
   }
 
   void sendRecoveryResponse(int slot, long nonce, long knownIncarnation) {
     Outbox outbox = getOutbox(slot);
     int offset =
-        outbox.claim(RecoveryResponseEncoder.TEMPLATE_ID, RecoveryResponseEncoder.BLOCK_LENGTH);
+        outbox.claim(MessageType.LOG_RECOVERY_RESPONSE, RecoveryResponseEncoder.BLOCK_LENGTH);
     new RecoveryResponseEncoder()
         .wrap(outbox.getBuffer(), offset)
         .nonce(nonce)
@@ -76,8 +77,7 @@ final class Messenger {
 
   private void encodeEntry(Outbox outbox, long view, Entry entry) {
     int offset =
-        outbox.claim(
-            ReplicateEncoder.TEMPLATE_ID, ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
+        outbox.claim(MessageType.LOG_REPLICATE, ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
     replicate.wrap(outbox.getBuffer(), offset).view(view);
     entry.copyTo(outbox.getBuffer(), offset + ReplicateEncoder.BLOCK_LENGTH);
   }

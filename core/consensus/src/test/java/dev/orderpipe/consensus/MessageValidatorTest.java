@@ -4,18 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.transport.MessageType;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class MessageValidatorTest {
   private final MessageValidator validator = new MessageValidator();
   private final Buffer message = new Buffer(256);
 
   @ParameterizedTest
-  @ValueSource(ints = {40, 41, 42, 43, 44, 45})
-  void acceptsOneLengthPerType(int type) {
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "LOG_.*")
+  void acceptsOneLengthPerType(MessageType type) {
     assertThat(findAcceptedLengths(type)).hasSize(1);
   }
 
@@ -23,10 +24,10 @@ class MessageValidatorTest {
   void rejectsUnknownPhase() {
     message.putByte(StatusDecoder.phaseEncodingOffset(), (byte) 200);
 
-    assertThat(findAcceptedLengths(StatusDecoder.TEMPLATE_ID)).isEmpty();
+    assertThat(findAcceptedLengths(MessageType.LOG_STATUS)).isEmpty();
   }
 
-  private IntStream findAcceptedLengths(int type) {
+  private IntStream findAcceptedLengths(MessageType type) {
     return IntStream.range(0, message.capacity())
         .filter(length -> validator.isWellFormed(type, message, 0, length));
   }

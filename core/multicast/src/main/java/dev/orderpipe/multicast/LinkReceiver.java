@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 
@@ -158,16 +159,16 @@ public final class LinkReceiver implements Agent, MessageHandler {
 
   /** Ignores everything but link messages from the sending group. */
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     if (node == null || node.role() != senderRole) {
       return;
     }
-    if (type == BatchDecoder.TEMPLATE_ID && length >= BatchDecoder.BLOCK_LENGTH) {
+    if (type == MessageType.BATCH && length >= BatchDecoder.BLOCK_LENGTH) {
       merger.onBatch(node.slot(), buffer, offset, length);
-    } else if (type == MarksDecoder.TEMPLATE_ID && length >= MarksDecoder.BLOCK_LENGTH) {
+    } else if (type == MessageType.MARKS && length >= MarksDecoder.BLOCK_LENGTH) {
       merger.onMarks(node.slot(), buffer, offset);
-    } else if (type == RepairEndDecoder.TEMPLATE_ID && length >= RepairEndDecoder.BLOCK_LENGTH) {
+    } else if (type == MessageType.REPAIR_END && length >= RepairEndDecoder.BLOCK_LENGTH) {
       repairEnd.wrap(
           buffer, offset, RepairEndDecoder.BLOCK_LENGTH, RepairEndDecoder.SCHEMA_VERSION);
       repairRequester.onRepairEnd(repairEnd.firstIndex(), merger.getMissingIndex());

@@ -5,12 +5,12 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.multicast.codec.BatchEncoder;
 import dev.orderpipe.multicast.codec.MarksEncoder;
-import dev.orderpipe.multicast.codec.MarksRequestDecoder;
 import dev.orderpipe.multicast.codec.NakDecoder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
@@ -94,7 +94,7 @@ public final class LinkSender implements Agent, MessageHandler {
       int offset,
       int length) {
     retain(index, inputDigest, stageDigest, digest, payload, offset, length);
-    outbox.append(BatchEncoder.TEMPLATE_ID, message, 0, BatchEncoder.BLOCK_LENGTH + length);
+    outbox.append(MessageType.BATCH, message, 0, BatchEncoder.BLOCK_LENGTH + length);
     outbox.markSkippable();
   }
 
@@ -147,14 +147,14 @@ public final class LinkSender implements Agent, MessageHandler {
 
   /** Ignores everything but requests from the receiving group. */
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     if (!isStarted || node == null || node.role() != receiverRole) {
       return;
     }
-    if (type == MarksRequestDecoder.TEMPLATE_ID) {
+    if (type == MessageType.MARKS_REQUEST) {
       heartbeatDeadlineNs = 0;
-    } else if (type == NakDecoder.TEMPLATE_ID && length >= NakDecoder.BLOCK_LENGTH) {
+    } else if (type == MessageType.NAK && length >= NakDecoder.BLOCK_LENGTH) {
       nak.wrap(buffer, offset, NakDecoder.BLOCK_LENGTH, NakDecoder.SCHEMA_VERSION);
       if (nak.epoch() == epoch) {
         retransmitter.answerNak(node, nak);
@@ -200,7 +200,7 @@ public final class LinkSender implements Agent, MessageHandler {
 
   private void sendMarks() {
     marks
-        .wrap(outbox.getBuffer(), outbox.claim(MarksEncoder.TEMPLATE_ID, MarksEncoder.BLOCK_LENGTH))
+        .wrap(outbox.getBuffer(), outbox.claim(MessageType.MARKS, MarksEncoder.BLOCK_LENGTH))
         .epoch(epoch)
         .oldestIndex(ring.getFirstIndex())
         .highestIndex(highestIndex)

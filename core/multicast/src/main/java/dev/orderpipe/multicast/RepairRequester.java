@@ -7,6 +7,7 @@ import dev.orderpipe.multicast.codec.MarksRequestEncoder;
 import dev.orderpipe.multicast.codec.NakEncoder;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,7 +84,7 @@ final class RepairRequester {
   void requestMarks() {
     transport
         .getGroupOutbox(senderRole)
-        .claim(MarksRequestEncoder.TEMPLATE_ID, MarksRequestEncoder.BLOCK_LENGTH);
+        .claim(MessageType.MARKS_REQUEST, MarksRequestEncoder.BLOCK_LENGTH);
   }
 
   void cancel() {
@@ -131,7 +132,7 @@ final class RepairRequester {
 
   private void sendNak() {
     Outbox outbox = transport.getOutbox(NodeId.of(senderRole, lastSlot));
-    nak.wrap(outbox.getBuffer(), outbox.claim(NakEncoder.TEMPLATE_ID, NakEncoder.BLOCK_LENGTH))
+    nak.wrap(outbox.getBuffer(), outbox.claim(MessageType.NAK, NakEncoder.BLOCK_LENGTH))
         .epoch(rings.getEpoch())
         .firstIndex(requestedIndex);
     for (int word = 0; word < NakEncoder.missingLength(); word++) {

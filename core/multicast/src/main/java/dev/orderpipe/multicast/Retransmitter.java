@@ -2,10 +2,10 @@ package dev.orderpipe.multicast;
 
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.multicast.codec.BatchEncoder;
 import dev.orderpipe.multicast.codec.NakDecoder;
 import dev.orderpipe.multicast.codec.RepairEndEncoder;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.Arrays;
@@ -41,7 +41,7 @@ final class Retransmitter {
     budget.refill(clock.getMonotonicNs());
     int batchCount = appendBatches(nak, budget, outbox);
     if (batchCount > 0) {
-      int offset = outbox.claim(RepairEndEncoder.TEMPLATE_ID, RepairEndEncoder.BLOCK_LENGTH);
+      int offset = outbox.claim(MessageType.REPAIR_END, RepairEndEncoder.BLOCK_LENGTH);
       repairEnd.wrap(outbox.getBuffer(), offset).firstIndex(nak.firstIndex());
       retransmittedBatches.addAndGet(batchCount);
     }
@@ -59,7 +59,7 @@ final class Retransmitter {
         throttledNaks.incrementAndGet();
         break;
       }
-      outbox.append(BatchEncoder.TEMPLATE_ID, ring.getBuffer(index), ring.getOffset(index), length);
+      outbox.append(MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), length);
       batchCount++;
     }
     return batchCount;

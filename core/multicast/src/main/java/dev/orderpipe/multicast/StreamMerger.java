@@ -5,6 +5,7 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.multicast.codec.BatchDecoder;
 import dev.orderpipe.multicast.codec.MarksDecoder;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.transport.MessageType;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -93,8 +94,8 @@ final class StreamMerger {
     return chain.getLastIndex() + 1;
   }
 
-  boolean isDuplicate(int type, Buffer buffer, int offset, int length) {
-    if (type != BatchDecoder.TEMPLATE_ID || length < BatchDecoder.BLOCK_LENGTH) {
+  boolean isDuplicate(MessageType type, Buffer buffer, int offset, int length) {
+    if (type != MessageType.BATCH || length < BatchDecoder.BLOCK_LENGTH) {
       return false;
     }
     batch.wrap(buffer, offset, length);

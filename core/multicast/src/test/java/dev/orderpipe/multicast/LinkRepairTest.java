@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.multicast.codec.NakEncoder;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.NetworkConditions;
@@ -172,7 +173,7 @@ class LinkRepairTest {
 
   private static void requestAllBatches(Transport transport) {
     Outbox outbox = transport.getOutbox(NodeId.of(Role.ORDER, 0));
-    int offset = outbox.claim(NakEncoder.TEMPLATE_ID, NakEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.NAK, NakEncoder.BLOCK_LENGTH);
     new NakEncoder()
         .wrap(outbox.getBuffer(), offset)
         .epoch(TestNode.EPOCH)

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -112,7 +113,8 @@ final class TestNode implements Agent {
     return Math.min(receiver.getNextDeadlineNs(), sender.getNextDeadlineNs());
   }
 
-  private void dispatchMessage(Sender source, int type, Buffer buffer, int offset, int length) {
+  private void dispatchMessage(
+      Sender source, MessageType type, Buffer buffer, int offset, int length) {
     receiver.onMessage(source, type, buffer, offset, length);
     sender.onMessage(source, type, buffer, offset, length);
   }

@@ -5,6 +5,7 @@ import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.StreamPosition;
@@ -55,7 +56,7 @@ final class LinkOutput implements StageOutput {
   }
 
   @Override
-  public void onMessage(Sender source, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender source, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = source.getNode();
     if (node != null && node.role() == downstream) {
       sender.setEjected(node.slot(), view.isEjected(node));

@@ -10,8 +10,8 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ClusterStateDecoder;
-import dev.orderpipe.protocol.control.CongestionDecoder;
 import dev.orderpipe.protocol.control.ReplicaState;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -84,14 +84,14 @@ public final class ReplicaService implements NodeService {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     boolean fromSequencer = node != null && node.role() == Role.SEQUENCER;
     if (fromSequencer
-        && type == ClusterStateDecoder.TEMPLATE_ID
+        && type == MessageType.CLUSTER_STATE
         && length >= ClusterStateDecoder.BLOCK_LENGTH) {
       onClusterState(buffer, offset);
-    } else if (fromSequencer && type == CongestionDecoder.TEMPLATE_ID) {
+    } else if (fromSequencer && type == MessageType.CONGESTION) {
       throttle.recordCongestion(context.environment().getClock().getMonotonicNs());
     }
     link.onMessage(sender, type, buffer, offset, length);

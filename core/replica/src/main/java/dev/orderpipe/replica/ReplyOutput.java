@@ -2,6 +2,7 @@ package dev.orderpipe.replica;
 
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.Responder;
@@ -40,7 +41,7 @@ final class ReplyOutput implements StageOutput {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     if (sender.getNode() == null) {
       responder.onMessage(sender, type, buffer, offset, length);
     }

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ReplicaReportEncoder;
 import dev.orderpipe.protocol.control.ReplicaState;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -119,7 +120,7 @@ final class Reporter {
 
   private void sendReport() {
     Outbox outbox = transport.getGroupOutbox(Role.SEQUENCER);
-    int offset = outbox.claim(ReplicaReportEncoder.TEMPLATE_ID, ReplicaReportEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.REPLICA_REPORT, ReplicaReportEncoder.BLOCK_LENGTH);
     report
         .wrap(outbox.getBuffer(), offset)
         .epoch(epoch)

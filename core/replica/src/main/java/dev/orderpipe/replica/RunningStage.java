@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -184,7 +185,7 @@ final class RunningStage implements Agent, MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     output.onMessage(sender, type, buffer, offset, length);
   }
 

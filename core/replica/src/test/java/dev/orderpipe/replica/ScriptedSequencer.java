@@ -17,6 +17,7 @@ import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CheckpointEncoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
@@ -161,9 +162,9 @@ final class ScriptedSequencer implements Agent, MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender source, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender source, MessageType type, Buffer buffer, int offset, int length) {
     sender.onMessage(source, type, buffer, offset, length);
-    if (type == ReplicaReportDecoder.TEMPLATE_ID) {
+    if (type == MessageType.REPLICA_REPORT) {
       Buffer copy = new Buffer(Arrays.copyOfRange(buffer.byteArray(), offset, offset + length));
       reports.put(source.getNode(), new ReplicaReportDecoder().wrap(copy, 0, length, 0));
     }
@@ -197,7 +198,7 @@ final class ScriptedSequencer implements Agent, MessageHandler {
 
   private void sendClusterState(Outbox outbox) {
     if (congested) {
-      outbox.claim(CongestionEncoder.TEMPLATE_ID, CongestionEncoder.BLOCK_LENGTH);
+      outbox.claim(MessageType.CONGESTION, CongestionEncoder.BLOCK_LENGTH);
     }
     Buffer message = new Buffer(ClusterStateEncoder.BLOCK_LENGTH);
     ClusterStateEncoder state =
@@ -221,7 +222,7 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     for (int i = 0; i < NodeId.COUNT; i++) {
       state.divergedNonces(i, divergedNonces[i]);
     }
-    outbox.append(ClusterStateEncoder.TEMPLATE_ID, message, 0, message.capacity());
+    outbox.append(MessageType.CLUSTER_STATE, message, 0, message.capacity());
   }
 
   private Stream<ReplicaReportDecoder> streamReports(Role stage) {

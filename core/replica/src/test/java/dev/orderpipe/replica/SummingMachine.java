@@ -5,6 +5,7 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.replica.stage.Responder;
 import dev.orderpipe.replica.stage.StateMachine;
@@ -123,7 +124,7 @@ final class SummingMachine implements StateMachine, Responder {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     throw new AssertionError("no client sends messages, but received type " + type);
   }
 

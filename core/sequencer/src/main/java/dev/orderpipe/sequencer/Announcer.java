@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.control.ClusterStateEncoder;
 import dev.orderpipe.protocol.control.CongestionEncoder;
 import dev.orderpipe.protocol.control.SequencerReportDecoder;
 import dev.orderpipe.protocol.control.SequencerReportEncoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.Objects;
 
@@ -63,7 +64,7 @@ final class Announcer {
       report.receivedCounts(node.index(), (int) transport.getReceivedCount(node));
       report.lostCounts(node.index(), (int) transport.getLostCount(node));
     }
-    sendToGroup(Role.SEQUENCER, SequencerReportEncoder.TEMPLATE_ID, reportMessage);
+    sendToGroup(Role.SEQUENCER, MessageType.SEQUENCER_REPORT, reportMessage);
     monitor.onSequencerReport(self, transport.getBootId(), ownReport);
   }
 
@@ -92,7 +93,7 @@ final class Announcer {
       clusterState.divergedNonces(node.index(), monitor.getDivergedNonce(node));
     }
     for (Role stage : Role.STAGES) {
-      sendToGroup(stage, ClusterStateEncoder.TEMPLATE_ID, stateMessage);
+      sendToGroup(stage, MessageType.CLUSTER_STATE, stateMessage);
     }
   }
 
@@ -115,14 +116,12 @@ final class Announcer {
     for (int i = NodeId.GROUP_SIZE; i < NodeId.COUNT; i++) {
       NodeId replica = NodeId.ALL.get(i);
       if (committed.getMembership().isEjected(replica)) {
-        transport
-            .getOutbox(replica)
-            .claim(CongestionEncoder.TEMPLATE_ID, CongestionEncoder.BLOCK_LENGTH);
+        transport.getOutbox(replica).claim(MessageType.CONGESTION, CongestionEncoder.BLOCK_LENGTH);
       }
     }
   }
 
-  private void sendToGroup(Role role, int type, Buffer message) {
+  private void sendToGroup(Role role, MessageType type, Buffer message) {
     transport.getGroupOutbox(role).append(type, message, 0, message.capacity());
   }
 }

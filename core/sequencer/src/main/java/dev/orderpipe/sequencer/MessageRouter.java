@@ -11,6 +11,7 @@ import dev.orderpipe.protocol.control.ReplicaReportDecoder;
 import dev.orderpipe.protocol.control.SequencerReportDecoder;
 import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.stream.RoundPacer;
@@ -35,28 +36,28 @@ final class MessageRouter implements MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     long bootId = sender.getBootId();
     if (node == null) {
       clients.onClientMessage(sender, type, buffer, offset, length);
       boolean isProbe =
-          type == SessionProbeDecoder.TEMPLATE_ID && length == SessionProbeDecoder.BLOCK_LENGTH;
+          type == MessageType.SESSION_PROBE && length == SessionProbeDecoder.BLOCK_LENGTH;
       if (isProbe && Sessions.isGateway(sender.getPrincipal())) {
         monitor.onGatewayProbe(
             sender.getPrincipal(), bootId, probe.wrap(buffer, offset, length, VERSION));
       }
     } else if (node.role() != Role.SEQUENCER) {
-      if (type == ReplicaReportDecoder.TEMPLATE_ID && length == ReplicaReportDecoder.BLOCK_LENGTH) {
+      if (type == MessageType.REPLICA_REPORT && length == ReplicaReportDecoder.BLOCK_LENGTH) {
         onReplicaReport(node, bootId, replicaReport.wrap(buffer, offset, length, VERSION));
       } else {
         link.onMessage(sender, type, buffer, offset, length);
       }
-    } else if (type == SequencerReportDecoder.TEMPLATE_ID
+    } else if (type == MessageType.SEQUENCER_REPORT
         && length == SequencerReportDecoder.BLOCK_LENGTH) {
       monitor.onSequencerReport(
           node, bootId, sequencerReport.wrap(buffer, offset, length, VERSION));
-    } else if (type == RelayedDecoder.TEMPLATE_ID && length >= RelayedDecoder.BLOCK_LENGTH) {
+    } else if (type == MessageType.RELAYED && length >= RelayedDecoder.BLOCK_LENGTH) {
       clients.onRelayedMessage(node, buffer, offset, length);
     }
   }

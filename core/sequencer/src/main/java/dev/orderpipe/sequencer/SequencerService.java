@@ -26,6 +26,7 @@ import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.RefillConfig;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.transport.LossProbes;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
@@ -135,7 +136,7 @@ public final class SequencerService implements NodeService, LogListener {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     router.onMessage(sender, type, buffer, offset, length);
   }
 

@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CheckpointDecoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -52,10 +53,10 @@ final class FakeChain implements Agent, MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     link.onMessage(sender, type, buffer, offset, length);
     ClusterStateDecoder cluster = new ClusterStateDecoder().wrap(buffer, offset, length, 0);
-    if (type == ClusterStateDecoder.TEMPLATE_ID && cluster.epoch() > epoch) {
+    if (type == MessageType.CLUSTER_STATE && cluster.epoch() > epoch) {
       epoch = cluster.epoch();
       state = ReplicaState.LIVE;
       appliedIndex = 0;
@@ -103,7 +104,7 @@ final class FakeChain implements Agent, MessageHandler {
     replica
         .transport()
         .getGroupOutbox(Role.SEQUENCER)
-        .append(ReplicaReportEncoder.TEMPLATE_ID, report, 0, report.capacity());
+        .append(MessageType.REPLICA_REPORT, report, 0, report.capacity());
     replica.transport().flush();
   }
 }

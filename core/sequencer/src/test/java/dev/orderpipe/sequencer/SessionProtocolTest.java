@@ -7,7 +7,7 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.control.RelayedEncoder;
-import dev.orderpipe.protocol.control.SessionStatusEncoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.FakeChain.Stamp;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -75,10 +75,10 @@ class SessionProtocolTest {
     Buffer message = new Buffer(RelayedEncoder.BLOCK_LENGTH);
     new RelayedEncoder()
         .wrap(message, 0)
-        .innerType((short) SessionStatusEncoder.TEMPLATE_ID)
+        .innerType(MessageType.SESSION_STATUS.getCode())
         .principal(Limits.MAX_GATEWAY_ID + 1);
 
-    transport.getOutbox(leader).append(RelayedEncoder.TEMPLATE_ID, message, 0, message.capacity());
+    transport.getOutbox(leader).append(MessageType.RELAYED, message, 0, message.capacity());
     transport.flush();
     gateway.sendRequests(0, 1);
 
@@ -137,7 +137,7 @@ class SessionProtocolTest {
         message.putShort(0, (short) gateway.sessionId);
       }
       gateway.target = random.nextBoolean() ? leader : leader.getPeer(0);
-      gateway.sendMessage(1 + i % 4, message);
+      gateway.sendMessage(MessageType.fromCode(1 + i % 4), message);
     }
 
     assertThat(cluster.getMember(leader).service().getStatus().appliedSequence())

@@ -11,6 +11,7 @@ import dev.orderpipe.protocol.control.SessionProbeEncoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -46,7 +47,7 @@ final class TestClient implements Agent, MessageHandler {
         .wrap(open, 0)
         .expectedSessionNumber(status.sessionNumber())
         .nonce(nonce);
-    sendMessage(OpenSessionEncoder.TEMPLATE_ID, open);
+    sendMessage(MessageType.OPEN_SESSION, open);
     assertThat(status.nonce()).as("nonce of the open session").isEqualTo(nonce);
     sessionId = status.sessionId();
     sessionNumber = status.sessionNumber();
@@ -55,7 +56,7 @@ final class TestClient implements Agent, MessageHandler {
   void sendProbe() {
     Buffer probe = new Buffer(SessionProbeEncoder.BLOCK_LENGTH);
     new SessionProbeEncoder().wrap(probe, 0).sessionId(sessionId).nonce(nonce).relay((byte) 1);
-    sendMessage(SessionProbeEncoder.TEMPLATE_ID, probe);
+    sendMessage(MessageType.SESSION_PROBE, probe);
   }
 
   /** Sends {@code count} records with empty bodies. */
@@ -67,18 +68,18 @@ final class TestClient implements Agent, MessageHandler {
         .sessionId(sessionId)
         .sessionNumber(sessionNumber)
         .firstRequestNumber(firstNumber);
-    sendMessage(RequestsEncoder.TEMPLATE_ID, requests);
+    sendMessage(MessageType.REQUESTS, requests);
   }
 
   /** Sends a message, and runs the simulation for longer than its processing takes. */
-  void sendMessage(int type, Buffer body) {
+  void sendMessage(MessageType type, Buffer body) {
     endpoint.transport().getOutbox(target).append(type, body, 0, body.capacity());
     endpoint.transport().flush();
     simulation.runFor(ROUND_TRIP_BOUND);
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     if (new SessionStatusDecoder().wrap(buffer, offset, length, 0).fromLeader() != 0) {
       statusMessage.putBytes(0, buffer, offset, length);
     }

@@ -1,25 +1,23 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.consensus.codec.RecoveryResponseDecoder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Sender;
 
 /** Routes messages to a sequencer or to its replicated log. The sequencer drives the log. */
 record SequencerWithLog(NodeService sequencer, MessageHandler log) implements NodeService {
-  private static final int FIRST_LOG_MESSAGE_TYPE = 40;
-  private static final int LAST_LOG_MESSAGE_TYPE = 79;
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
-    if (type == RecoveryResponseDecoder.TEMPLATE_ID && sender.hasNewerSlotTable()) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    if (type == MessageType.LOG_RECOVERY_RESPONSE && sender.hasNewerSlotTable()) {
       // A member without a proven disk may have forgotten a fence. Its handshake, which is
       // repeated, must not end before it has stored the slot tables of both peers.
       return;
     }
-    if (type >= FIRST_LOG_MESSAGE_TYPE && type <= LAST_LOG_MESSAGE_TYPE) {
+    if (type.getOrigin() == MessageType.Origin.LOG_MEMBER) {
       log.onMessage(sender, type, buffer, offset, length);
     } else {
       sequencer.onMessage(sender, type, buffer, offset, length);

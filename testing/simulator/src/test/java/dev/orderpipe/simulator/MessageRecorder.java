@@ -2,6 +2,7 @@ package dev.orderpipe.simulator;
 
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.FuzzInput;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
@@ -18,13 +19,13 @@ import java.util.function.Function;
 /** Records the messages between nodes. A second transport per receiver decodes its datagrams. */
 final class MessageRecorder implements SimulatedNetwork.Filter {
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-  record Message(NodeId source, NodeId target, int type, byte[] body) {}
+  record Message(NodeId source, NodeId target, MessageType type, byte[] body) {}
 
   private record Decoder(NodeId target, Transport transport) {}
 
   private final CapturedDatagram datagram = new CapturedDatagram();
   private final Map<String, Decoder> decodersByProcess = new HashMap<>();
-  private final Map<Integer, List<Message>> messagesByType = new TreeMap<>();
+  private final Map<MessageType, List<Message>> messagesByType = new TreeMap<>();
 
   void addTarget(String processName, NodeId target, Function<DatagramSocket, Transport> factory) {
     decodersByProcess.put(processName, new Decoder(target, factory.apply(datagram)));

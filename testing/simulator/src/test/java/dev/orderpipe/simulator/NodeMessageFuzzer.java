@@ -3,6 +3,7 @@ package dev.orderpipe.simulator;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.FuzzInput;
 import dev.orderpipe.simulatedio.SimulatedProcess;
@@ -116,14 +117,14 @@ public final class NodeMessageFuzzer {
   private Message alterMessage(Message original) {
     NodeId source = original.source();
     NodeId target = original.target();
-    int type = original.type();
+    MessageType type = original.type();
     byte[] body = original.body();
     switch (input.readChoice(forgesMessages ? 8 : 2)) {
       case 0 -> {}
       case 1 -> body = Arrays.copyOf(body, input.readChoice(body.length + 1));
       case 2 -> source = input.readElement(NodeId.ALL);
       case 3 -> target = input.readElement(NodeId.ALL);
-      case 4 -> type = 1 + input.readChoice(100);
+      case 4 -> type = input.readElement(List.of(MessageType.values()));
       default -> body = overwriteNumber(body);
     }
     return new Message(source, target, type, body);

@@ -14,7 +14,7 @@ import dev.orderpipe.protocol.control.CloseSessionDecoder;
 import dev.orderpipe.protocol.control.OpenSessionDecoder;
 import dev.orderpipe.protocol.control.RequestsDecoder;
 import dev.orderpipe.protocol.control.SessionProbeDecoder;
-import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.stream.Stamper;
@@ -99,14 +99,15 @@ public final class ClientEndpoint {
     }
   }
 
-  public void onClientMessage(Sender client, int type, Buffer buffer, int offset, int length) {
+  public void onClientMessage(
+      Sender client, MessageType type, Buffer buffer, int offset, int length) {
     route.set(client.getPrincipal(), client.getAddress(), null);
     if (!decodeMessage(type, buffer, offset, length)) {
       invalidCount.incrementAndGet();
     } else if (intake != null) {
       deliverMessage(intake, type, length);
     } else {
-      boolean isProbe = type == SessionProbeDecoder.TEMPLATE_ID;
+      boolean isProbe = type == MessageType.SESSION_PROBE;
       if (isProbe) {
         statusSender.sendStatus(route, getProbedSessionId(), null, /* gap= */ false);
       }
@@ -118,12 +119,12 @@ public final class ClientEndpoint {
 
   /** Handles a {@code Relayed} message. It is never forwarded again, so it cannot loop. */
   public void onRelayedMessage(NodeId member, Buffer buffer, int offset, int length) {
-    int type = relay.decodeHeader(member, buffer, offset, route);
+    MessageType type = relay.decodeHeader(member, buffer, offset, route);
     int innerOffset = offset + Relay.HEADER_BYTES;
     int innerLength = length - Relay.HEADER_BYTES;
-    if (!Principals.isValid(route.getPrincipal())) {
+    if (type == null || !Principals.isValid(route.getPrincipal())) {
       invalidCount.incrementAndGet();
-    } else if (type == SessionStatusDecoder.TEMPLATE_ID) {
+    } else if (type == MessageType.SESSION_STATUS) {
       route.set(route.getPrincipal(), route.getAddress(), null);
       relay.sendToClient(route, type, buffer, innerOffset, innerLength);
     } else if (intake != null && decodeMessage(type, buffer, innerOffset, innerLength)) {
@@ -132,21 +133,21 @@ public final class ClientEndpoint {
   }
 
   /** Wraps the decoder of {@code type}, and returns whether the client may send this message. */
-  private boolean decodeMessage(int type, Buffer buffer, int offset, int length) {
+  private boolean decodeMessage(MessageType type, Buffer buffer, int offset, int length) {
     return switch (type) {
-      case SessionProbeDecoder.TEMPLATE_ID -> {
+      case SESSION_PROBE -> {
         probe.wrap(buffer, offset, SessionProbeDecoder.BLOCK_LENGTH, VERSION);
         yield length == SessionProbeDecoder.BLOCK_LENGTH;
       }
-      case OpenSessionDecoder.TEMPLATE_ID -> {
+      case OPEN_SESSION -> {
         open.wrap(buffer, offset, OpenSessionDecoder.BLOCK_LENGTH, VERSION);
         yield length == OpenSessionDecoder.BLOCK_LENGTH && open.nonce() != 0;
       }
-      case CloseSessionDecoder.TEMPLATE_ID -> {
+      case CLOSE_SESSION -> {
         close.wrap(buffer, offset, CloseSessionDecoder.BLOCK_LENGTH, VERSION);
         yield length == CloseSessionDecoder.BLOCK_LENGTH && isOwnSession(close.sessionId());
       }
-      case RequestsDecoder.TEMPLATE_ID -> {
+      case REQUESTS -> {
         requests.wrap(buffer, offset, RequestsDecoder.BLOCK_LENGTH, VERSION);
         yield length >= RequestsDecoder.BLOCK_LENGTH
             && length <= relay.getMaxMessageLength()
@@ -156,14 +157,11 @@ public final class ClientEndpoint {
     };
   }
 
-  private void deliverMessage(SessionIntake intake, int type, int length) {
+  private void deliverMessage(SessionIntake intake, MessageType type, int length) {
     switch (type) {
-      case SessionProbeDecoder.TEMPLATE_ID ->
-          intake.onProbe(route, getProbedSessionId(), probe.nonce());
-      case OpenSessionDecoder.TEMPLATE_ID ->
-          intake.onOpenSession(route, open.expectedSessionNumber(), open.nonce());
-      case CloseSessionDecoder.TEMPLATE_ID ->
-          intake.onCloseSession(close.sessionId(), close.sessionNumber());
+      case SESSION_PROBE -> intake.onProbe(route, getProbedSessionId(), probe.nonce());
+      case OPEN_SESSION -> intake.onOpenSession(route, open.expectedSessionNumber(), open.nonce());
+      case CLOSE_SESSION -> intake.onCloseSession(close.sessionId(), close.sessionNumber());
       default ->
           countResult(intake.onRequests(route, requests, length - RequestsDecoder.BLOCK_LENGTH));
     }
@@ -180,7 +178,7 @@ public final class ClientEndpoint {
     }
   }
 
-  private void forwardToLeader(int type, Buffer buffer, int offset, int length) {
+  private void forwardToLeader(MessageType type, Buffer buffer, int offset, int length) {
     int leaderSlot = log.getLeaderSlot();
     if (leaderSlot != ReplicatedLog.NO_LEADER && leaderSlot != self.slot()) {
       relay.sendToMember(

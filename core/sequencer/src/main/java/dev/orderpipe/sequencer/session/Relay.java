@@ -5,8 +5,10 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.control.RelayedDecoder;
 import dev.orderpipe.protocol.control.RelayedEncoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /** Carries messages between the leader and a client that reaches it only through a follower. */
 final class Relay {
@@ -25,7 +27,7 @@ final class Relay {
   }
 
   /** Sends a message to the client, through the route's relay if it has one. */
-  void sendToClient(ClientRoute route, int type, Buffer body, int offset, int length) {
+  void sendToClient(ClientRoute route, MessageType type, Buffer body, int offset, int length) {
     NodeId relay = route.getRelay();
     if (relay == null) {
       transport
@@ -38,11 +40,11 @@ final class Relay {
 
   /** Sends a message from or for the client of {@code route} to another sequencer. */
   void sendToMember(
-      NodeId member, ClientRoute route, int type, Buffer body, int offset, int length) {
+      NodeId member, ClientRoute route, MessageType type, Buffer body, int offset, int length) {
     Outbox outbox = transport.getOutbox(member);
     encoder
-        .wrap(outbox.getBuffer(), outbox.claim(RelayedEncoder.TEMPLATE_ID, HEADER_BYTES + length))
-        .innerType((short) type)
+        .wrap(outbox.getBuffer(), outbox.claim(MessageType.RELAYED, HEADER_BYTES + length))
+        .innerType(type.getCode())
         .principal(route.getPrincipal())
         .putAddress(Addresses.encode(route.getAddress()), 0, Addresses.LENGTH)
         .port(route.getAddress().getPort());
@@ -50,10 +52,10 @@ final class Relay {
   }
 
   /** Decodes the header that {@code member} sent into {@code route}, and returns the inner type. */
-  int decodeHeader(NodeId member, Buffer buffer, int offset, ClientRoute route) {
+  @Nullable MessageType decodeHeader(NodeId member, Buffer buffer, int offset, ClientRoute route) {
     decoder.wrap(buffer, offset, HEADER_BYTES, RelayedDecoder.SCHEMA_VERSION);
     int addressOffset = offset + RelayedDecoder.addressEncodingOffset();
     route.set(decoder.principal(), Addresses.decode(buffer, addressOffset, decoder.port()), member);
-    return decoder.innerType();
+    return MessageType.fromCode(decoder.innerType());
   }
 }

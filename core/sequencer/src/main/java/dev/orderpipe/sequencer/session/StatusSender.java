@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.SessionStatusEncoder;
+import dev.orderpipe.protocol.transport.MessageType;
 import org.jspecify.annotations.Nullable;
 
 /** Sends {@code SessionStatus}. It shows committed sessions only, which no view change can undo. */
@@ -58,7 +59,7 @@ final class StatusSender {
     } else {
       status.nextRequestNumber(0).requestLimit(0);
     }
-    relay.sendToClient(route, SessionStatusEncoder.TEMPLATE_ID, message, 0, message.capacity());
+    relay.sendToClient(route, MessageType.SESSION_STATUS, message, 0, message.capacity());
   }
 
   private void encodePartition() {

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.control.RepliesEncoder;
 import dev.orderpipe.protocol.control.ReplyNakDecoder;
 import dev.orderpipe.protocol.reply.ReplyRunQueue;
 import dev.orderpipe.protocol.reply.ReplyRuns;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
@@ -115,8 +116,8 @@ final class ReplySender implements Responder {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
-    if (type != ReplyNakDecoder.TEMPLATE_ID || length != ReplyNakDecoder.BLOCK_LENGTH) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    if (type != MessageType.REPLY_NAK || length != ReplyNakDecoder.BLOCK_LENGTH) {
       return;
     }
     nak.wrap(buffer, offset, length, ReplyNakDecoder.SCHEMA_VERSION);
@@ -214,8 +215,7 @@ final class ReplySender implements Responder {
   private void sendMessage(ClientSession session, Buffer runs, int offset, int length) {
     Outbox outbox =
         transport.getClientOutbox(Sessions.getPrincipal(session.id()), session.address());
-    int headerOffset =
-        outbox.claim(RepliesEncoder.TEMPLATE_ID, RepliesEncoder.BLOCK_LENGTH + length);
+    int headerOffset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
     header
         .wrap(outbox.getBuffer(), headerOffset)
         .sessionId(session.id())

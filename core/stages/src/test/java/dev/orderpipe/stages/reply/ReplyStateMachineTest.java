@@ -18,6 +18,7 @@ import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.reply.ReplyRunReader;
 import dev.orderpipe.protocol.reply.ReplyRuns;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -183,9 +184,7 @@ class ReplyStateMachineTest {
         .sessionId(GATEWAY)
         .sessionNumber(SESSION_NUMBER)
         .firstRequestNumber(firstRequestNumber);
-    sender
-        .getOutbox(NODE)
-        .append(ReplyNakEncoder.TEMPLATE_ID, body, 0, ReplyNakEncoder.BLOCK_LENGTH);
+    sender.getOutbox(NODE).append(MessageType.REPLY_NAK, body, 0, ReplyNakEncoder.BLOCK_LENGTH);
     deliverMessages(sender, node, stage.responder());
     return receiveReplies();
   }

@@ -1,7 +1,6 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.transport.codec.BlockSummaryEncoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import dev.orderpipe.protocol.transport.codec.FragmentEncoder;
@@ -60,7 +59,7 @@ final class BlockSplitter implements DatagramBuilder.Sink {
       summary.putBytes(summaryFrame.limit(), block, frame.limit(), headerLength);
       length = summaryFrame.limit() + headerLength;
     }
-    datagrams.append(BlockSummaryEncoder.TEMPLATE_ID, summary, 0, length);
+    datagrams.append(MessageType.BLOCK_SUMMARY, summary, 0, length);
   }
 
   private void appendFragments(Buffer block, int start, int end) {
@@ -68,8 +67,7 @@ final class BlockSplitter implements DatagramBuilder.Sink {
     int offset = 0;
     while (offset < totalLength) {
       // The claim starts the next datagram unless the current one has space for a byte.
-      int bodyOffset =
-          datagrams.claim(FragmentEncoder.TEMPLATE_ID, FragmentEncoder.BLOCK_LENGTH + 1);
+      int bodyOffset = datagrams.claim(MessageType.FRAGMENT, FragmentEncoder.BLOCK_LENGTH + 1);
       int length = 1 + datagrams.extendMessage(totalLength - offset - 1);
       fragment.wrap(datagrams.getBuffer(), bodyOffset).totalLength(totalLength).startOffset(offset);
       datagrams.getBuffer().putBytes(fragment.limit(), codec.getCompressedBuffer(), offset, length);

@@ -39,13 +39,13 @@ final class DatagramBuilder implements Outbox {
   }
 
   @Override
-  public int claim(int type, int length) {
+  public int claim(MessageType type, int length) {
     if (length > getRemainingLength()) {
       finishDatagram(true);
       Invariants.check(
           length <= getRemainingLength(), "a message fits a datagram", length, buffer.capacity());
     }
-    frame.wrap(buffer, position).messageType((short) type).bodyLength(length);
+    frame.wrap(buffer, position).messageType(type.getCode()).bodyLength(length);
     bodyOffset = position + FrameEncoder.BLOCK_LENGTH;
     position = bodyOffset + length;
     return bodyOffset;

@@ -11,5 +11,5 @@ public interface DuplicateFilter {
   int HEADER_BYTES = 40;
 
   /** The bytes are not authenticated, so this method must not change any state. */
-  boolean isDuplicate(int type, Buffer buffer, int offset, int length);
+  boolean isDuplicate(MessageType type, Buffer buffer, int offset, int length);
 }

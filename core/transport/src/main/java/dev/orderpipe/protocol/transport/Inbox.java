@@ -6,9 +6,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.transport.codec.BlockSummaryDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
-import dev.orderpipe.protocol.transport.codec.FragmentDecoder;
 import dev.orderpipe.protocol.transport.codec.FrameDecoder;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -99,9 +97,10 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private boolean areDuplicates(int position, int limit) {
     while (position < limit) {
       position = readFrame(buffer, position, limit);
+      MessageType type = MessageType.fromCode(frame.messageType());
       if (position > limit
-          || !duplicateFilter.isDuplicate(
-              frame.messageType(), buffer, frame.limit(), frame.bodyLength())) {
+          || type == null
+          || !duplicateFilter.isDuplicate(type, buffer, frame.limit(), frame.bodyLength())) {
         return false;
       }
     }
@@ -118,17 +117,17 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private void deliverMessages(Buffer messages, int position, int limit) {
     while (position < limit && messages.getByte(position) != DatagramBuilder.PADDING_TYPE) {
       position = readFrame(messages, position, limit);
+      MessageType type = MessageType.fromCode(frame.messageType());
       if (position > limit) {
         rejections.record(Rejection.MALFORMED, sourceAddress);
-      } else if (getNode() == null && !isClientMessageType(frame.messageType())) {
+      } else if (type == null || !type.permitsSender(this)) {
         rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
-      } else if (frame.messageType() == FragmentDecoder.TEMPLATE_ID && messages.equals(buffer)) {
+      } else if (type == MessageType.FRAGMENT && messages.equals(buffer)) {
         acceptFragment(frame.limit(), frame.bodyLength());
-      } else if (frame.messageType() == BlockSummaryDecoder.TEMPLATE_ID
-          && messages.equals(buffer)) {
+      } else if (type == MessageType.BLOCK_SUMMARY && messages.equals(buffer)) {
         acceptSummary(frame.limit(), frame.bodyLength());
       } else {
-        handler.onMessage(this, frame.messageType(), messages, frame.limit(), frame.bodyLength());
+        handler.onMessage(this, type, messages, frame.limit(), frame.bodyLength());
       }
     }
   }
@@ -153,11 +152,6 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       rejections.record(Rejection.MALFORMED, sourceAddress);
     }
     deliverMessages(assembler.getBlock(), 0, blockLength);
-  }
-
-  /** Types 1 to 9 are reserved for session requests, and 80 to 84 for status requests. */
-  private static boolean isClientMessageType(int type) {
-    return (type >= 1 && type <= 9) || (type >= 80 && type <= 84);
   }
 
   @Override

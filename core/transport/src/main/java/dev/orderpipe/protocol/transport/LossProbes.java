@@ -24,15 +24,15 @@ public final class LossProbes implements MessageHandler {
   /** Sends one probe, which {@code node} answers with {@code datagramCount}, at most 255. */
   public void requestProbes(NodeId node, int datagramCount) {
     Outbox outbox = transport.getOutbox(node);
-    int offset = outbox.claim(LossProbeEncoder.TEMPLATE_ID, LossProbeEncoder.BLOCK_LENGTH);
+    int offset = outbox.claim(MessageType.LOSS_PROBE, LossProbeEncoder.BLOCK_LENGTH);
     encoder.wrap(outbox.getBuffer(), offset).answerCount((short) datagramCount);
     outbox.flush();
   }
 
   /** Ignores everything but probes from nodes. */
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
-    if (type == LossProbeDecoder.TEMPLATE_ID
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    if (type == MessageType.LOSS_PROBE
         && length == LossProbeDecoder.BLOCK_LENGTH
         && sender.getNode() != null) {
       decoder.wrap(buffer, offset, length, LossProbeDecoder.SCHEMA_VERSION);

@@ -5,5 +5,5 @@ import dev.orderpipe.protocol.Buffer;
 /** Consumes authenticated messages. */
 public interface MessageHandler {
   /** {@code sender} and {@code buffer} are reused, so they are valid only during the call. */
-  void onMessage(Sender sender, int type, Buffer buffer, int offset, int length);
+  void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length);
 }

@@ -11,7 +11,7 @@ public interface Outbox {
    *
    * @param length at most {@link Transport#getMaxMessageLength}
    */
-  int claim(int type, int length);
+  int claim(MessageType type, int length);
 
   /** Shortens the body of the last claimed message to {@code length}. */
   void truncate(int length);
@@ -29,7 +29,7 @@ public interface Outbox {
   Buffer getBuffer();
 
   /** Appends a message whose body is already encoded. */
-  default void append(int type, Buffer body, int offset, int length) {
+  default void append(MessageType type, Buffer body, int offset, int length) {
     getBuffer().putBytes(claim(type, length), body, offset, length);
   }
 }

@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.SlotChannel;
@@ -60,8 +61,7 @@ final class PartitionQuery implements MessageHandler {
     for (NodeConfig node : nodes) {
       if (!getAnswer(node.id()).isComplete()) {
         Outbox outbox = transport.getOutbox(node.id());
-        int offset =
-            outbox.claim(StatusRequestEncoder.TEMPLATE_ID, StatusRequestEncoder.BLOCK_LENGTH);
+        int offset = outbox.claim(MessageType.STATUS_REQUEST, StatusRequestEncoder.BLOCK_LENGTH);
         new StatusRequestEncoder()
             .wrap(outbox.getBuffer(), offset)
             .nonce(nonce)
@@ -102,9 +102,9 @@ final class PartitionQuery implements MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     Answer answer = getAnswer(Objects.requireNonNull(sender.getNode()));
-    if (type == StatusResponseDecoder.TEMPLATE_ID) {
+    if (type == MessageType.STATUS_RESPONSE) {
       StatusResponseDecoder response = new StatusResponseDecoder();
       response.wrap(buffer, offset, response.sbeBlockLength(), response.sbeSchemaVersion());
       if (response.nonce() == nonce) {
@@ -112,7 +112,7 @@ final class PartitionQuery implements MessageHandler {
         answer.report =
             new NodeReport(response.pid(), StatusCodec.decodeStatus(response), answer.metrics);
       }
-    } else if (type == MetricDecoder.TEMPLATE_ID) {
+    } else if (type == MessageType.METRIC) {
       MetricDecoder metric = new MetricDecoder();
       metric.wrap(buffer, offset, metric.sbeBlockLength(), metric.sbeSchemaVersion());
       if (metric.nonce() == nonce) {

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
@@ -34,11 +35,10 @@ public final class StatusResponder implements MessageHandler {
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
-    if (type != StatusRequestDecoder.TEMPLATE_ID) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    if (type != MessageType.STATUS_REQUEST) {
       service.onMessage(sender, type, buffer, offset, length);
-    } else if (sender.getPrincipal() == Principals.OPERATOR
-        && length == StatusRequestDecoder.BLOCK_LENGTH) {
+    } else if (length == StatusRequestDecoder.BLOCK_LENGTH) {
       request.wrap(buffer, offset, length, StatusRequestDecoder.SCHEMA_VERSION);
       sendReport(sender, request.nonce(), request.includeMetrics() != 0);
     }
@@ -59,11 +59,11 @@ public final class StatusResponder implements MessageHandler {
     response.wrap(body, 0).nonce(nonce).pid(pid).metricCount(values.size());
     StatusCodec.encodeStatus(service.getStatus(), response);
     Outbox outbox = transport.getClientOutbox(Principals.OPERATOR, operator.getAddress());
-    outbox.append(StatusResponseEncoder.TEMPLATE_ID, body, 0, response.encodedLength());
+    outbox.append(MessageType.STATUS_RESPONSE, body, 0, response.encodedLength());
     values.forEach(
         (name, value) -> {
           metric.wrap(body, 0).nonce(nonce).value(value).name(name);
-          outbox.append(MetricEncoder.TEMPLATE_ID, body, 0, metric.encodedLength());
+          outbox.append(MessageType.METRIC, body, 0, metric.encodedLength());
         });
   }
 }

@@ -12,11 +12,14 @@ import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionProbeEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.simulatedio.FuzzInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The fuzz target of everything that a node decodes from clients. An operator or a gateway with a
@@ -37,6 +40,11 @@ public final class DatagramFuzzer {
     Long.MAX_VALUE,
     Long.MIN_VALUE
   };
+
+  private static final List<MessageType> CLIENT_TYPES =
+      Stream.of(MessageType.values())
+          .filter(type -> type.getOrigin() == MessageType.Origin.CLIENT)
+          .toList();
 
   private final FuzzedCluster cluster = new FuzzedCluster();
   private final DatagramSocket socket = cluster.openSocket();
@@ -60,10 +68,10 @@ public final class DatagramFuzzer {
     while (input.hasRemaining()) {
       switch (input.readChoice(9)) {
         case 0 -> sendDatagram(readBytes(0));
-        case 1 -> sendMessage(input.readChoice(256));
-        case 2, 3, 4 -> sendMessage(SessionProbeEncoder.TEMPLATE_ID + input.readChoice(5));
+        case 1 -> sendMessage(input.readElement(List.of(MessageType.values())));
+        case 2, 3, 4 -> sendMessage(input.readElement(CLIENT_TYPES));
         case 5 -> sendSlotDatagram();
-        default -> sendMessage(RequestsEncoder.TEMPLATE_ID);
+        default -> sendMessage(MessageType.REQUESTS);
       }
       cluster.runFor(Duration.ofMillis(input.readChoice(4)));
     }
@@ -88,7 +96,7 @@ public final class DatagramFuzzer {
     socket.flush();
   }
 
-  private void sendMessage(int type) {
+  private void sendMessage(MessageType type) {
     int length = encodeMessage(type);
     if (input.readChoice(4) == 1) {
       body.putByte(input.readChoice(length + 1), (byte) input.readChoice(256));
@@ -100,11 +108,11 @@ public final class DatagramFuzzer {
   }
 
   /** Returns the length. Messages that would end the client's session are mostly made invalid. */
-  private int encodeMessage(int type) {
+  private int encodeMessage(MessageType type) {
     int id = (int) readNumberOr(client.getSessionId());
     long number = readNumberOr(client.getSessionNumber());
     return switch (type) {
-      case SessionProbeEncoder.TEMPLATE_ID ->
+      case SESSION_PROBE ->
           new SessionProbeEncoder()
               .wrap(body, 0)
               .sessionId(id)
@@ -113,20 +121,20 @@ public final class DatagramFuzzer {
               .lostCounts(input.readChoice(NodeId.COUNT), (int) readNumber())
               .relay((byte) readNumber())
               .limit();
-      case OpenSessionEncoder.TEMPLATE_ID ->
+      case OPEN_SESSION ->
           new OpenSessionEncoder()
               .wrap(body, 0)
               .expectedSessionNumber(number + readNumber())
               .nonce(readNumber())
               .limit();
-      case CloseSessionEncoder.TEMPLATE_ID ->
+      case CLOSE_SESSION ->
           new CloseSessionEncoder()
               .wrap(body, 0)
               .sessionId(id)
               .sessionNumber(number + readNumber())
               .limit();
-      case RequestsEncoder.TEMPLATE_ID -> encodeRequests(id, number);
-      case ReplyNakEncoder.TEMPLATE_ID ->
+      case REQUESTS -> encodeRequests(id, number);
+      case REPLY_NAK ->
           new ReplyNakEncoder()
               .wrap(body, 0)
               .sessionId(id)

@@ -6,12 +6,12 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.OpenSessionEncoder;
-import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import java.io.IOException;
@@ -37,7 +37,7 @@ final class RawClient implements MessageHandler {
     transport = cluster.openTransport(principal);
     Buffer open = new Buffer(OpenSessionEncoder.BLOCK_LENGTH);
     new OpenSessionEncoder().wrap(open, 0).nonce(NONCE);
-    sendToSequencersUntil(OpenSessionEncoder.TEMPLATE_ID, open, () -> sessionId != 0);
+    sendToSequencersUntil(MessageType.OPEN_SESSION, open, () -> sessionId != 0);
   }
 
   int getSessionId() {
@@ -48,7 +48,7 @@ final class RawClient implements MessageHandler {
     return sessionNumber;
   }
 
-  void sendMessage(NodeId target, int type, Buffer body, int length) {
+  void sendMessage(NodeId target, MessageType type, Buffer body, int length) {
     transport.getOutbox(target).append(type, body, 0, length);
     transport.flush();
   }
@@ -61,14 +61,14 @@ final class RawClient implements MessageHandler {
     new RequestsEncoder().wrap(requests, 0).sessionId(sessionId).sessionNumber(sessionNumber);
     BatchLayout.putRecordHeader(
         requests, offset, AccountQueryEncoder.TEMPLATE_ID, AccountQueryEncoder.BLOCK_LENGTH);
-    sendToSequencersUntil(RequestsEncoder.TEMPLATE_ID, requests, () -> replyingNodes.size() == 3);
+    sendToSequencersUntil(MessageType.REQUESTS, requests, () -> replyingNodes.size() == 3);
   }
 
   @Override
-  public void onMessage(Sender sender, int type, Buffer buffer, int offset, int length) {
-    if (type == RepliesDecoder.TEMPLATE_ID) {
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    if (type == MessageType.REPLIES) {
       replyingNodes.add(sender.getNode());
-    } else if (type == SessionStatusDecoder.TEMPLATE_ID) {
+    } else if (type == MessageType.SESSION_STATUS) {
       SessionStatusDecoder status = new SessionStatusDecoder().wrap(buffer, offset, length, 0);
       if (status.nonce() == NONCE && status.available() != 0) {
         sessionId = status.sessionId();
@@ -77,7 +77,7 @@ final class RawClient implements MessageHandler {
     }
   }
 
-  private void sendToSequencersUntil(int type, Buffer body, BooleanSupplier isAnswered) {
+  private void sendToSequencersUntil(MessageType type, Buffer body, BooleanSupplier isAnswered) {
     for (int attempt = 0; !isAnswered.getAsBoolean(); attempt++) {
       assertTrue(attempt < MAX_ATTEMPTS, "no answer to message type " + type);
       NodeId.ALL.stream()

@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.TestEndpoint.Message;
-import dev.orderpipe.protocol.transport.codec.FragmentEncoder;
 import dev.orderpipe.simulatedio.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CompressionTest {
   private static final NodeId SENDER = NodeId.of(Role.ORDER, 0);
-  private static final int TYPE = 30;
+  private static final MessageType TYPE = MessageType.BATCH;
 
   private final Simulation simulation = new Simulation(1);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -87,7 +86,7 @@ class CompressionTest {
   @ParameterizedTest
   @ValueSource(strings = {"ab", "\1\0\0\0too long", "\3\0\0\0\0\1\0", "\2\0\0\0\20x"})
   void rejectsMalformedFragment(String body) {
-    appendText(sender.transport.getGroupOutbox(Role.RISK), FragmentEncoder.TEMPLATE_ID, body);
+    appendText(sender.transport.getGroupOutbox(Role.RISK), MessageType.FRAGMENT, body);
 
     assertThat(receiver.receive(sender.flushDatagrams())).isEmpty();
     assertThat(receiver.getRejectionCount(Rejection.MALFORMED)).isOne();

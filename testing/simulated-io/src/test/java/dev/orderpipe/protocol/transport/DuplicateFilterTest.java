@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DuplicateFilterTest {
   private static final NodeId TARGET = NodeId.of(Role.RISK, 0);
-  private static final Message BATCH = new Message("order-1", 30, "b".repeat(600));
-  private static final Message MARKS = new Message("order-1", 31, "marks");
+  private static final Message BATCH = new Message("order-1", MessageType.BATCH, "b".repeat(600));
+  private static final Message MARKS = new Message("order-1", MessageType.MARKS, "marks");
 
   private final Simulation simulation = new Simulation(1);
   private final TestEndpoint sender = new TestEndpoint(simulation, NodeId.of(Role.ORDER, 0));

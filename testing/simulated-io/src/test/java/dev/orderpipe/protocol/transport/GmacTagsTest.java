@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GmacTagsTest {
   private static final NodeId TARGET = NodeId.of(Role.RISK, 0);
-  private static final Message BATCH = new Message("order-1", 30, "b".repeat(1100));
+  private static final Message BATCH = new Message("order-1", MessageType.BATCH, "b".repeat(1100));
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

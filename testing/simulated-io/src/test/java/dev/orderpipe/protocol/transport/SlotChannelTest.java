@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotChannelTest {
-  private static final int TYPE = 1;
+  private static final MessageType TYPE = MessageType.LOSS_PROBE;
   private static final NodeId ORDER = NodeId.of(Role.ORDER, 0);
   private static final NodeId RISK = NodeId.of(Role.RISK, 0);
   private static final SlotTable TABLE =
@@ -71,7 +71,7 @@ class SlotChannelTest {
     channel.adoptTable(TABLE);
     order.transport.getSlotChannel().adoptTable(TABLE);
 
-    risk.receive(gateway.createDatagram(RISK, TYPE));
+    risk.receive(gateway.createDatagram(RISK, MessageType.SESSION_PROBE));
     assertThat(risk.flushDatagrams()).isEmpty();
 
     for (TestEndpoint node : List.of(risk, order)) {
@@ -92,7 +92,7 @@ class SlotChannelTest {
     gateway.transport.getSlotChannel().adoptTable(TABLE);
     risk.transport.deriveGatewayKeys(/* gatewayCount= */ 1);
 
-    assertThat(risk.receive(gateway.createDatagram(RISK, TYPE))).hasSize(1);
+    assertThat(risk.receive(gateway.createDatagram(RISK, MessageType.SESSION_PROBE))).hasSize(1);
     assertThat(risk.flushDatagrams()).isEmpty();
   }
 

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** A transport whose datagrams a test moves by hand. */
 final class TestEndpoint {
-  record Message(String sender, int type, String body) {}
+  record Message(String sender, MessageType type, String body) {}
 
   static final Key NODE_KEY = Key.generate(new SplittableRandom(1));
   static final TransportSettings SETTINGS =
@@ -60,11 +60,11 @@ final class TestEndpoint {
     return new InetSocketAddress(InetAddress.getLoopbackAddress(), 9000 + index);
   }
 
-  static void appendText(Outbox outbox, int type, String body) {
+  static void appendText(Outbox outbox, MessageType type, String body) {
     outbox.append(type, new Buffer(body.getBytes(US_ASCII)), 0, body.length());
   }
 
-  byte[] createDatagram(NodeId target, int type) {
+  byte[] createDatagram(NodeId target, MessageType type) {
     appendText(transport.getOutbox(target), type, "body");
     return flushDatagrams().getLast();
   }

@@ -18,13 +18,13 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TransportRejectionTest {
   private static final NodeId TARGET = NodeId.of(Role.SEQUENCER, 0);
   private static final NodeId PEER = NodeId.of(Role.SEQUENCER, 1);
   private static final Key GATEWAY_KEY = NODE_KEY.deriveClientKey(7);
-  private static final int CLIENT_TYPE = 4;
+  private static final MessageType CLIENT_TYPE = MessageType.REQUESTS;
 
   private final Simulation simulation = new Simulation(1);
   private final TestEndpoint node = new TestEndpoint(simulation, TARGET);
@@ -84,9 +84,30 @@ class TransportRejectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 21, 30, 79, 85, 255})
-  void rejectsNodeMessageTypeFromClient(int type) {
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"SESSION_PROBE", "OPEN_SESSION", "CLOSE_SESSION", "REQUESTS", "REPLY_NAK"})
+  void rejectsEveryOtherMessageTypeFromGateway(MessageType type) {
     assertThat(node.receive(gateway.createDatagram(TARGET, type))).isEmpty();
+    assertThat(node.getRejectionCount(Rejection.FORBIDDEN_TYPE)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REQUESTS", "STATUS_REQUEST", "REPLIES", "CLUSTER_STATE", "LOG_STATUS"})
+  void rejectsMessageTypeOfAnotherRole(MessageType type) {
+    TestEndpoint risk = new TestEndpoint(simulation, NodeId.of(Role.RISK, 0));
+
+    assertThat(node.receive(risk.createDatagram(TARGET, type))).isEmpty();
+    assertThat(node.getRejectionCount(Rejection.FORBIDDEN_TYPE)).isOne();
+  }
+
+  @Test
+  void rejectsUnknownMessageType() {
+    byte[] signed = replaceFrames(datagram, new byte[] {(byte) 255, 0, 0});
+    new Authenticator(GATEWAY_KEY, "datagram")
+        .sign(signed, 0, signed.length - Authenticator.TAG_BYTES);
+
+    assertThat(node.receive(signed)).isEmpty();
     assertThat(node.getRejectionCount(Rejection.FORBIDDEN_TYPE)).isOne();
   }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransportTest {
   private static final NodeId ORDER = NodeId.of(Role.ORDER, 0);
   private static final NodeId RISK = NodeId.of(Role.RISK, 1);
-  private static final int TYPE = 30;
+  private static final MessageType TYPE = MessageType.BATCH;
 
   private final Simulation simulation = new Simulation(1);
   private final TestEndpoint order = new TestEndpoint(simulation, ORDER);
@@ -43,10 +43,11 @@ class TransportTest {
     Outbox outbox = order.transport.getOutbox(RISK);
     appendText(outbox, TYPE, "first and more");
     outbox.truncate(5);
-    appendText(outbox, TYPE + 1, "second");
+    appendText(outbox, MessageType.MARKS, "second");
     assertThat(risk.receive(order.flushDatagrams()))
         .containsExactly(
-            new Message("order-1", TYPE, "first"), new Message("order-1", TYPE + 1, "second"));
+            new Message("order-1", TYPE, "first"),
+            new Message("order-1", MessageType.MARKS, "second"));
   }
 
   @Test

@@ -34,3 +34,23 @@ A follower must join the log within the heartbeat timeout, and with large pre-to
 
 The guess that a shorter timeout shortens the failover was wrong. In one traced election with a 200 ms
 timeout the ballot took 0.15 s, log replication between the archives 1.2 s, and the follower's replay 0.6 s.
+
+## Emulated servers at an MTU of 1,500
+
+`benchmarks/run-aeron-lan`, offered 400,000 requests/s. Single runs of 5 to 8 s on one 32-core VM.
+
+| Cores per server | Sessions | Options | Decided/s | p50, p99 (ms) |
+|--:|--:|---|--:|--:|
+| 4 | 20 | `--idle spin` (two runs) | 139,000; 114,000 | |
+| 4 | 20 | `--idle yield --driver-threading DEDICATED` | 123,000 | |
+| 4 | 20 | `--idle spin --tick-us 200 --ingress-window 512k` | 84,000 | |
+| 4 | 20 | `--idle spin --driver-threading SHARED_NETWORK --archive-threading INVOKER` | 157,000 | |
+| 8 | 20 | `--idle spin`, without and with a dedicated driver | 100,000; 157,000 | |
+| 4 | 1 | `--idle spin`; `--idle backoff` | 226,000; 253,000 | |
+| 4 | 1 | `--idle yield --driver-threading DEDICATED` | 400,000 | 2.3, 19.5 |
+| 8 | 1 | `--idle spin --driver-threading DEDICATED` | 400,000 | 1.5, 8.6 |
+
+The first guess, too few datagrams per send call, was wrong: `aeron.network.publication.max.messages.per.send=64`
+was set in all runs with 20 sessions but the first, and changed nothing. The number of sessions is what matters.
+Probably the leader's one sender thread emits a nearly empty datagram per session for each full one of the log;
+that was not traced. The comparison therefore gives the peer its best case, the last two rows: all 20 gateways share one session.

@@ -108,7 +108,7 @@ public final class Member implements Callable<Integer> {
             .leaderArchiveControlChannel(udpChannel + "|term-length=64k|mtu=1408")
             .replicationChannel(ephemeralChannel)
             .archiveContext(createArchiveClientContext())
-            .maxConcurrentSessions(2 * PeerSessions.COUNT)
+            .maxConcurrentSessions(2 * options.sessionCount)
             .fileSyncLevel(options.syncLevel)
             .idleStrategySupplier(() -> idleStrategy)
             .errorHandler(Throwable::printStackTrace));

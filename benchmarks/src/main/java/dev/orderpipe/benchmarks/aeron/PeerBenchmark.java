@@ -60,7 +60,7 @@ public final class PeerBenchmark implements Callable<Integer> {
         options.load.formatKeyValues(),
         options.datagramBytes,
         report.formatKeyValues(),
-        load.getLeaderChangeCount());
+        load.getLeaderChangeCount(options.sessionCount));
     return 0;
   }
 }

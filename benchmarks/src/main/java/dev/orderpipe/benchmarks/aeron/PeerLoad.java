@@ -1,6 +1,7 @@
 package dev.orderpipe.benchmarks.aeron;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.workload.generator.ArrivalSchedule;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
@@ -34,7 +35,7 @@ final class PeerLoad implements EgressListener {
     this.plan = plan;
     schedule = plan.createSchedule();
     history = plan.createHistory();
-    Range gateways = new Range(1, PeerSessions.COUNT);
+    Range gateways = new Range(1, ClusterConfig.DEFAULT_GATEWAY_COUNT);
     Range accounts = new Range(1, RiskService.ACCOUNT_COUNT);
     request = new GeneratedRequest(new Workload(plan.seed(), plan.traffic(), gateways, accounts));
   }
@@ -59,8 +60,8 @@ final class PeerLoad implements EgressListener {
     sending.join();
   }
 
-  long getLeaderChangeCount() {
-    return Math.ceilDiv(leaderEventCount, PeerSessions.COUNT);
+  long getLeaderChangeCount(int sessionCount) {
+    return Math.ceilDiv(leaderEventCount, sessionCount);
   }
 
   @Override

@@ -112,6 +112,13 @@ final class PeerOptions {
       description = "A shell command that is given a server's number and a member's command line.")
   @Nullable String memberLauncher;
 
+  @Option(
+      names = "--sessions",
+      paramLabel = "N",
+      defaultValue = "20",
+      description = "The cluster sessions that the gateways share. Fewer send fewer datagrams.")
+  int sessionCount;
+
   Endpoints getEndpoints() {
     return new Endpoints(hosts, basePort);
   }

@@ -10,18 +10,18 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.AgentInvoker;
 import org.jspecify.annotations.Nullable;
 
-/** One cluster session per gateway. Each has its own egress port; they share one publication. */
+/** The gateways' cluster sessions. Each has its own egress port; they share one publication. */
 final class PeerSessions {
-  static final int COUNT = 20;
   private static final int MAX_EGRESS_POLLS = 32;
   private static final long CONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
-  private final AeronCluster[] sessions = new AeronCluster[COUNT];
+  private final AeronCluster[] sessions;
   private final BufferClaim claim = new BufferClaim();
   private final @Nullable AgentInvoker driver;
   private final Aeron aeron;
 
   PeerSessions(String aeronDirectory, PeerOptions options, EgressListener listener) {
+    sessions = new AeronCluster[options.sessionCount];
     driver = EmbeddedDriver.launchDriver(aeronDirectory, options);
     aeron =
         Aeron.connect(
@@ -32,7 +32,7 @@ final class PeerSessions {
                 .errorHandler(Throwable::printStackTrace));
     Endpoints endpoints = options.getEndpoints();
     String channel = endpoints.getChannel(Endpoints.LOAD_INDEX);
-    for (int index = 0; index < COUNT; index++) {
+    for (int index = 0; index < sessions.length; index++) {
       sessions[index] =
           AeronCluster.connect(
               new AeronCluster.Context()
@@ -65,7 +65,8 @@ final class PeerSessions {
 
   /** Returns false under back pressure. */
   boolean trySend(long number, GeneratedRequest request) {
-    if (sessions[request.getGatewayId() - 1].tryClaim(Messages.REQUEST_LENGTH, claim) < 0) {
+    if (sessions[request.getGatewayId() % sessions.length].tryClaim(Messages.REQUEST_LENGTH, claim)
+        < 0) {
       return false;
     }
     MutableDirectBuffer message = claim.buffer();

@@ -23,15 +23,19 @@ import java.util.function.Predicate;
 /** A cluster directory on free ports that a test operates through the command line. */
 final class ClusterFixture {
   /** For the nodes, the supervisor and the moved slots. */
-  private static final int PORT_COUNT = 2 * NodeId.COUNT + 1;
+  static final int PORT_COUNT = 2 * NodeId.COUNT + 1;
 
   private final List<CommandProcess> processes = new ArrayList<>();
   private final Path workDirectory;
   private final ClusterDirectory directory;
 
   ClusterFixture(Path workDirectory) {
+    this(workDirectory, new ClusterDirectory(workDirectory.resolve("test cluster (100%)")));
+  }
+
+  ClusterFixture(Path workDirectory, ClusterDirectory directory) {
     this.workDirectory = workDirectory;
-    directory = new ClusterDirectory(workDirectory.resolve("test cluster (100%)"));
+    this.directory = directory;
   }
 
   void initializeCluster(String... options) throws Exception {

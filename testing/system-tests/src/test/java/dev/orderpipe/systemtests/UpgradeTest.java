@@ -1,0 +1,139 @@
+package dev.orderpipe.systemtests;
+
+import static dev.orderpipe.systemtests.CsvRows.getValues;
+import static dev.orderpipe.systemtests.CsvRows.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.PortReservations;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens the cluster directories that {@code record-release} recorded from released commits. */
+class UpgradeTest {
+  private static final Pattern RECORDED_PORT = Pattern.compile("\\b156(\\d\\d)\\b");
+
+  private final Map<String, CSVRecord> openOrders = new LinkedHashMap<>();
+  private final List<List<String>> expectedAuditRows = new ArrayList<>();
+  @TempDir private Path directory;
+  private ClusterFixture fixture;
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "4346c72")
+  void keepsEverythingThatAReleaseStored(String release) throws Exception {
+    unpackRelease(release);
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    retryRequests("A");
+    openOrders.clear(); // Day 1 was closed.
+    retryRequests("B");
+    retryRequests("C");
+    BigDecimal openQuantity =
+        openOrders.values().stream()
+            .filter(order -> order.get("account").equals("5"))
+            .map(order -> new BigDecimal(order.get("quantity")))
+            .reduce(BigDecimal::add)
+            .orElseThrow();
+    assertExposureOfAccount5(openQuantity.multiply(new BigDecimal("10.5")));
+
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    cancelOpenOrders();
+    assertExposureOfAccount5(BigDecimal.ZERO);
+    assertThat(submitOrder(3, 1)).contains("kill_switch");
+    assertThat(submitOrder(5, 13)).contains("quantity_limit");
+    assertThat(submitOrder(5, 12)).contains("accepted");
+
+    fixture.runCommand("down").assertExitCode(0);
+    Path audit = directory.resolve("audit.csv");
+    fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);
+    expectedAuditRows.removeAll(
+        readRows(audit).stream().map(row -> getValues(row, "id", "reason", "sequence")).toList());
+    assertThat(expectedAuditRows).as("decisions without an audit row").isEmpty();
+  }
+
+  private void unpackRelease(String release) throws Exception {
+    Path archive = Path.of(getClass().getResource("/releases/" + release + ".tar.gz").toURI());
+    ProcessBuilder tar = new ProcessBuilder("tar", "-xzf", archive.toString());
+    assertThat(tar.directory(directory.toFile()).start().waitFor()).isZero();
+    ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+    fixture = new ClusterFixture(directory, cluster);
+    int basePort = PortReservations.reservePorts(ClusterFixture.PORT_COUNT);
+    Files.writeString(
+        cluster.getConfigFile(),
+        RECORDED_PORT
+            .matcher(Files.readString(cluster.getConfigFile()))
+            .replaceAll(port -> String.valueOf(basePort + Integer.parseInt(port.group(1)))));
+    cluster.getKeyFiles().generateKeys(4);
+  }
+
+  private void retryRequests(String prefix) throws Exception {
+    Path requestFile = directory.resolve("requests-" + prefix + ".csv");
+    List<CSVRecord> requests = readRows(requestFile);
+    List<CSVRecord> recorded = readRows(directory.resolve("results-" + prefix + ".csv"));
+    List<CSVRecord> results = replayFile(requestFile);
+    assertThat(results).hasSameSizeAs(requests).hasSameSizeAs(recorded);
+    for (int index = 0; index < requests.size(); index++) {
+      CSVRecord request = requests.get(index);
+      CSVRecord result = results.get(index);
+      if (!recorded.get(index).get("sequence").isEmpty()) {
+        assertThat(getValues(result, "row", "outcome", "reason", "sequence"))
+            .isEqualTo(getValues(recorded.get(index), "row", "outcome", "reason", "sequence"));
+        assertThat(result.get("duplicate")).isEqualTo("true");
+      }
+      expectedAuditRows.add(
+          List.of(request.get("id"), result.get("reason"), result.get("sequence")));
+      if (result.get("outcome").equals("accepted")) {
+        openOrders.remove(request.get("order_id"));
+        if (request.get("type").equals("order")) {
+          openOrders.put(request.get("id"), request);
+        }
+      }
+    }
+  }
+
+  private void cancelOpenOrders() throws Exception {
+    List<String> lines = new ArrayList<>(List.of("time_us,gateway,type,account,id,order_id"));
+    openOrders.forEach(
+        (id, order) -> lines.add("0,1,cancel,%s,X%s,%s".formatted(order.get("account"), id, id)));
+    assertThat(replayFile(Files.write(directory.resolve("cancels.csv"), lines)))
+        .hasSizeGreaterThan(100)
+        .allMatch(result -> result.get("outcome").equals("accepted"));
+  }
+
+  private List<CSVRecord> replayFile(Path requests) throws Exception {
+    Path results = directory.resolve("results.csv");
+    fixture.runCommand("replay", requests.toString(), "--output=" + results).assertExitCode(0);
+    return readRows(results);
+  }
+
+  private void assertExposureOfAccount5(BigDecimal expected) throws Exception {
+    JsonNode account = fixture.readJson("account", "5", "--json");
+    assertThat(account.get("balance").asText()).isEqualTo("6000.0000");
+    assertThat(new BigDecimal(account.get("exposure").asText())).isEqualByComparingTo(expected);
+  }
+
+  private String submitOrder(int account, int quantity) throws Exception {
+    String options =
+        "order --account=%d --quantity=%d --id=N%<d --symbol=X --side=buy --price=1"
+            .formatted(account, quantity);
+    return fixture.runCommand("submit", options.split(" ")).output();
+  }
+}

@@ -14,6 +14,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Partition {{ $labels.partition }} refuses requests
+      - alert: OrderpipePartitionStateUnknown
+        expr: orderpipe_partition_state{state="unknown"} == 1 or orderpipe_monitor_data_age_seconds > 30
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: The monitor has no current answers from a majority, so the nodes are down or it is cut off
+      - alert: OrderpipeAllOrdersRejected
+        expr: orderpipe_partition_state{state=~"halted|order_limit"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Partition {{ $labels.partition }} rejects all new orders ({{ $labels.state }})
       - alert: OrderpipeNodeNotActive
         expr: orderpipe_node_state{state="active"} == 0
         for: 1m

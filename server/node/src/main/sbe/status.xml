@@ -35,6 +35,10 @@
     <field name="view" id="7" type="int64"/>
     <field name="epoch" id="8" type="int32"/>
     <field name="appliedSequence" id="9" type="int64"/>
+    <field name="tradingDay" id="17" type="int32"/>
+    <field name="tradingDate" id="18" type="int32" description="Days since 1970; 0 if unknown"/>
+    <field name="lowDisk" id="19" type="int8"/>
+    <field name="stalled" id="20" type="int8"/>
     <group name="digests" id="10">
       <field name="sequence" id="11" type="int64"/>
       <field name="digest" id="12" type="int64"/>
@@ -44,6 +48,8 @@
       <data name="cause" id="15" type="Utf8"/>
     </group>
     <data name="detail" id="16" type="Utf8"/>
+    <data name="cause" id="21" type="Utf8"/>
+    <data name="warning" id="22" type="Utf8"/>
   </sbe:message>
   <sbe:message name="Metric" id="86">
     <field name="nonce" id="1" type="int64"/>

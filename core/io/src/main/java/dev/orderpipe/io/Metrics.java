@@ -1,5 +1,6 @@
 package dev.orderpipe.io;
 
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,18 @@ public final class Metrics {
   /** Returns the value called {@code name}, initially 0. Callers keep it in a field. */
   public AtomicLong register(String name) {
     return values.computeIfAbsent(name, _ -> new AtomicLong());
+  }
+
+  /** Returns the values of those {@code names} that are registered. */
+  public SortedMap<String, Long> getValues(List<String> names) {
+    SortedMap<String, Long> result = new TreeMap<>();
+    for (String name : names) {
+      AtomicLong value = values.get(name);
+      if (value != null) {
+        result.put(name, value.get());
+      }
+    }
+    return result;
   }
 
   public SortedMap<String, Long> getValues() {

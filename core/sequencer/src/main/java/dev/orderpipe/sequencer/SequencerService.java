@@ -50,6 +50,7 @@ public final class SequencerService implements NodeService, LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(SequencerService.class);
 
   private final SequencerState committed = new SequencerState();
+  private final StallDetector stallDetector = new StallDetector();
   private final NodeId self;
   private final SequencerSettings settings;
   private final Environment environment;
@@ -147,6 +148,7 @@ public final class SequencerService implements NodeService, LogListener {
     boolean caughtUp = commits.isCaughtUp();
     if (nowNs >= heartbeat.getNextTickNs()) {
       heartbeat.runTick(caughtUp, nowNs);
+      stallDetector.recordProgress(log, monitor, nowNs);
       if (leader != null) {
         leader.reviewCluster();
       }
@@ -224,6 +226,7 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public NodeStatus getStatus() {
-    return new StatusReporter(log, committed, commits, emitter, heartbeat).createStatus();
+    return new StatusReporter(log, committed, commits, emitter, heartbeat, monitor, stallDetector)
+        .createStatus();
   }
 }

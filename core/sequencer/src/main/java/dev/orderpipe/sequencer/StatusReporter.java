@@ -1,13 +1,18 @@
 package dev.orderpipe.sequencer;
 
 import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.state.Membership;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.sequencer.stream.Emitter;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
 
 /** Builds a sequencer's answer to a status request. */
 record StatusReporter(
@@ -15,7 +20,9 @@ record StatusReporter(
     SequencerState committed,
     CommitHandler commits,
     Emitter emitter,
-    Heartbeat heartbeat) {
+    Heartbeat heartbeat,
+    ClusterMonitor monitor,
+    StallDetector stallDetector) {
   NodeStatus createStatus() {
     return new NodeStatus(
         commits.isCaughtUp(),
@@ -26,7 +33,38 @@ record StatusReporter(
         committed.getLastSequence(),
         commits.getRecentDigests(),
         listEjections(),
-        describeActivity());
+        describeActivity(),
+        new NodeStatus.Assessment(
+            committed.getTradingDay().number(),
+            /* tradingDate= */ null,
+            monitor.hasLowDisk(),
+            stallDetector.isStalled(),
+            describeCause(),
+            /* warning= */ ""));
+  }
+
+  private String describeCause() {
+    StringJoiner cause = new StringJoiner("; ");
+    if (heartbeat.isAvailable() && stallDetector.isStalled()) {
+      cause.add(
+          monitor.getPipelineIndex() < log.getCommitIndex()
+              ? "the stages do not apply the log"
+              : "the sequencers cannot write or commit the log");
+    }
+
+    for (NodeCondition condition : EnumSet.complementOf(EnumSet.of(NodeCondition.LIVE))) {
+      String label = condition.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+      addNodes(cause, label, node -> monitor.getCondition(node) == condition);
+    }
+    return cause.toString();
+  }
+
+  private static void addNodes(StringJoiner cause, String label, Predicate<NodeId> filter) {
+    List<String> names = NodeId.ALL.stream().filter(filter).map(NodeId::toString).toList();
+    if (!names.isEmpty()) {
+      cause.add(
+          label + ": " + (names.size() == NodeId.COUNT ? "all nodes" : String.join(", ", names)));
+    }
   }
 
   private List<NodeStatus.Ejection> listEjections() {

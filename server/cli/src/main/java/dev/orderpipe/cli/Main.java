@@ -25,6 +25,7 @@ import dev.orderpipe.cli.traffic.BenchMergeCommand;
 import dev.orderpipe.cli.traffic.DemoCommand;
 import dev.orderpipe.cli.traffic.ReplayCommand;
 import dev.orderpipe.cli.traffic.SubmitCommand;
+import dev.orderpipe.io.system.PrivateFiles;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Option;
 /** The entry point of the {@code orderpipe} command. */
 @Command(
     name = "orderpipe",
+    versionProvider = VersionProvider.class,
     description = "Runs and operates a replicated order pipeline.",
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nRun 'orderpipe COMMAND --help' for the options of a command.")
@@ -72,9 +74,16 @@ public final class Main {
       description = "Show this help.")
   boolean helpRequested;
 
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Print the version.")
+  boolean versionRequested;
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    PrivateFiles.restrictCreationMask();
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

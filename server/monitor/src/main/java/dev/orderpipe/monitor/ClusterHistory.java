@@ -2,6 +2,7 @@ package dev.orderpipe.monitor;
 
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.node.status.ServiceState;
 import dev.orderpipe.protocol.NodeId;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,7 +16,14 @@ final class ClusterHistory {
   record Event(long timeMs, String text) {}
 
   /** What the status page shows. The newest event is first. */
-  record ClusterView(long timeMs, List<PartitionView> partitions, List<Event> events) {}
+  record ClusterView(
+      long timeMs,
+      ServiceState state,
+      String summary,
+      String tradingDay,
+      List<String> warnings,
+      List<PartitionView> partitions,
+      List<Event> events) {}
 
   private static final int MAX_EVENT_COUNT = 100;
 
@@ -33,25 +41,33 @@ final class ClusterHistory {
       int end = start + NodeId.COUNT;
       partitions.add(
           PartitionView.of(
-              baseline.subList(start, end), status.nodes().subList(start, end), interval));
+              status.partitions().get(partitions.size()),
+              baseline.subList(start, end),
+              status.nodes().subList(start, end),
+              interval));
     }
     previousPartitions.forEach(
         before -> comparePartition(before, partitions.get(before.partition())));
     previousNodes = status.nodes();
     previousPartitions = partitions;
-    return new ClusterView(now.toEpochMilli(), partitions, List.copyOf(events));
+    return new ClusterView(
+        now.toEpochMilli(),
+        status.getState(),
+        status.describeState(),
+        status.describeTradingDays(),
+        status.listWarnings(),
+        partitions,
+        List.copyOf(events));
   }
 
   private void comparePartition(PartitionView before, PartitionView after) {
-    for (int index = 0; index < NodeId.COUNT; index++) {
-      compareNode(before.nodes().get(index), after.nodes().get(index));
+    if (before.state() != ServiceState.UNKNOWN && after.state() != ServiceState.UNKNOWN) {
+      for (int index = 0; index < NodeId.COUNT; index++) {
+        compareNode(before.nodes().get(index), after.nodes().get(index));
+      }
     }
-    if (before.available() != after.available()) {
-      addEvent(
-          "partition "
-              + after.partition()
-              + (after.available() ? " accepts" : " refuses")
-              + " requests");
+    if (before.state() != after.state()) {
+      addEvent("partition " + after.partition() + " " + after.description());
     }
   }
 

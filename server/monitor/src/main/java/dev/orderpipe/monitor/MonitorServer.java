@@ -2,6 +2,7 @@ package dev.orderpipe.monitor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.orderpipe.node.status.ClusterStatus;
@@ -10,30 +11,39 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the latest poll over HTTP. No request causes any traffic to the nodes. */
 public final class MonitorServer implements AutoCloseable {
   private static final int NO_BODY = -1;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never modified.
-  private record Resource(String mediaType, byte[] body) {}
+  private record Resource(String mediaType, String body) {}
 
-  private final Map<String, Resource> resourcesByPath = new ConcurrentHashMap<>();
+  private record Poll(Instant time, ObjectNode view, String metrics) {}
+
+  private final Map<String, Resource> pageFilesByPath =
+      Map.of(
+          "/", readPageFile("index.html", "text/html"),
+          "/page.css", readPageFile("page.css", "text/css"),
+          "/page.js", readPageFile("page.js", "text/javascript"),
+          "/chart.js", readPageFile("chart.js", "text/javascript"));
   private final ObjectMapper json =
       new ObjectMapper().enable(SerializationFeature.WRITE_ENUMS_USING_TO_STRING);
   private final ClusterHistory history = new ClusterHistory();
   private final HttpServer server;
+  private final InstantSource clock;
+  private volatile Poll latestPoll;
 
-  public MonitorServer(InetSocketAddress address, ClusterStatus status, Instant time)
+  public MonitorServer(
+      InetSocketAddress address, InstantSource clock, ClusterStatus status, Instant time)
       throws IOException {
-    resourcesByPath.put("/", readPageFile("index.html", "text/html"));
-    resourcesByPath.put("/page.css", readPageFile("page.css", "text/css"));
-    resourcesByPath.put("/page.js", readPageFile("page.js", "text/javascript"));
-    publishStatus(status, time);
+    this.clock = clock;
+    latestPoll = createPoll(status, time);
     server = HttpServer.create(address, 0, "/", this::handleRequest);
     server.setExecutor(Thread::startVirtualThread);
     server.start();
@@ -43,14 +53,29 @@ public final class MonitorServer implements AutoCloseable {
     return server.getAddress().getPort();
   }
 
-  public void publishStatus(ClusterStatus status, Instant time) throws IOException {
+  public void publishStatus(ClusterStatus status, Instant time) {
+    latestPoll = createPoll(status, time);
+  }
+
+  private Poll createPoll(ClusterStatus status, Instant time) {
     ClusterHistory.ClusterView view = history.addStatus(status, time);
-    String metrics = PrometheusText.formatMetrics(status, view.partitions());
-    resourcesByPath.put(
-        "/status.json", new Resource("application/json", json.writeValueAsBytes(view)));
-    resourcesByPath.put(
-        "/metrics",
-        new Resource("text/plain; version=0.0.4", metrics.getBytes(StandardCharsets.UTF_8)));
+    return new Poll(
+        time, json.valueToTree(view), PrometheusText.formatMetrics(status, view.partitions()));
+  }
+
+  /** The age is computed for each request, so it keeps growing if the polling thread is stuck. */
+  private @Nullable Resource findResource(String path) {
+    Poll poll = latestPoll;
+    Duration age = Duration.between(poll.time(), clock.instant());
+    return switch (path) {
+      case "/status.json" ->
+          new Resource(
+              "application/json",
+              json.createObjectNode().put("ageMs", age.toMillis()).setAll(poll.view()).toString());
+      case "/metrics" ->
+          new Resource("text/plain; version=0.0.4", poll.metrics() + PrometheusText.formatAge(age));
+      default -> pageFilesByPath.get(path);
+    };
   }
 
   @Override
@@ -60,7 +85,7 @@ public final class MonitorServer implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Resource resource = resourcesByPath.get(exchange.getRequestURI().getPath());
+      Resource resource = findResource(exchange.getRequestURI().getPath());
       if (resource == null) {
         exchange.sendResponseHeaders(HttpURLConnection.HTTP_NOT_FOUND, NO_BODY);
       } else if (!exchange.getRequestMethod().equals("GET")) {
@@ -70,15 +95,18 @@ public final class MonitorServer implements AutoCloseable {
         exchange.getResponseHeaders().set("Content-Type", resource.mediaType() + "; charset=utf-8");
         exchange.getResponseHeaders().set("Cache-Control", "no-store");
         exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'");
-        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, resource.body().length);
-        exchange.getResponseBody().write(resource.body());
+        byte[] body = resource.body().getBytes(StandardCharsets.UTF_8);
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
+        exchange.getResponseBody().write(body);
       }
     }
   }
 
   private static Resource readPageFile(String name, String mediaType) throws IOException {
     try (InputStream input = MonitorServer.class.getResourceAsStream("/status-page/" + name)) {
-      return new Resource(mediaType, Objects.requireNonNull(input).readAllBytes());
+      return new Resource(
+          mediaType,
+          new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8));
     }
   }
 }

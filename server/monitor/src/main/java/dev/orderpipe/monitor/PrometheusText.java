@@ -3,6 +3,9 @@ package dev.orderpipe.monitor;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.node.status.PartitionStatus;
+import dev.orderpipe.node.status.ServiceState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,15 +24,32 @@ final class PrometheusText {
 
   static String formatMetrics(ClusterStatus status, List<PartitionView> partitions) {
     PrometheusText text = new PrometheusText();
-    for (PartitionView view : partitions) {
-      text.addFlag(
-          "partition_available", "partition=\"" + view.partition() + "\"", view.available());
-    }
+    status.partitions().forEach(text::addPartition);
     for (NodeSummary node : status.nodes()) {
       text.addNode(
           node, partitions.get(node.node().partition()).nodes().get(node.node().id().index()));
     }
     return String.join("", text.families.values());
+  }
+
+  /** Returns the gauge that tells how long ago the other values were polled. */
+  static String formatAge(Duration age) {
+    String name = PREFIX + "monitor_data_age_seconds";
+    return "# TYPE " + name + " gauge\n" + name + " " + age.toMillis() / 1000.0 + "\n";
+  }
+
+  /** Omits the values that the monitor does not know. */
+  private void addPartition(PartitionStatus partition) {
+    String labels = "partition=\"" + partition.partition() + "\"";
+    for (ServiceState state : ServiceState.values()) {
+      addFlag("partition_state", labels + ",state=\"" + state + "\"", state == partition.state());
+    }
+    if (partition.state() != ServiceState.UNKNOWN) {
+      addFlag("partition_available", labels, partition.state().isAvailable());
+    }
+    if (partition.tradingDay() != 0) {
+      addSample("partition_trading_day", labels, partition.tradingDay());
+    }
   }
 
   private void addNode(NodeSummary node, NodeView view) {

@@ -2,6 +2,8 @@ package dev.orderpipe.monitor;
 
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,16 +12,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition's reply replicas counted between two polls.
  *
- * @param rate answers per second
+ * @param rate answers per second, including those to retries
+ * @param acceptedRate new decisions per second that accept a request
  * @param p99Micros the bound of the histogram bucket that holds the p99 from the sequencer's stamp
  *     to the reply; 0 without traffic, and null if it exceeds every bound
  */
-record ReplyTraffic(long rate, @Nullable Long p99Micros) {
+record ReplyTraffic(long rate, long acceptedRate, long rejectedRate, @Nullable Long p99Micros) {
   private static final String LATENCY = "replica_send_latency_microseconds";
   private static final Pattern BUCKET = Pattern.compile(LATENCY + "_bucket\\{le=\"([0-9]+)\"}");
 
@@ -44,7 +48,11 @@ record ReplyTraffic(long rate, @Nullable Long p99Micros) {
       }
     }
     long divisorMs = Math.max(1, replicaCount * interval.toMillis());
-    return new ReplyTraffic(countAnswers(increases) * 1000 / divisorMs, findP99Micros(increases));
+    return new ReplyTraffic(
+        countAnswers(increases) * 1000 / divisorMs,
+        countDecisions(increases, Outcome.ACCEPTED) * 1000 / divisorMs,
+        countDecisions(increases, Outcome.REJECTED) * 1000 / divisorMs,
+        findP99Micros(increases));
   }
 
   private static boolean isActiveReplyReplica(NodeSummary node) {
@@ -55,6 +63,15 @@ record ReplyTraffic(long rate, @Nullable Long p99Micros) {
     return increases.entrySet().stream()
         .filter(entry -> entry.getKey().matches("reply_(decisions|duplicates)_total.*"))
         .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  private static long countDecisions(Map<String, Long> increases, Outcome outcome) {
+    return Stream.of(Reason.values())
+        .filter(reason -> reason.outcome() == outcome)
+        .mapToLong(
+            reason ->
+                increases.getOrDefault("reply_decisions_total{reason=\"" + reason + "\"}", 0L))
         .sum();
   }
 

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ class MonitorServerTest {
     server =
         new MonitorServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            InstantSource.fixed(Instant.ofEpochSecond(15)),
             createStatus(0),
             Instant.ofEpochSecond(10));
     server.publishStatus(createStatus(3000), Instant.ofEpochSecond(12));
@@ -73,9 +75,30 @@ class MonitorServerTest {
   void derivesTrafficAndEventsFromConsecutivePolls() throws Exception {
     JsonNode view = new ObjectMapper().readTree(sendRequest("GET", "status.json").body());
 
-    assertThat(view.at("/partitions/0/traffic")).hasToString("{\"rate\":1500,\"p99Micros\":800}");
+    assertThat(view.at("/partitions/0/traffic"))
+        .hasToString(
+            "{\"rate\":1500,\"acceptedRate\":1000,\"rejectedRate\":500,\"p99Micros\":800}");
     assertThat(view.get("events").findValuesAsText("text"))
         .containsExactly("the digest of p1-risk-2 differs from its group's", "p1-order-1 is down");
+  }
+
+  @Test
+  void reportsTheAgeOfItsData() throws Exception {
+    assertThat(sendRequest("GET", "metrics").body())
+        .contains("orderpipe_monitor_data_age_seconds 3.0");
+    assertThat(sendRequest("GET", "status.json").body()).contains("\"ageMs\":3000");
+  }
+
+  @Test
+  void claimsNoOutageWhenItReachesNoNode() throws Exception {
+    server.publishStatus(ClusterStatus.combineReports(NODES, Map.of()), Instant.ofEpochSecond(14));
+
+    assertThat(sendRequest("GET", "metrics").body())
+        .contains("orderpipe_partition_state{partition=\"0\",state=\"unknown\"} 1")
+        .doesNotContain("orderpipe_partition_available");
+    assertThat(sendRequest("GET", "status.json").body())
+        .contains("The cluster is in an unknown state (no node answers")
+        .doesNotContain("refuses", "does not accept", "p0-risk-1 is down");
   }
 
   @Test
@@ -89,8 +112,12 @@ class MonitorServerTest {
   void drawsTheUnhealthyPartitionInABrowser(@TempDir Path directory) throws Exception {
     assertThat(renderPage(directory))
         .contains(
-            "Accepting requests; 23 of 24 nodes active",
-            ">3,000<",
+            "The cluster accepts requests",
+            "23 of 24 nodes active",
+            "Data is 3 s old",
+            ">2,000<",
+            ">1,000<",
+            "within the 3 ms target",
             "≤ 0.8 ms",
             "Pipeline of partition 1",
             "<strong>p1-sequencer-1</strong><span>leader</span>",
@@ -118,7 +145,9 @@ class MonitorServerTest {
       Map<String, Long> metrics =
           Map.of(
               "reply_decisions_total{reason=\"ok\"}",
-              answerCount,
+              answerCount / 3 * 2,
+              "reply_decisions_total{reason=\"kill_switch\"}",
+              answerCount / 3,
               LATENCY + "_bucket{le=\"500\"}",
               answerCount / 2,
               LATENCY + "_bucket{le=\"800\"}",

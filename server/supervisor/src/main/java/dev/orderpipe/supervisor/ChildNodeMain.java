@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.io.system.PrivateFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.Failures;
@@ -28,6 +29,7 @@ public final class ChildNodeMain {
 
   public static void runNode(
       String[] arguments, Function<ClusterDirectory, NodeOpener> createOpener) throws Exception {
+    PrivateFiles.restrictCreationMask();
     try {
       Cluster cluster = Cluster.open(new ClusterDirectory(Path.of(arguments[1])));
       new NodeRunner(cluster, cluster.selectNode(arguments[2]))

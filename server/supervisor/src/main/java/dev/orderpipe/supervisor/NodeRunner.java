@@ -61,6 +61,7 @@ public final class NodeRunner {
               cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
         }
         cluster.syncConfiguration();
+        cluster.revokePublicAccess(node);
         environment.run(openNode(identity, environment, addArchive(storage.getDisks()), opener));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());

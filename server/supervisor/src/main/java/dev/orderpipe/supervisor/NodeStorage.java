@@ -1,6 +1,7 @@
 package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.PrivateFiles;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -9,7 +10,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 
 /** The locked directories of one node. */
 final class NodeStorage implements Closeable {
@@ -62,8 +62,8 @@ final class NodeStorage implements Closeable {
     if (!Files.isWritable(SHARED_MEMORY)) {
       return Files.createTempDirectory("orderpipe-proof-");
     }
-    return Files.createDirectories(
-        getProofDirectory(cluster, node),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path directory = getProofDirectory(cluster, node);
+    PrivateFiles.createInSharedDirectory(directory);
+    return directory;
   }
 }

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.config.PartitionConfig;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.config.PlacementRules;
 import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.supervisor.hosts.HostFile;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,8 @@
 package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.monitor.StatusJson;
+import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.protocol.auth.Principals;
@@ -8,6 +10,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = {
       "List the nodes and their states, unhealthy ones first.",
-      "The exit code is 0 if the cluster accepts requests, otherwise 1."
+      "The exit code is 0 if every request gets a decision, and 1 if not or if that is unknown."
     })
 public final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -38,12 +41,16 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.open(directory.getDirectory());
+    Instant time = Instant.now();
     ClusterStatus status = cluster.queryStatus(cluster.config().getNodes(), includeMetrics);
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
-      StatusJson.printStatus(cluster, status, output);
+      StatusJson.printStatus(cluster, status, time, includeMetrics, output);
     } else {
-      StatusTable.printStatus(status, listAll || includeMetrics, output);
+      StatusTable.printStatus(status, time, listAll || includeMetrics, output);
+      if (includeMetrics) {
+        StatusTable.printMetrics(status, output);
+      }
     }
     if (status.nodes().stream().allMatch(node -> node.getState() == NodeState.DOWN)) {
       spec.commandLine()

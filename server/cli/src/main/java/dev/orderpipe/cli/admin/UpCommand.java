@@ -1,6 +1,7 @@
 package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -90,12 +92,13 @@ public final class UpCommand implements Callable<Integer> {
     if (!host.isPresent()) {
       awaitAvailable(cluster);
       boolean healthy =
-          Polling.waitUntil(ACTIVATION_TIMEOUT, () -> cluster.queryStatus().isHealthy());
+          Polling.waitUntil(ACTIVATION_TIMEOUT, () -> cluster.queryStatus().areAllNodesActive());
       if (warmsUp) {
         WarmUpCommand.warmUpCluster(cluster.directory(), warmUpSeconds, output);
       }
       output.println(
-          "The cluster accepts requests" + (healthy ? "." : ", but not all nodes are active yet."));
+          cluster.queryStatus().describeState()
+              + (healthy ? "." : ". Not all nodes are active yet."));
     }
     return 0;
   }
@@ -142,12 +145,13 @@ public final class UpCommand implements Callable<Integer> {
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
     while (true) {
       long waitNs = Math.min(deadlineNs - System.nanoTime(), PROGRESS_INTERVAL.toNanos());
-      if (Polling.waitUntil(Duration.ofNanos(waitNs), () -> cluster.queryStatus().isAvailable())) {
+      if (Polling.waitUntil(
+          Duration.ofNanos(waitNs), () -> cluster.queryStatus().getState().isDeciding())) {
         return;
       }
       ClusterStatus status = cluster.queryStatus();
       if (System.nanoTime() - deadlineNs >= 0) {
-        StatusTable.printStatus(status, errorOutput);
+        StatusTable.printStatus(status, Instant.now(), /* listAll= */ false, errorOutput);
         throw CommandException.forFailure(
             "the cluster accepts no requests after "
                 + timeoutSeconds

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,7 +59,10 @@ public final class MonitorCommand implements Callable<Integer> {
     Cluster cluster = Cluster.open(directory.getDirectory());
     try (MonitorServer server =
         new MonitorServer(
-            new InetSocketAddress(address, port), pollNodes(cluster), Instant.now())) {
+            new InetSocketAddress(address, port),
+            InstantSource.system(),
+            pollNodes(cluster),
+            Instant.now())) {
       String url = formatUrl(server.getPort());
       spec.commandLine().getOut().printf("Status page: %s%nMetrics:     %smetrics%n", url, url);
       while (true) {

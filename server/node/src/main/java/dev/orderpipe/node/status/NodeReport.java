@@ -3,5 +3,10 @@ package dev.orderpipe.node.status;
 import dev.orderpipe.protocol.NodeStatus;
 import java.util.SortedMap;
 
-/** A node's answer to a status request. {@code metrics} is empty unless it was requested. */
-public record NodeReport(long pid, NodeStatus status, SortedMap<String, Long> metrics) {}
+/** A node's answer to a status request. {@code metrics} has at least its {@link SummaryMetrics}. */
+public record NodeReport(long pid, NodeStatus status, SortedMap<String, Long> metrics) {
+  /** Returns 0 for a metric that the node did not report. */
+  public long getMetric(String name) {
+    return metrics.getOrDefault(name, 0L);
+  }
+}

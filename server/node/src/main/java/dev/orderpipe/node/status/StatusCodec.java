@@ -5,6 +5,8 @@ import dev.orderpipe.node.status.codec.StatusResponseEncoder;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -12,19 +14,25 @@ import java.util.TreeMap;
 
 /** Converts between {@link NodeStatus} and its message. */
 final class StatusCodec {
-  /** Keeps a response within the smallest datagram, at 3 bytes per character. */
-  private static final int MAX_DETAIL_LENGTH = 160;
+  /** Keeps a response within the smallest datagram. */
+  private static final int MAX_TEXT_BYTES = 160;
 
   private StatusCodec() {}
 
   static void encodeStatus(NodeStatus status, StatusResponseEncoder encoder) {
+    NodeStatus.Assessment assessment = status.assessment();
+    LocalDate date = assessment.tradingDate();
     encoder
         .caughtUp(Flags.encode(status.caughtUp()))
         .leader(Flags.encode(status.leader()))
         .available(Flags.encode(status.available()))
         .view(status.view())
         .epoch(status.epoch())
-        .appliedSequence(status.appliedSequence());
+        .appliedSequence(status.appliedSequence())
+        .tradingDay(assessment.tradingDay())
+        .tradingDate(date == null ? 0 : (int) date.toEpochDay())
+        .lowDisk(Flags.encode(assessment.lowDisk()))
+        .stalled(Flags.encode(assessment.stalled()));
     var digests = encoder.digestsCount(status.digests().size());
     status
         .digests()
@@ -33,8 +41,15 @@ final class StatusCodec {
     for (NodeStatus.Ejection ejection : status.ejections()) {
       ejections.next().nodeIndex((byte) ejection.node().index()).cause(ejection.cause());
     }
-    String detail = status.detail();
-    encoder.detail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)));
+    encoder
+        .detail(truncateText(status.detail()))
+        .cause(truncateText(assessment.cause()))
+        .warning(truncateText(assessment.warning()));
+  }
+
+  private static String truncateText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return new String(bytes, 0, Math.min(bytes.length, MAX_TEXT_BYTES), StandardCharsets.UTF_8);
   }
 
   static NodeStatus decodeStatus(StatusResponseDecoder decoder) {
@@ -55,6 +70,13 @@ final class StatusCodec {
         decoder.appliedSequence(),
         digests,
         ejections,
-        decoder.detail());
+        decoder.detail(),
+        new NodeStatus.Assessment(
+            decoder.tradingDay(),
+            decoder.tradingDate() == 0 ? null : LocalDate.ofEpochDay(decoder.tradingDate()),
+            decoder.lowDisk() != 0,
+            decoder.stalled() != 0,
+            decoder.cause(),
+            decoder.warning()));
   }
 }

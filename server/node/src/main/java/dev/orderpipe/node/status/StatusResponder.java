@@ -55,7 +55,8 @@ public final class StatusResponder implements MessageHandler {
   }
 
   private void sendReport(Sender operator, long nonce, boolean includeMetrics) {
-    Map<String, Long> values = includeMetrics ? collectMetrics() : Map.of();
+    Map<String, Long> values =
+        includeMetrics ? collectMetrics() : metrics.getValues(SummaryMetrics.NAMES);
     response.wrap(body, 0).nonce(nonce).pid(pid).metricCount(values.size());
     StatusCodec.encodeStatus(service.getStatus(), response);
     Outbox outbox = transport.getClientOutbox(Principals.OPERATOR, operator.getAddress());

@@ -1,37 +1,41 @@
-package dev.orderpipe.cli.admin;
+package dev.orderpipe.monitor;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import dev.orderpipe.node.status.AuditCoverage;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
-import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.node.status.PartitionStatus;
+import dev.orderpipe.node.status.ServiceState;
 import dev.orderpipe.protocol.NodeStatus;
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Prints a cluster's status as text: a summary, and then the nodes, unhealthy ones first. */
-final class StatusTable {
+public final class StatusTable {
   /** A cluster with more nodes lists only the unhealthy ones, and at most this many. */
   private static final int MAX_DEFAULT_ROWS = 60;
 
   private StatusTable() {}
 
-  static void printStatus(ClusterStatus status, PrintWriter output) {
-    printStatus(status, /* listAll= */ false, output);
-  }
-
-  static void printStatus(ClusterStatus status, boolean listAll, PrintWriter output) {
-    printSummary(status, output);
+  /** {@code time} is the start of the query. */
+  public static void printStatus(
+      ClusterStatus status, Instant time, boolean listAll, PrintWriter output) {
+    printSummary(status, time, output);
     List<NodeSummary> nodes = selectNodes(status, listAll);
     if (!nodes.isEmpty()) {
       List<List<String>> rows = new ArrayList<>();
@@ -43,21 +47,42 @@ final class StatusTable {
     if (omittedCount > 0) {
       output.println("List " + omittedCount + " more nodes with --all.");
     }
-    nodes.forEach(node -> printMetrics(node, output));
   }
 
-  private static void printSummary(ClusterStatus status, PrintWriter output) {
-    output.printf(
-        "The cluster %s requests. Nodes: %s.%n",
-        status.isAvailable() ? "accepts" : "does not accept", formatStateCounts(status));
-    int partitionCount = status.nodes().size() / NodeId.COUNT;
-    List<Integer> unavailable = status.unavailablePartitions();
-    if (!unavailable.isEmpty() && unavailable.size() < partitionCount) {
-      output.printf(
-          "%s of %s partitions accept requests; unavailable: %s.%n",
-          partitionCount - unavailable.size(), partitionCount, unavailable);
+  public static void printMetrics(ClusterStatus status, PrintWriter output) {
+    status.nodes().forEach(node -> printNodeMetrics(node, output));
+  }
+
+  private static void printSummary(ClusterStatus status, Instant time, PrintWriter output) {
+    output.printf("%s. Nodes: %s.%n", status.describeState(), formatStateCounts(status));
+    int partitionCount = status.partitions().size();
+    Map<ServiceState, List<Integer>> partitionsByState =
+        status.partitions().stream()
+            .collect(
+                groupingBy(
+                    PartitionStatus::state,
+                    TreeMap::new,
+                    Collectors.mapping(PartitionStatus::partition, Collectors.toList())));
+    if (partitionsByState.size() > 1) {
+      int acceptingCount = partitionsByState.getOrDefault(ServiceState.ACCEPTING, List.of()).size();
+      partitionsByState.remove(ServiceState.ACCEPTING);
+      output.printf("%s of %s partitions accept requests", acceptingCount, partitionCount);
+      partitionsByState.forEach((state, numbers) -> output.printf("; %s: %s", state, numbers));
+      output.println(".");
     }
-    output.println();
+    status.listWarnings().stream()
+        .limit(MAX_DEFAULT_ROWS)
+        .forEach(warning -> output.println("Warning: " + warning + "."));
+    status.partitions().stream()
+        .map(PartitionStatus::audit)
+        .filter(Objects::nonNull)
+        .map(AuditCoverage::start)
+        .max(Instant::compareTo)
+        .ifPresent(
+            start -> output.println("The audit record covers the period since " + start + "."));
+    output.printf(
+        "Trading day %s. Queried at %s.%n%n",
+        status.describeTradingDays(), time.truncatedTo(ChronoUnit.MILLIS));
   }
 
   private static List<NodeSummary> selectNodes(ClusterStatus status, boolean listAll) {
@@ -66,8 +91,7 @@ final class StatusTable {
         .filter(node -> isComplete || !isActive(node))
         .sorted(
             Comparator.comparing(StatusTable::isActive)
-                .thenComparing(
-                    node -> !status.unavailablePartitions().contains(node.node().partition())))
+                .thenComparing(node -> status.partitions().get(node.node().partition()).state()))
         .limit(isComplete ? Long.MAX_VALUE : MAX_DEFAULT_ROWS)
         .toList();
   }
@@ -77,13 +101,19 @@ final class StatusTable {
   }
 
   /** Returns text such as "11 active, 1 down". */
-  static String formatStateCounts(ClusterStatus status) {
+  public static String formatStateCounts(ClusterStatus status) {
     Map<NodeState, Long> counts =
         status.nodes().stream()
             .collect(groupingBy(NodeSummary::getState, TreeMap::new, counting()));
     return counts.entrySet().stream()
-        .map(entry -> entry.getValue() + " " + entry.getKey())
+        .map(entry -> entry.getValue() + " " + describeState(entry.getKey(), status))
         .collect(joining(", "));
+  }
+
+  private static String describeState(NodeState state, ClusterStatus status) {
+    return state == NodeState.DOWN && status.getState() == ServiceState.UNKNOWN
+        ? "not answering"
+        : state.toString();
   }
 
   private static List<String> createRow(NodeSummary summary) {
@@ -122,7 +152,7 @@ final class StatusTable {
     rows.forEach(row -> output.println(format.formatted(row.toArray()).stripTrailing()));
   }
 
-  private static void printMetrics(NodeSummary summary, PrintWriter output) {
+  private static void printNodeMetrics(NodeSummary summary, PrintWriter output) {
     NodeReport report = summary.report();
     if (report != null) {
       String node = summary.node().name();

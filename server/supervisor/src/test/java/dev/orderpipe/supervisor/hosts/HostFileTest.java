@@ -1,4 +1,4 @@
-package dev.orderpipe.cli.admin;
+package dev.orderpipe.supervisor.hosts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +19,30 @@ class HostFileTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        """
+        Host list for 2027,,
+        ,,
+        Spare,Domain,Host
+        no,rack-a,192.0.2.1
+        ,,192.0.2.2
+        yes,rack-b,192.0.2.3
+        spare,,192.0.2.4
+        """,
+        """
+        Our fleet
+        host domain
+        192.0.2.1 rack-a
+        192.0.2.2
+        192.0.2.3\t\track-b\tspare
+        192.0.2.4 spare
+        """,
+        """
+        host,domain,spare
+        192.0.2.1,rack-a,FALSE
+        192.0.2.2,,FALSE
+        192.0.2.3,rack-b,TRUE
+        192.0.2.4,,TRUE
+        """,
         "192.0.2.1 rack-a\n192.0.2.2\n192.0.2.3 rack-b spare\n192.0.2.4 spare",
         "# fleet\n 192.0.2.1\tRack-A # new\n\n192.0.2.2\n192.0.2.3  SPARE  rack-b\n192.0.2.4 spare",
         """
@@ -47,11 +71,18 @@ class HostFileTest {
           192.0.2.2 rack 7        | expected HOST [DOMAIN] [spare]
           192.0.2.2, rack-a spare | one kind of delimiter
           192.0.2.2 domain=a      | must consist of letters
+          host,domain,owner       | unknown column
           0.0.0.0                 | not the address of one machine
           """)
   void namesTheLineOfAnError(String line, String expectedMessage) {
-    assertThatThrownBy(() -> readHosts("192.0.2.1\n" + line))
+    assertThatThrownBy(() -> readHosts("# fleet\n" + line))
         .hasMessageContainingAll("hosts.txt, line 2", expectedMessage);
+  }
+
+  @Test
+  void doesNotTakeAHostForATitle() {
+    assertThatThrownBy(() -> readHosts("192.0.2.1\nhost\n192.0.2.2"))
+        .hasMessageContainingAll("line 1", "precedes the header row");
   }
 
   @Test

@@ -1,44 +1,82 @@
-package dev.orderpipe.cli.admin;
+package dev.orderpipe.monitor;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.orderpipe.node.status.AuditCoverage;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.node.status.PartitionStatus;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PidFile;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 
 /** Prints a cluster's status as JSON. */
-final class StatusJson {
+public final class StatusJson {
   private final Cluster cluster;
   private final JsonGenerator json;
+  private final boolean includeMetrics;
 
-  private StatusJson(Cluster cluster, JsonGenerator json) {
+  private StatusJson(Cluster cluster, JsonGenerator json, boolean includeMetrics) {
+    this.includeMetrics = includeMetrics;
     this.cluster = cluster;
     this.json = json;
   }
 
-  static void printStatus(Cluster cluster, ClusterStatus status, PrintWriter output)
+  /** {@code time} is the start of the query. */
+  public static void printStatus(
+      Cluster cluster,
+      ClusterStatus status,
+      Instant time,
+      boolean includeMetrics,
+      PrintWriter output)
       throws IOException {
     try (JsonGenerator json = new JsonFactory().createGenerator(output)) {
       json.useDefaultPrettyPrinter().disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
-      new StatusJson(cluster, json).writeCluster(status);
+      new StatusJson(cluster, json, includeMetrics).writeCluster(status, time);
     }
     output.println();
   }
 
-  private void writeCluster(ClusterStatus status) throws IOException {
+  private void writeCluster(ClusterStatus status, Instant time) throws IOException {
     json.writeStartObject();
     json.writeBooleanField("available", status.isAvailable());
+    json.writeStringField("state", status.getState().toString());
+    json.writeStringField("summary", status.describeState());
+    json.writeStringField("time", time.toString());
+    json.writeArrayFieldStart("partitions");
+    for (PartitionStatus partition : status.partitions()) {
+      writePartition(partition);
+    }
+    json.writeEndArray();
     json.writeArrayFieldStart("nodes");
     for (NodeSummary node : status.nodes()) {
       writeNode(node);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private void writePartition(PartitionStatus partition) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("partition", partition.partition());
+    json.writeStringField("state", partition.state().toString());
+    json.writeStringField("cause", partition.cause());
+    json.writeObjectField(
+        "trading_day", partition.tradingDay() == 0 ? null : partition.tradingDay());
+    json.writeStringField("trading_date", Objects.toString(partition.tradingDate(), null));
+    AuditCoverage audit = partition.audit();
+    json.writeStringField("audit_start", audit == null ? null : audit.start().toString());
+    json.writeArrayFieldStart("warnings");
+    for (String warning : partition.warnings()) {
+      json.writeString(warning);
     }
     json.writeEndArray();
     json.writeEndObject();
@@ -82,7 +120,7 @@ final class StatusJson {
     json.writeNumberField("view", status.view());
     json.writeNumberField("epoch", status.epoch());
     json.writeStringField("detail", status.detail());
-    if (!report.metrics().isEmpty()) {
+    if (includeMetrics) {
       json.writeObjectFieldStart("metrics");
       for (var metric : report.metrics().entrySet()) {
         json.writeNumberField(metric.getKey(), metric.getValue());

@@ -1,4 +1,4 @@
-package dev.orderpipe.cli.admin;
+package dev.orderpipe.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,11 @@ class StatusTableTest {
     assertThat(getNodeNames(printStatus(10, true))).hasSize(120).startsWith("p2-risk-1");
   }
 
+  private static NodeStatus createStatus(NodeConfig node) {
+    boolean available = node.partition() != 2;
+    return new NodeStatus(true, false, available, 1, 1, 0, new TreeMap<>(), List.of(), "");
+  }
+
   private static List<String> getNodeNames(List<String> lines) {
     return lines.stream()
         .filter(line -> line.startsWith("p"))
@@ -45,14 +51,17 @@ class StatusTableTest {
   private static List<String> printStatus(int partitionCount, boolean listAll) {
     var partitions = Placement.placeNodes(List.of("127.0.0.1"), 9100, partitionCount);
     List<NodeConfig> nodes = ClusterConfig.createDefault(1, 1, 1, partitions).getNodes();
-    NodeStatus active = new NodeStatus(true, false, true, 1, 1, 0, new TreeMap<>(), List.of(), "");
+
     Map<NodeConfig, NodeReport> reports = new HashMap<>();
     nodes.stream()
         .filter(node -> !DOWN_NODES.contains(node.name()))
-        .forEach(node -> reports.put(node, new NodeReport(1, active, new TreeMap<>())));
+        .forEach(node -> reports.put(node, new NodeReport(1, createStatus(node), new TreeMap<>())));
     StringWriter text = new StringWriter();
     StatusTable.printStatus(
-        ClusterStatus.combineReports(nodes, reports), listAll, new PrintWriter(text));
+        ClusterStatus.combineReports(nodes, reports),
+        Instant.EPOCH,
+        listAll,
+        new PrintWriter(text));
     return text.toString().lines().toList();
   }
 }

@@ -1,0 +1,186 @@
+package dev.orderpipe.node.status;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets the reports of those nodes of one partition that answered. */
+final class PartitionReports {
+  /** A deposed leader may still claim its view, so only the newest report counts. */
+  private static final Comparator<NodeStatus> RECENCY =
+      Comparator.comparingLong(NodeStatus::view)
+          .thenComparing(NodeStatus::leader)
+          .thenComparingLong(NodeStatus::appliedSequence);
+
+  private final List<NodeConfig> nodes;
+  private final Map<NodeConfig, NodeReport> reports;
+  private final @Nullable NodeConfig newestSequencer;
+  private final NodeStatus.Assessment assessment;
+
+  PartitionReports(List<NodeConfig> nodes, Map<NodeConfig, NodeReport> reports) {
+    this.nodes = nodes;
+    this.reports = reports;
+    newestSequencer =
+        streamAnswering(Role.SEQUENCER)
+            .max(Comparator.comparing(this::getStatus, RECENCY))
+            .orElse(null);
+    assessment =
+        newestSequencer == null
+            ? NodeStatus.Assessment.NONE
+            : getStatus(newestSequencer).assessment();
+  }
+
+  List<NodeSummary> summarizeNodes() {
+    Map<NodeId, String> ejectionCauses = new HashMap<>();
+    if (newestSequencer != null) {
+      getStatus(newestSequencer)
+          .ejections()
+          .forEach(ejection -> ejectionCauses.put(ejection.node(), ejection.cause()));
+    }
+    List<NodeSummary> summaries = new ArrayList<>();
+    for (NodeConfig node : nodes) {
+      boolean leader = node.equals(newestSequencer) && getStatus(node).leader();
+      summaries.add(
+          new NodeSummary(node, reports.get(node), leader, ejectionCauses.get(node.id())));
+    }
+    return summaries;
+  }
+
+  PartitionStatus summarizePartition() {
+    ServiceState state = determineState();
+    String cause =
+        switch (state) {
+          case UNKNOWN -> describeMissingAnswers();
+          case UNAVAILABLE, STALLED, LOW_DISK -> describeCause();
+          case HALTED, ORDER_LIMIT, ACCEPTING -> "";
+        };
+    return new PartitionStatus(
+        nodes.getFirst().partition(),
+        state,
+        cause,
+        assessment.tradingDay(),
+        assessment.tradingDate(),
+        findAuditCoverage().orElse(null),
+        listWarnings(state));
+  }
+
+  private ServiceState determineState() {
+    // A lone sequencer may be cut off together with the observer, while its peers serve.
+    if (newestSequencer == null || !hasAnsweringMajority(Role.SEQUENCER)) {
+      return ServiceState.UNKNOWN;
+    } else if (!getStatus(newestSequencer).available()) {
+      return ServiceState.UNAVAILABLE;
+    } else if (assessment.stalled()) {
+      return ServiceState.STALLED;
+    } else if (!Role.STAGES.stream().allMatch(this::hasAnsweringMajority)) {
+      return ServiceState.UNKNOWN;
+    } else if (assessment.lowDisk()) {
+      return ServiceState.LOW_DISK;
+    } else if (getRiskMetric(SummaryMetrics.FIRM_KILL_SWITCH) != 0) {
+      return ServiceState.HALTED;
+    }
+    long maxOpenOrders = getRiskMetric(SummaryMetrics.MAX_OPEN_ORDERS);
+    return maxOpenOrders > 0 && getRiskMetric(SummaryMetrics.OPEN_ORDERS) >= maxOpenOrders
+        ? ServiceState.ORDER_LIMIT
+        : ServiceState.ACCEPTING;
+  }
+
+  private List<String> listWarnings(ServiceState state) {
+    List<String> warnings = new ArrayList<>();
+    long firmSwitchCount = getRiskMetric(SummaryMetrics.FIRM_KILL_SWITCH);
+    long otherSwitchCount = getRiskMetric(SummaryMetrics.KILL_SWITCHES) - firmSwitchCount;
+    if (firmSwitchCount > 0 && state != ServiceState.HALTED) {
+      warnings.add("the firm's kill switch is engaged");
+    }
+    if (otherSwitchCount > 0) {
+      warnings.add("engaged kill switches of accounts, gateways or clients: " + otherSwitchCount);
+    }
+    if (state.isAvailable() && !assessment.cause().isEmpty()) {
+      warnings.add(assessment.cause());
+    }
+    if (!assessment.warning().isEmpty()) {
+      warnings.add(assessment.warning());
+    }
+    findAuditCoverage().flatMap(AuditCoverage::findWarning).ifPresent(warnings::add);
+    return warnings;
+  }
+
+  private Optional<AuditCoverage> findAuditCoverage() {
+    return AuditCoverage.findLongest(streamAnswering(Role.SEQUENCER).map(this::getReport));
+  }
+
+  private String describeCause() {
+    StringJoiner cause = new StringJoiner("; ");
+    if (assessment.lowDisk() || assessment.stalled()) {
+      nodes.stream()
+          .filter(reports::containsKey)
+          .min(Comparator.comparingLong(this::getFreeDiskMib))
+          .ifPresent(
+              node ->
+                  cause.add(
+                      node.name()
+                          + " has the fullest disk, with "
+                          + getFreeDiskMib(node)
+                          + " MiB free"));
+    }
+    if (!assessment.cause().isEmpty()) {
+      cause.add(assessment.cause());
+    }
+    return cause.toString();
+  }
+
+  private long getFreeDiskMib(NodeConfig node) {
+    return getReport(node).getMetric(SummaryMetrics.FREE_DISK_BYTES) >> 20;
+  }
+
+  private String describeMissingAnswers() {
+    if (nodes.stream().noneMatch(reports::containsKey)) {
+      return "no node answers: they are stopped or unreachable from here, or the operator key is"
+          + " wrong";
+    }
+    return Role.ALL.stream()
+        .filter(role -> !hasAnsweringMajority(role))
+        .map(
+            role ->
+                streamAnswering(role).count() + " of " + NodeId.GROUP_SIZE + " " + role + " nodes")
+        .collect(
+            joining(", ", "answers came from ", "; if the others are down, requests are refused"));
+  }
+
+  /** Returns the value of the risk replica that has applied the most. */
+  private long getRiskMetric(String name) {
+    return streamAnswering(Role.RISK)
+        .max(Comparator.comparingLong(node -> getStatus(node).appliedSequence()))
+        .map(node -> getReport(node).getMetric(name))
+        .orElse(0L);
+  }
+
+  private boolean hasAnsweringMajority(Role role) {
+    return streamAnswering(role).count() >= NodeId.MAJORITY;
+  }
+
+  private Stream<NodeConfig> streamAnswering(Role role) {
+    return nodes.stream().filter(node -> node.id().role() == role && reports.containsKey(node));
+  }
+
+  private NodeStatus getStatus(NodeConfig node) {
+    return getReport(node).status();
+  }
+
+  private NodeReport getReport(NodeConfig node) {
+    return Objects.requireNonNull(reports.get(node));
+  }
+}

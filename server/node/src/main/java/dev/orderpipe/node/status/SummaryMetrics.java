@@ -1,0 +1,30 @@
+package dev.orderpipe.node.status;
+
+import java.util.List;
+
+/** The gauges that a status report includes even if no metrics were requested. */
+public final class SummaryMetrics {
+  public static final String FIRM_KILL_SWITCH = "risk_firm_kill_switch";
+  public static final String KILL_SWITCHES = "risk_kill_switches";
+  public static final String OPEN_ORDERS = "risk_open_orders";
+  public static final String MAX_OPEN_ORDERS = "risk_max_open_orders";
+  public static final String FREE_DISK_BYTES = "disk_free_bytes";
+  public static final String AUDIT_START_SECONDS = "audit_start_timestamp_seconds";
+  public static final String AUDIT_COMPLETE = "audit_complete";
+  public static final String AUDIT_REQUIRED_BYTES = "audit_required_bytes";
+  public static final String AUDIT_MAX_BYTES = "audit_max_bytes";
+
+  static final List<String> NAMES =
+      List.of(
+          FIRM_KILL_SWITCH,
+          KILL_SWITCHES,
+          OPEN_ORDERS,
+          MAX_OPEN_ORDERS,
+          FREE_DISK_BYTES,
+          AUDIT_START_SECONDS,
+          AUDIT_COMPLETE,
+          AUDIT_REQUIRED_BYTES,
+          AUDIT_MAX_BYTES);
+
+  private SummaryMetrics() {}
+}

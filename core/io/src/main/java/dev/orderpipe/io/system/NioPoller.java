@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class NioPoller implements Poller {
   private static final long NS_PER_MS = 1_000_000;
 
-  private final Selector selector = Selector.open();
+  private final Selector selector;
   private final WakeUpTimer timer = new WakeUpTimer(this::wakeUp);
 
   /** Shared by all sockets: its contents never outlive one system call. */
@@ -25,7 +25,8 @@ final class NioPoller implements Poller {
 
   private final AtomicLong failedSends;
 
-  NioPoller(AtomicLong failedSends) throws IOException {
+  NioPoller(Selector selector, AtomicLong failedSends) {
+    this.selector = selector;
     this.failedSends = failedSends;
   }
 
@@ -41,7 +42,7 @@ final class NioPoller implements Poller {
       channel.bind(address).configureBlocking(false);
       NioSocket socket =
           new NioSocket(channel, selector, transferBuffer, receivedBytes, failedSends);
-      channel.register(selector, SelectionKey.OP_READ, socket);
+      channel.register(selector, SelectionKey.OP_READ, (Runnable) socket::markReadable);
       return socket;
     } catch (IOException e) {
       channel.close();
@@ -52,12 +53,12 @@ final class NioPoller implements Poller {
   @Override
   public boolean poll(long timeoutNs) throws IOException {
     if (timeoutNs == 0) {
-      return selector.selectNow(NioPoller::markReadable) > 0;
+      return selector.selectNow(NioPoller::runAttachment) > 0;
     }
     if (timeoutNs < NS_PER_MS) {
       timer.schedule(timeoutNs);
     }
-    return selector.select(NioPoller::markReadable, Math.max(1, timeoutNs / NS_PER_MS)) > 0;
+    return selector.select(NioPoller::runAttachment, Math.max(1, timeoutNs / NS_PER_MS)) > 0;
   }
 
   @Override
@@ -76,7 +77,7 @@ final class NioPoller implements Poller {
     }
   }
 
-  private static void markReadable(SelectionKey key) {
-    ((NioSocket) key.attachment()).markReadable();
+  private static void runAttachment(SelectionKey key) {
+    ((Runnable) key.attachment()).run();
   }
 }

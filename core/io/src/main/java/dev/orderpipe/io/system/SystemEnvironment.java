@@ -10,6 +10,7 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.io.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,13 +53,26 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   public SystemEnvironment(PollingSettings settings) throws IOException {
+    this(settings, null);
+  }
+
+  /**
+   * Takes ownership of {@code selector}, if any, and waits in it, so that the polling thread can
+   * serve other channels too. Their keys' attachments must be {@link Runnable}s, which run between
+   * two calls of the agent when their channel is ready.
+   */
+  public SystemEnvironment(PollingSettings settings, @Nullable Selector selector)
+      throws IOException {
     usesNativeCalls = settings.usesNativeCalls() && Linux.isAvailable();
     isSpinning = settings.spinNs() > 0;
     hasFreeCores = isSpinning && settings.hasFreeCores();
     workerSpinNs = hasFreeCores ? settings.spinNs() : 0;
     spinner = new IdleSpinner(settings.spinNs());
     AtomicLong failedSends = metrics.register("socket_failed_sends_total");
-    poller = usesNativeCalls ? new LinuxPoller(failedSends) : new NioPoller(failedSends);
+    poller =
+        usesNativeCalls && selector == null
+            ? new LinuxPoller(failedSends)
+            : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
     uringWriters = new UringWriterFactory(hasFreeCores);
   }

@@ -21,6 +21,7 @@
       <choice name="diskStalled">2</choice>
       <choice name="replaying">3</choice>
       <choice name="warmingUp">4</choice>
+      <choice name="restarted">7</choice>
     </set>
   </types>
 

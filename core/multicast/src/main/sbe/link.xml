@@ -20,6 +20,7 @@
     <field name="inputDigest" id="3" type="int64"/>
     <field name="stageDigest" id="4" type="int64"/>
     <field name="digest" id="5" type="int64"/>
+    <field name="logDigest" id="6" type="int64" description="Of the log entry at batchIndex"/>
   </sbe:message>
 
   <!-- Follows each series of batches, and is the heartbeat. The sender has published through

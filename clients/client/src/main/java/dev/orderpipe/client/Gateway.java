@@ -163,6 +163,14 @@ public final class Gateway implements Agent, AutoCloseable {
     return closeReason == Reason.FENCED;
   }
 
+  /**
+   * Returns whether the cluster lacks decisions that this gateway has received. This gateway has
+   * then closed itself, and refuses requests with {@link Reason#DECISIONS_LOST}.
+   */
+  public boolean hasLostDecisions() {
+    return closeReason == Reason.DECISIONS_LOST;
+  }
+
   public int getPartitionCount() {
     return partitions.length;
   }
@@ -222,6 +230,8 @@ public final class Gateway implements Agent, AutoCloseable {
     availablePartitions.set(partition, partitions[partition].isAvailable());
     if (closeReason == null && partitions[partition].isFenced()) {
       closeReason = Reason.FENCED;
+    } else if (closeReason == null && partitions[partition].hasLostDecisions()) {
+      closeReason = Reason.DECISIONS_LOST;
     }
   }
 

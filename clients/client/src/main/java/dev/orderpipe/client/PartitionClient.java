@@ -147,6 +147,10 @@ final class PartitionClient implements MessageHandler {
     return session.isLost();
   }
 
+  boolean hasLostDecisions() {
+    return replies.hasLostDecisions();
+  }
+
   boolean hasResponded() {
     return sequencers.hasResponded();
   }
@@ -190,6 +194,7 @@ final class PartitionClient implements MessageHandler {
     boolean wasOpen = session.isOpen();
     sequencers.applyStatus(memberSlot, status);
     updateTradingDay();
+    replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
     if (isFirstStatus) {
       control.sendOpen(session);

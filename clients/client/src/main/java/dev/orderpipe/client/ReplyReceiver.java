@@ -4,11 +4,13 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesDecoder;
+import dev.orderpipe.protocol.control.SessionStatusDecoder;
 
 /** Confirms a session's replies, and asks its standby replica when a second copy is late. */
 final class ReplyReceiver {
   private final RepliesDecoder replies = new RepliesDecoder();
   private final HedgeTimer hedge = new HedgeTimer();
+  private final RollbackDetector rollback = new RollbackDetector();
   private final RequestWindow window;
   private final ReplyVotes votes;
   private final ProgressTimer progress;
@@ -40,6 +42,16 @@ final class ReplyReceiver {
     } else {
       hedge.cancel();
     }
+  }
+
+  /** Compares a sequencer's committed state with the replies confirmed so far. */
+  void checkStatus(SessionStatusDecoder status, Session session, long nowNs) {
+    rollback.checkStatus(
+        status, session, votes.getConfirmedSequence(), window.getStartNumber(), nowNs);
+  }
+
+  boolean hasLostDecisions() {
+    return rollback.isRolledBack();
   }
 
   void sendNakIfDue(Session session, long nowNs) {

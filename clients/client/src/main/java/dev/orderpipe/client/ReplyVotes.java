@@ -16,6 +16,7 @@ final class ReplyVotes {
   private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[NodeId.GROUP_SIZE];
   private final ReplyRunReader reader = new ReplyRunReader();
   private final RequestWindow window;
+  private long confirmedSequence;
 
   ReplyVotes(RequestWindow window) {
     this.window = window;
@@ -37,6 +38,11 @@ final class ReplyVotes {
     }
   }
 
+  /** Returns the sequence number of the last confirmed reply, or 0. */
+  long getConfirmedSequence() {
+    return confirmedSequence;
+  }
+
   boolean isOldestConfirmed() {
     return findConfirmedQueue() != null;
   }
@@ -44,6 +50,7 @@ final class ReplyVotes {
   /** Passes the confirmed replies to the window, in request order. */
   void reportConfirmedReplies() {
     for (ReplyRunQueue runs = findConfirmedQueue(); runs != null; runs = findConfirmedQueue()) {
+      confirmedSequence = ReplyRuns.getLastSequence(runs.getBuffer(), runs.getStartOffset());
       window.reportReplies(reader.wrap(runs.getBuffer(), runs.getStartOffset()));
       for (ReplyRunQueue queue : runsBySlot) {
         while (queue.hasRunBefore(window.getStartNumber())) {

@@ -60,6 +60,9 @@ final class FakePartition {
   /** Whether the standby reply replica answers only NAKs. */
   boolean withholding;
 
+  /** The number of log records from other sessions, which follow those of this one. */
+  long otherRecordCount;
+
   boolean available = true;
   boolean lowDisk;
   int tradingDay = 1;
@@ -253,6 +256,8 @@ final class FakePartition {
         .sessionId(toSessionId(client))
         .sessionNumber(sessionNumber)
         .nonce(sessionNonce)
+        .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
+        .committedRequestNumber(getNextRequestNumber())
         .nextRequestNumber(getNextRequestNumber())
         .requestLimit(getNextRequestNumber() + CREDIT);
   }

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
 
 /** Runs the protocol between the members, whose result is the local log's commit index. */
 final class Agreement implements MessageHandler, AutoCloseable {
@@ -18,6 +19,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
   private final MessageValidator validator = new MessageValidator();
   private final MemberContext context;
   private final Recovery recovery;
+  private final WitnessCheck witnesses;
   private final ViewChange viewChange;
   private final Replication replication;
   private final StatusPublisher publisher;
@@ -25,12 +27,13 @@ final class Agreement implements MessageHandler, AutoCloseable {
   private final ConnectionProbe firstProbe;
   private final ConnectionProbe secondProbe;
 
-  Agreement(MemberContext context, LeaderSelection selection) {
+  Agreement(MemberContext context, LeaderSelection selection, WitnessCheck witnesses) {
+    this.witnesses = witnesses;
     this.context = context;
     LogMatcher matcher = new LogMatcher(context);
     recovery = new Recovery(context);
     viewChange = new ViewChange(context, selection);
-    replication = new Replication(context, matcher);
+    replication = new Replication(context, matcher, witnesses);
     publisher = new StatusPublisher(context);
     commitTracker = new CommitTracker(context, matcher);
     firstProbe = new ConnectionProbe(context, context.members().getFirstPeer());
@@ -42,8 +45,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     if (node == null
-        || node.role() != Role.SEQUENCER
-        || node.slot() == context.members().getSelf().getSlot()
+        || node.equals(NodeId.of(Role.SEQUENCER, context.members().getSelf().getSlot()))
         || !validator.isWellFormed(type, buffer, offset, length)) {
       context.countEvent("log_unexpected_messages_total");
       return;
@@ -63,6 +65,11 @@ final class Agreement implements MessageHandler, AutoCloseable {
       case LOG_RECOVERY_RESPONSE ->
           recovery.onResponse(
               slot, new RecoveryResponseDecoder().wrap(buffer, offset, length, VERSION));
+      case WITNESS_RESPONSE ->
+          witnesses.onResponse(
+              node,
+              sender.getBootId(),
+              new WitnessResponseDecoder().wrap(buffer, offset, length, VERSION));
       default -> throw new IllegalStateException("message type " + type + " has no handler");
     }
   }
@@ -74,6 +81,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
     int workCount = context.store().doWork(clock.getNowNs());
     recovery.doWork();
     viewChange.doWork();
+    witnesses.doWork();
     workCount += replication.doWork();
     context.getLog().flush();
     if (recovery.hasIncarnation()) {

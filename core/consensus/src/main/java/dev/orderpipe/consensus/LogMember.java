@@ -27,6 +27,7 @@ public final class LogMember
   private final MemberContext context;
   private final LeaderSelection selection;
   private final Agreement agreement;
+  private final WitnessCheck witnesses;
   private final Ordering ordering;
   private final Delivery delivery;
   private final HistoryReader historyReader;
@@ -36,7 +37,8 @@ public final class LogMember
   private LogMember(MemberContext context) {
     this.context = context;
     selection = new LeaderSelection(context);
-    agreement = new Agreement(context, selection);
+    witnesses = new WitnessCheck(context);
+    agreement = new Agreement(context, selection, witnesses);
     ordering = new Ordering(context);
     delivery = new Delivery(context);
     historyReader = new HistoryReader(context);
@@ -60,6 +62,11 @@ public final class LogMember
       throws IOException {
     LogStore store = new LogStore(environment, settings.store(), dataDisk, proofDisk);
     return new LogMember(MemberContext.create(slot, settings, environment, transport, store));
+  }
+
+  /** Declares that stages consume this log, so that {@link WitnessCheck} can ask their replicas. */
+  public void requireWitnesses() {
+    witnesses.requireWitnesses();
   }
 
   /** Must precede the first {@link #doWork}. */
@@ -94,6 +101,9 @@ public final class LogMember
 
   @Override
   public MemberState getState() {
+    if (witnesses.isBlocking() && context.store().isProven()) {
+      return MemberState.AWAITING_WITNESSES;
+    }
     return switch (context.store().isProven() ? context.view().getPhase() : Phase.HANDSHAKE) {
       case HANDSHAKE, NULL_VAL -> MemberState.RECOVERING;
       case VIEW_CHANGE -> MemberState.VIEW_CHANGE;

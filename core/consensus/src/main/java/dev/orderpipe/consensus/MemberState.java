@@ -8,6 +8,8 @@ public enum MemberState {
   VIEW_CHANGE,
   /** It knows the leader of its view, and is still copying the log with which that view began. */
   CATCHING_UP,
+  /** The stage replicas have not confirmed that the log holds every entry that they received. */
+  AWAITING_WITNESSES,
   /** It leads or follows an established view. */
   ACTIVE
 }

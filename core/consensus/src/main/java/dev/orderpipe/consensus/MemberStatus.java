@@ -50,6 +50,10 @@ final class MemberStatus {
     return fields.flags().proven();
   }
 
+  boolean isRestarted() {
+    return fields.flags().restarted();
+  }
+
   boolean isWarmingUp() {
     return fields.flags().warmingUp();
   }

@@ -10,6 +10,7 @@ import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.transport.MessageType;
+import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
 
 /** Checks that a member's message can be decoded within its length. */
 final class MessageValidator {
@@ -26,6 +27,7 @@ final class MessageValidator {
       case LOG_REPAIR_END -> length == RepairEndDecoder.BLOCK_LENGTH;
       case LOG_RECOVERY_REQUEST -> length == RecoveryRequestDecoder.BLOCK_LENGTH;
       case LOG_RECOVERY_RESPONSE -> length == RecoveryResponseDecoder.BLOCK_LENGTH;
+      case WITNESS_RESPONSE -> length == WitnessResponseDecoder.BLOCK_LENGTH;
       default -> false;
     };
   }

@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.protocol.witness.WitnessRequestEncoder;
 
 /** Encodes the datagram messages to the other members. */
 final class Messenger {
@@ -63,6 +64,14 @@ final class Messenger {
     int offset =
         groupOutbox.claim(MessageType.LOG_RECOVERY_REQUEST, RecoveryRequestEncoder.BLOCK_LENGTH);
     new RecoveryRequestEncoder().wrap(groupOutbox.getBuffer(), offset).nonce(nonce);
+  }
+
+  void broadcastWitnessRequest(long nonce) {
+    for (Role stage : Role.STAGES) {
+      Outbox outbox = transport.getGroupOutbox(stage);
+      int offset = outbox.claim(MessageType.WITNESS_REQUEST, WitnessRequestEncoder.BLOCK_LENGTH);
+      new WitnessRequestEncoder().wrap(outbox.getBuffer(), offset).nonce(nonce);
+    }
   }
 
   void sendRecoveryResponse(int slot, long nonce, long knownIncarnation) {

@@ -22,14 +22,14 @@ final class Replication implements AutoCloseable {
   private final StateTransfer stateTransfer;
   private final ViewStart viewStart;
 
-  Replication(MemberContext context, LogMatcher matcher) {
+  Replication(MemberContext context, LogMatcher matcher, WitnessCheck witnesses) {
     this.matcher = matcher;
     view = context.view();
     requester = new RepairRequester(context);
     responder = new RepairResponder(context);
     tailMerge = new TailMerge(context, requester);
     stateTransfer = new StateTransfer(context, matcher);
-    viewStart = new ViewStart(context, matcher, tailMerge);
+    viewStart = new ViewStart(context, matcher, tailMerge, witnesses);
   }
 
   void onEntry(int slot, Buffer buffer, int offset) {

@@ -78,7 +78,8 @@ final class StatusPublisher {
         .lostIndex(vote.lostRank().index())
         .phase(context.view().getPhase())
         .flags()
-        .proven(store.isProven());
+        .proven(store.isProven())
+        .restarted(context.view().isRestarted());
   }
 
   private void encodeLog(LocalLog log) {

@@ -3,6 +3,7 @@ package dev.orderpipe.consensus;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.consensus.store.VoteStore;
+import dev.orderpipe.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -18,8 +19,10 @@ final class ViewStart {
 
   private enum Step {
     FINDING_SOURCE,
+    RESUMING,
     COPYING,
     MERGING,
+    VERIFYING,
     SYNCING_LOG,
     SYNCING_VOTE,
     DONE
@@ -31,11 +34,15 @@ final class ViewStart {
   private final VoteStore votes;
   private final LogMatcher matcher;
   private final TailMerge tailMerge;
+  private final WitnessCheck witnesses;
+  private List<MemberStatus> voters = List.of();
   private Step step = Step.FINDING_SOURCE;
   private long targetIndex;
   private long targetFrameNumber;
 
-  ViewStart(MemberContext context, LogMatcher matcher, TailMerge tailMerge) {
+  ViewStart(
+      MemberContext context, LogMatcher matcher, TailMerge tailMerge, WitnessCheck witnesses) {
+    this.witnesses = witnesses;
     this.context = context;
     this.matcher = matcher;
     this.tailMerge = tailMerge;
@@ -57,8 +64,10 @@ final class ViewStart {
     step =
         switch (step) {
           case FINDING_SOURCE -> view.isLeaderSlot() ? collectVotes() : awaitLeader();
+          case RESUMING -> awaitResumption();
           case COPYING -> awaitCopy();
-          case MERGING -> tailMerge.continueMerge() ? startLogSync() : step;
+          case MERGING -> tailMerge.continueMerge() ? Step.VERIFYING : step;
+          case VERIFYING -> view.isLeaderSlot() ? verifyLeaderLog() : verifyFollowerLog();
           case SYNCING_LOG -> awaitLogSync();
           case SYNCING_VOTE -> activate();
           case DONE -> step;
@@ -66,13 +75,18 @@ final class ViewStart {
     return step == previousStep ? 0 : 1;
   }
 
-  private Step collectVotes() {
-    List<MemberStatus> voters = new ArrayList<>();
+  private List<MemberStatus> listVoters() {
+    List<MemberStatus> members = new ArrayList<>();
     for (MemberStatus member : context.members().getAll()) {
       if (member.isVotingIn(view.getNumber()) && context.members().isResponsive(member)) {
-        voters.add(member);
+        members.add(member);
       }
     }
+    return members;
+  }
+
+  private Step collectVotes() {
+    voters = listVoters();
     if (!voters.contains(context.members().getSelf()) || !LogSelection.isQuorum(voters)) {
       return step;
     }
@@ -91,13 +105,15 @@ final class ViewStart {
       return step;
     }
     context.reorderBuffer().clear();
+    view.startCatchingUp();
     if (context.store().isProven() && votes.getVote().logView() == view.getNumber()) {
       // The log is a prefix of the leader's. It is acknowledged, so none of it may be truncated.
       matcher.start(leader);
       matcher.matchDigest(log.getLastIndex(), log.getLastDigest());
-      return activate();
+      targetIndex = leader.getLastIndex();
+      return Step.RESUMING;
     }
-    view.startCatchingUp();
+
     return startCopy(leader);
   }
 
@@ -118,11 +134,46 @@ final class ViewStart {
     }
     log.truncateAfter(matcher.getMatchedIndex());
     if (!view.isLeaderSlot()) {
-      return startLogSync();
+      return Step.VERIFYING;
     }
     matcher.stop();
     tailMerge.start();
     return Step.MERGING;
+  }
+
+  /** A reverted disk lacks entries that this member has acknowledged, so it copies them first. */
+  private Step awaitResumption() {
+    return matcher.getMatchedIndex() >= targetIndex && mayFollow() ? activate() : step;
+  }
+
+  /** Precedes the claim of the view, which would outrank the absent member's intact log. */
+  private Step verifyLeaderLog() {
+    boolean needsRestartedMember =
+        voters.size() == NodeId.MAJORITY
+            && (voters.getFirst().isRestarted() || voters.getLast().isRestarted());
+    if (witnesses.acceptsLog(needsRestartedMember)) {
+      return startLogSync();
+    }
+    return voters.containsAll(listVoters()) ? step : Step.FINDING_SOURCE;
+  }
+
+  private Step verifyFollowerLog() {
+    return mayFollow() ? startLogSync() : step;
+  }
+
+  /** A reverted member may have forgotten a later view, and must not follow a deposed leader. */
+  private boolean mayFollow() {
+    Members members = context.members();
+    MemberStatus other = members.getOtherPeer(members.getStatus(view.getLeaderSlot()));
+    return !view.isRestarted()
+        || (members.isResponsive(other) && other.isActiveIn(view.getNumber()))
+        || witnesses.acceptsLog(/* needsRestartedMember= */ !isInView(other));
+  }
+
+  private boolean isInView(MemberStatus peer) {
+    return context.members().isResponsive(peer)
+        && peer.hasCompletedHandshake()
+        && peer.getView() == view.getNumber();
   }
 
   private Step startLogSync() {

@@ -23,6 +23,7 @@ final class ViewState {
   private final Metrics metrics;
   private Phase phase = Phase.HANDSHAKE;
   private @Nullable String abdicationCause;
+  private boolean restarted = true;
 
   ViewState(int slot, VoteStore votes, Metrics metrics) {
     this.slot = slot;
@@ -44,6 +45,11 @@ final class ViewState {
 
   Phase getPhase() {
     return phase;
+  }
+
+  /** Returns whether this process has not been active in any view yet. */
+  boolean isRestarted() {
+    return restarted;
   }
 
   boolean isLeaderSlot() {
@@ -87,6 +93,7 @@ final class ViewState {
 
   void activate(long lastIndex) {
     phase = Phase.ACTIVE;
+    restarted = false;
     LOG.info(
         "Active in view {} with leader {} at entry {}", getNumber(), getLeaderName(), lastIndex);
   }

@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.protocol.witness.WitnessRequestDecoder;
 
 /**
  * Delivers the three copies of a group's stream as one, in order and without gaps, and requests
@@ -40,6 +41,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
 
   private final Confirmation confirmation;
   private final StreamMerger merger;
+  private final LogWitness witness;
   private final RepairRequester repairRequester;
   private long expectedIndex;
   private long nextMarksRequestNs;
@@ -48,6 +50,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
       Environment environment, Transport transport, Role senderRole, LinkSettings settings) {
     Metrics metrics = environment.getMetrics();
     this.senderRole = senderRole;
+    witness = new LogWitness(transport);
     awaitsSecondCopy =
         senderRole == Role.RISK
             || (senderRole == Role.ORDER && transport.countLocalMembers(senderRole) != 1);
@@ -89,6 +92,11 @@ public final class LinkReceiver implements Agent, MessageHandler {
   /** Releases the accepted batches through {@code index}. */
   public void consumeThrough(long index) {
     merger.consumeThrough(index);
+  }
+
+  /** Returns the digest of the log entry from which the last consumed batch was computed. */
+  public long getConsumedLogDigest() {
+    return merger.getConsumedLogDigest();
   }
 
   /** Returns the total length of all batches ever consumed. */
@@ -157,14 +165,20 @@ public final class LinkReceiver implements Agent, MessageHandler {
     nextMarksRequestNs = nowNs + MARKS_REQUEST_INTERVAL_NS;
   }
 
-  /** Ignores everything but link messages from the sending group. */
+  /** Ignores everything but witness requests, and link messages from the sending group. */
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
+    if (node != null
+        && type == MessageType.WITNESS_REQUEST
+        && length == WitnessRequestDecoder.BLOCK_LENGTH) {
+      witness.answerRequest(node, buffer, offset);
+    }
     if (node == null || node.role() != senderRole) {
       return;
     }
     if (type == MessageType.BATCH && length >= BatchDecoder.BLOCK_LENGTH) {
+      witness.recordBatch(buffer, offset, length);
       merger.onBatch(node.slot(), buffer, offset, length);
     } else if (type == MessageType.MARKS && length >= MarksDecoder.BLOCK_LENGTH) {
       merger.onMarks(node.slot(), buffer, offset);

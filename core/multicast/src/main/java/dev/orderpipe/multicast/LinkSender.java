@@ -87,13 +87,14 @@ public final class LinkSender implements Agent, MessageHandler {
   /** Sends the batch that follows {@link #getHighestIndex}, and keeps it in the ring. */
   public void publish(
       long index,
+      long logDigest,
       long inputDigest,
       long stageDigest,
       long digest,
       Buffer payload,
       int offset,
       int length) {
-    retain(index, inputDigest, stageDigest, digest, payload, offset, length);
+    retain(index, logDigest, inputDigest, stageDigest, digest, payload, offset, length);
     outbox.append(MessageType.BATCH, message, 0, BatchEncoder.BLOCK_LENGTH + length);
     outbox.markSkippable();
   }
@@ -101,6 +102,7 @@ public final class LinkSender implements Agent, MessageHandler {
   /** Like {@link #publish}, but the batch is sent only in answer to a NAK. */
   public void retain(
       long index,
+      long logDigest,
       long inputDigest,
       long stageDigest,
       long digest,
@@ -113,6 +115,7 @@ public final class LinkSender implements Agent, MessageHandler {
         .wrap(message, 0)
         .epoch(epoch)
         .batchIndex(index)
+        .logDigest(logDigest)
         .inputDigest(inputDigest)
         .stageDigest(stageDigest)
         .digest(digest);

@@ -26,6 +26,11 @@ public final class ReceivedBatch {
     return header.inputDigest();
   }
 
+  /** Returns the digest of the log entry from which this batch was computed. */
+  long getLogDigest() {
+    return header.logDigest();
+  }
+
   public long getStageDigest() {
     return header.stageDigest();
   }

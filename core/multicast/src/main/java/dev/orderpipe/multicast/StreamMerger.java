@@ -22,6 +22,7 @@ final class StreamMerger {
   private final AtomicLong windowOverflows;
   private boolean isPositioned;
   private long consumedBytes;
+  private long consumedLogDigest;
 
   /** After the window overflowed, repair pauses until the consumer has reached this index. */
   private long repairResumeIndex;
@@ -76,7 +77,14 @@ final class StreamMerger {
     for (long i = window.getFirstIndex(); i <= index; i++) {
       consumedBytes += window.getLength(i);
     }
+    if (readWindow(index, batch)) {
+      consumedLogDigest = batch.getLogDigest();
+    }
     window.slideTo(index + 1);
+  }
+
+  long getConsumedLogDigest() {
+    return consumedLogDigest;
   }
 
   long getConsumedBytes() {

@@ -51,7 +51,9 @@ public enum Reason {
   /** Another process has opened a session under this gateway ID. */
   FENCED(51, REFUSED),
   /** The client was closed. */
-  CLOSED(52, REFUSED);
+  CLOSED(52, REFUSED),
+  /** The cluster lacks decisions that this gateway has received: it was reverted or restored. */
+  DECISIONS_LOST(60, REFUSED);
 
   private static final @Nullable Reason[] BY_CODE = new Reason[256];
 

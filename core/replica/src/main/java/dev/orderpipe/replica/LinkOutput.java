@@ -37,6 +37,7 @@ final class LinkOutput implements StageOutput {
   @Override
   public void onBatchApplied(BatchApplier applier) {
     long index = applier.getIndex();
+    long logDigest = input.getConsumedLogDigest();
     long inputDigest = applier.getInputDigest();
     long stageDigest = applier.getStageDigest();
     long digest = applier.getOutputDigest();
@@ -44,9 +45,9 @@ final class LinkOutput implements StageOutput {
     int length = applier.getOutput().getLength();
     if (view.isAvailable() && !catchUp.isCaughtUp()) {
       // Both peers are live and have sent this batch already.
-      sender.retain(index, inputDigest, stageDigest, digest, payload, 0, length);
+      sender.retain(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
     } else {
-      sender.publish(index, inputDigest, stageDigest, digest, payload, 0, length);
+      sender.publish(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
     }
   }
 

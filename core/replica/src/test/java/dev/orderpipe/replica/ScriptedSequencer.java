@@ -174,7 +174,15 @@ final class ScriptedSequencer implements Agent, MessageHandler {
   public int doWork(long nowNs) {
     for (long index = sender.getHighestIndex() + 1; canEmit(index); index++) {
       Entry entry = log.get((int) index - 1);
-      sender.publish(index, 0, 0, entry.digest(), entry.payload(), 0, entry.payload().capacity());
+      sender.publish(
+          index,
+          entry.digest(),
+          0,
+          0,
+          entry.digest(),
+          entry.payload(),
+          0,
+          entry.payload().capacity());
     }
     if (nowNs >= nextHeartbeatNs) {
       nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;

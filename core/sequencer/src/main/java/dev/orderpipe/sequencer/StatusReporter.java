@@ -82,6 +82,9 @@ record StatusReporter(
     return switch (log.getState()) {
       case RECOVERING -> "recovering the log from both other sequencers";
       case VIEW_CHANGE -> "waiting for a majority to establish view " + log.getView();
+      case AWAITING_WITNESSES ->
+          "waiting for the third sequencer: the replicas have not confirmed that the log is"
+              + " complete";
       case CATCHING_UP -> "copying the log";
       case ACTIVE -> {
         if (!commits.isCaughtUp()) {

@@ -17,7 +17,7 @@ record SequencerWithLog(NodeService sequencer, MessageHandler log) implements No
       // repeated, must not end before it has stored the slot tables of both peers.
       return;
     }
-    if (type.getOrigin() == MessageType.Origin.LOG_MEMBER) {
+    if (type.getOrigin() == MessageType.Origin.LOG_MEMBER || type == MessageType.WITNESS_RESPONSE) {
       log.onMessage(sender, type, buffer, offset, length);
     } else {
       sequencer.onMessage(sender, type, buffer, offset, length);

@@ -42,6 +42,7 @@ record ServiceFactory(
     SequencerService sequencer =
         new SequencerService(
             self, settings.sequencer(), refill, environment, transport, log, disks.data());
+    log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
     transport.getBulkTransport().listen(log);
     return new SequencerWithLog(sequencer, log);

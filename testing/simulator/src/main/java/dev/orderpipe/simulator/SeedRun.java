@@ -75,6 +75,9 @@ final class SeedRun {
       return switch (random.nextInt(10)) {
         case 0 -> new FleetScenario(/* partitionCount= */ 6);
         case 1, 2, 3 -> new ForgottenFenceScenario();
+        case 4, 5, 6 ->
+            new RevertedSequencerScenario(
+                Draws.drawElement(random, List.of(RevertedSequencerScenario.Absence.values())));
         default -> new MigrationScenario();
       };
     }

@@ -41,6 +41,15 @@ class ClusterSimulationTest {
         .containsEntry("simulator_fenced_occupants_total", 1L);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void revertedSequencerLosesNoCommittedEntry(RevertedSequencerScenario.Absence absence)
+      throws IOException {
+    Map<String, Long> counts = new SeedRun(1).execute(new RevertedSequencerScenario(absence));
+
+    assertThat(counts.get("log_contradicted_views_total")).isPositive();
+  }
+
   @Test
   void movesEverySlotUnderLoad() throws IOException {
     assertThat(new SeedRun(1).execute(new MigrationScenario()))

@@ -50,6 +50,8 @@ final class StatusSender {
     status
         .gap(Flags.encode(gap))
         .sessionId(sessionId)
+        .committedSequence(committed.getLastSequence())
+        .committedRequestNumber(committed.getSessions().getNextRequestNumber(sessionId))
         .sessionNumber(
             sessionId == SessionTable.NO_SESSION ? committed.getLastSequence() : session.number())
         .nonce(session.isOpen() ? session.nonce() : 0);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Identity(
     TransportSettings settings, NodeDirectory directory, int endpoint, long bootId, Key key) {
-  static final short FORMAT_VERSION = 2;
+  static final short FORMAT_VERSION = 3;
 
   boolean isNode() {
     return Endpoints.isNode(endpoint);

@@ -89,6 +89,10 @@ public final class SimulatedNode {
     return dataDisk;
   }
 
+  public SimulatedDisk getProofDisk() {
+    return proofDisk;
+  }
+
   public ReplicaObserver getObserver() {
     return hooks.observer();
   }

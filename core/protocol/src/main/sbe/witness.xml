@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
+    package="dev.orderpipe.protocol.witness" id="11" version="0" byteOrder="littleEndian">
+  <types>
+    <composite name="messageHeader" description="Required by SBE; never encoded">
+      <type name="blockLength" primitiveType="uint16"/>
+      <type name="templateId" primitiveType="uint16"/>
+      <type name="schemaId" primitiveType="uint16"/>
+      <type name="version" primitiveType="uint16"/>
+    </composite>
+  </types>
+
+  <!-- Sequencer to every replica, before it becomes active in a view. -->
+  <sbe:message name="WitnessRequest" id="47">
+    <field name="nonce" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- The newest log entry from which the replica's process has received a batch, or 0. -->
+  <sbe:message name="WitnessResponse" id="48">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="logIndex" id="2" type="int64"/>
+    <field name="logDigest" id="3" type="int64"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -22,13 +22,15 @@
   <sbe:message name="StatusRequest" id="80">
     <field name="nonce" id="1" type="int64"/>
     <field name="includeMetrics" id="2" type="int8"/>
+    <field name="longCyclePeriodMs" id="3" type="int64" description="0 requests none"/>
   </sbe:message>
 
-  <!-- The answer is one StatusResponse and metricCount Metric messages. -->
+  <!-- The answer is one StatusResponse, and the Metric and Delay messages that it counts. -->
   <sbe:message name="StatusResponse" id="85">
     <field name="nonce" id="1" type="int64"/>
     <field name="pid" id="2" type="int64"/>
     <field name="metricCount" id="3" type="int32"/>
+    <field name="delayCount" id="23" type="int32"/>
     <field name="caughtUp" id="4" type="int8"/>
     <field name="leader" id="5" type="int8"/>
     <field name="available" id="6" type="int8"/>
@@ -55,5 +57,12 @@
     <field name="nonce" id="1" type="int64"/>
     <field name="value" id="2" type="int64"/>
     <data name="name" id="3" type="Utf8"/>
+  </sbe:message>
+  <sbe:message name="Delay" id="87">
+    <field name="nonce" id="1" type="int64"/>
+    <field name="endMicros" id="2" type="int64"/>
+    <field name="durationMicros" id="3" type="int32"/>
+    <field name="occurrences" id="4" type="int32"/>
+    <data name="cause" id="5" type="Utf8"/>
   </sbe:message>
 </sbe:messageSchema>

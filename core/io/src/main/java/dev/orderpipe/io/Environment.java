@@ -31,6 +31,11 @@ public interface Environment {
   /** Makes the polling thread call its agent soon. Thread-safe, and cheap while it is running. */
   void wakeUp();
 
+  /** Returns the record of the polling thread's delays, or null if this environment keeps none. */
+  default @Nullable LongCycleLog getLongCycleLog() {
+    return null;
+  }
+
   /** Returns a GMAC that allocates nothing per tag, or null if this environment has none. */
   default @Nullable Gmac createNativeGmac() {
     return null;

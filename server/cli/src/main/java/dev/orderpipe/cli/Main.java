@@ -17,6 +17,7 @@ import dev.orderpipe.cli.control.KillSwitchCommand;
 import dev.orderpipe.cli.control.OrderLimitCommand;
 import dev.orderpipe.cli.gateway.AddClientCommand;
 import dev.orderpipe.cli.gateway.GatewayCommand;
+import dev.orderpipe.cli.monitor.LongCyclesCommand;
 import dev.orderpipe.cli.monitor.MonitorCommand;
 import dev.orderpipe.cli.support.ErrorHandler;
 import dev.orderpipe.cli.traffic.AccountCommand;
@@ -61,6 +62,7 @@ public final class Main {
           OrderLimitCommand.class,
           AuditCommand.class,
           MonitorCommand.class,
+          LongCyclesCommand.class,
           ChaosCommand.class,
           ReplaceCommand.class,
           TrustDiskCommand.class,

@@ -79,7 +79,7 @@ public final class Node implements Agent {
     return new Node(
         transport,
         service,
-        new StatusResponder(service, transport, environment.getMetrics(), identity.pid()),
+        new StatusResponder(service, transport, environment, identity.pid()),
         occupancy,
         /* maxPollsPerCycle= */ settings.sequencer().timerScale());
   }

@@ -5,6 +5,7 @@ import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.PrivateFiles;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.ReportContent;
 import dev.orderpipe.node.status.StatusQuery;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
@@ -18,6 +19,7 @@ import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -74,9 +76,14 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
   /** Asks only {@code nodes}, and reports the others as down without waiting for them. */
   public ClusterStatus queryStatus(List<NodeConfig> nodes, boolean includeMetrics)
       throws IOException {
+    return queryStatus(nodes, new ReportContent(includeMetrics, Duration.ZERO));
+  }
+
+  public ClusterStatus queryStatus(List<NodeConfig> nodes, ReportContent content)
+      throws IOException {
     Key key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
-      StatusQuery query = new StatusQuery(environment, config, key, nodes, includeMetrics);
+      StatusQuery query = new StatusQuery(environment, config, key, nodes, content);
       while (!query.isFinished()) {
         environment.runCycle(query);
       }

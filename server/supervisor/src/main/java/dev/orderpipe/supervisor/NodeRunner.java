@@ -54,6 +54,7 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment =
               new SystemEnvironment(PollingSettings.createForMachine(countLocalNodes()))) {
+        environment.recordLongCycles();
         startLogging(mode);
         if (!JavaCommands.isSmallMachine()) {
           StoreWarmUpThread.start(

@@ -5,6 +5,7 @@ import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Gmac;
+import dev.orderpipe.io.LongCycleLog;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.io.Worker;
@@ -44,6 +45,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final Poller poller;
   private final Network network;
   private final UringWriterFactory uringWriters;
+  private @Nullable LongCycleLog longCycles;
+  private @Nullable CycleWatcher watcher;
   private boolean hasStarted;
   private boolean hadWork;
   private volatile boolean isStopRequested;
@@ -77,6 +80,15 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     uringWriters = new UringWriterFactory(hasFreeCores);
   }
 
+  /**
+   * Makes this environment keep a {@link LongCycleLog}, on Linux. Call it before any other method.
+   */
+  public void recordLongCycles() {
+    if (usesNativeCalls) {
+      longCycles = new LongCycleLog(metrics);
+    }
+  }
+
   /** Drives {@code agent} until {@link #stop}. An exception of the agent or of a job propagates. */
   public void run(Agent agent) {
     while (!isStopRequested && !Thread.currentThread().isInterrupted()) {
@@ -96,6 +108,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     state.set(State.RUNNING);
     int workCount = completeJobs();
     workCount += agent.doWork(clock.getMonotonicNs());
+    if (watcher != null) {
+      watcher.endStep(clock.getMonotonicNs());
+      watcher.sampleIfDue();
+    }
     try {
       if (workCount == 0 && !isStopRequested) {
         spinner.beginWait(clock.getMonotonicNs());
@@ -123,6 +139,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void close() {
     workers.forEach(ThreadWorker::terminate);
     uringWriters.close();
+    if (watcher != null) {
+      watcher.close();
+      watcher = null;
+    }
     try {
       poller.close();
     } catch (IOException e) {
@@ -149,9 +169,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public AsyncWriter createAsyncWriter(String name, int maxLength) {
     AsyncWriter portable = Environment.super.createAsyncWriter(name, maxLength);
-    return poller instanceof LinuxPoller linuxPoller
-        ? uringWriters.createWriter(linuxPoller.getEventDescriptor(), maxLength, portable)
-        : portable;
+    AsyncWriter writer =
+        poller instanceof LinuxPoller linuxPoller
+            ? uringWriters.createWriter(linuxPoller.getEventDescriptor(), maxLength, portable)
+            : portable;
+    return longCycles == null ? writer : new TimedWriter(writer, longCycles, clock);
+  }
+
+  @Override
+  public @Nullable LongCycleLog getLongCycleLog() {
+    return longCycles;
   }
 
   @Override
@@ -186,10 +213,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         return;
       }
       nowNs = clock.getMonotonicNs();
+      if (watcher != null) {
+        watcher.endStep(nowNs);
+      }
     }
     if (nowNs < deadlineNs && state.compareAndSet(State.RUNNING, State.BLOCKED)) {
       blockingWaits.incrementAndGet();
       poller.poll(deadlineNs - nowNs);
+      if (watcher != null) {
+        watcher.endWait(deadlineNs, clock.getMonotonicNs());
+      }
     } else {
       poller.poll(0);
     }
@@ -203,6 +236,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     }
     if (usesNativeCalls && hasFreeCores) {
       DiskAffinity.excludeCurrentThread();
+    }
+    if (longCycles != null) {
+      watcher = new CycleWatcher(longCycles, clock);
     }
   }
 

@@ -44,6 +44,7 @@ public enum MessageType {
   STATUS_REQUEST(80, Origin.OPERATOR),
   STATUS_RESPONSE(85, Origin.NODE),
   METRIC(86, Origin.NODE),
+  LONG_CYCLE(87, Origin.NODE),
 
   BLOCK_SUMMARY(98, Origin.NODE),
   FRAGMENT(99, Origin.NODE);

@@ -1,5 +1,7 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.io.LongCycle;
+import dev.orderpipe.node.status.codec.DelayDecoder;
 import dev.orderpipe.node.status.codec.MetricDecoder;
 import dev.orderpipe.node.status.codec.StatusRequestEncoder;
 import dev.orderpipe.node.status.codec.StatusResponseDecoder;
@@ -15,9 +17,11 @@ import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,26 +31,30 @@ import org.jspecify.annotations.Nullable;
 final class PartitionQuery implements MessageHandler {
   private static final class Answer {
     final SortedMap<String, Long> metrics = new TreeMap<>();
+    final Set<LongCycle> longCycles = new LinkedHashSet<>();
     int expectedMetricCount;
+    int expectedLongCycleCount;
     @Nullable NodeReport report;
 
     boolean isComplete() {
-      return report != null && metrics.size() >= expectedMetricCount;
+      return report != null
+          && metrics.size() >= expectedMetricCount
+          && longCycles.size() >= expectedLongCycleCount;
     }
   }
 
   private final List<Answer> answers = Stream.generate(Answer::new).limit(NodeId.COUNT).toList();
   private final Transport transport;
   private final List<NodeConfig> nodes;
-  private final boolean includeMetrics;
+  private final ReportContent content;
   private final long nonce;
   private boolean hasSentRequests;
   private boolean hasNewOccupants;
 
-  PartitionQuery(Transport transport, List<NodeConfig> nodes, boolean includeMetrics) {
+  PartitionQuery(Transport transport, List<NodeConfig> nodes, ReportContent content) {
     this.transport = transport;
     this.nodes = nodes;
-    this.includeMetrics = includeMetrics;
+    this.content = content;
     nonce = transport.getBootId();
     transport.getSlotChannel().setTableListener(this::adoptTable);
   }
@@ -65,7 +73,8 @@ final class PartitionQuery implements MessageHandler {
         new StatusRequestEncoder()
             .wrap(outbox.getBuffer(), offset)
             .nonce(nonce)
-            .includeMetrics(Flags.encode(includeMetrics));
+            .includeMetrics(Flags.encode(content.includeMetrics()))
+            .longCyclePeriodMs(content.longCyclePeriod().toMillis());
       }
     }
     transport.flush();
@@ -109,14 +118,30 @@ final class PartitionQuery implements MessageHandler {
       response.wrap(buffer, offset, response.sbeBlockLength(), response.sbeSchemaVersion());
       if (response.nonce() == nonce) {
         answer.expectedMetricCount = response.metricCount();
+        answer.expectedLongCycleCount = response.delayCount();
         answer.report =
-            new NodeReport(response.pid(), StatusCodec.decodeStatus(response), answer.metrics);
+            new NodeReport(
+                response.pid(),
+                StatusCodec.decodeStatus(response),
+                answer.metrics,
+                answer.longCycles);
       }
     } else if (type == MessageType.METRIC) {
       MetricDecoder metric = new MetricDecoder();
       metric.wrap(buffer, offset, metric.sbeBlockLength(), metric.sbeSchemaVersion());
       if (metric.nonce() == nonce) {
         answer.metrics.put(metric.name(), metric.value());
+      }
+    } else if (type == MessageType.LONG_CYCLE) {
+      DelayDecoder delay = new DelayDecoder();
+      delay.wrap(buffer, offset, delay.sbeBlockLength(), delay.sbeSchemaVersion());
+      if (delay.nonce() == nonce) {
+        answer.longCycles.add(
+            new LongCycle(
+                delay.endMicros(),
+                LongCycle.Cause.valueOf(delay.cause()),
+                delay.durationMicros(),
+                delay.occurrences()));
       }
     }
   }
@@ -128,6 +153,7 @@ final class PartitionQuery implements MessageHandler {
       if (table.getGeneration(node) > channel.getTable().getVersion()) {
         getAnswer(node).report = null;
         getAnswer(node).metrics.clear();
+        getAnswer(node).longCycles.clear();
       }
     }
     channel.adoptTable(table);

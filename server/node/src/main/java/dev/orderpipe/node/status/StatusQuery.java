@@ -38,7 +38,7 @@ public final class StatusQuery implements Agent {
       ClusterConfig config,
       Key operatorKey,
       List<NodeConfig> nodes,
-      boolean includeMetrics)
+      ReportContent content)
       throws IOException {
     retryIntervalNs =
         Math.clamp(
@@ -49,7 +49,7 @@ public final class StatusQuery implements Agent {
     for (var partition : nodes.stream().collect(groupingBy(NodeConfig::partition)).entrySet()) {
       Transport transport =
           OperatorTransports.openTransport(environment, config, partition.getKey(), operatorKey);
-      partitions.add(new PartitionQuery(transport, partition.getValue(), includeMetrics));
+      partitions.add(new PartitionQuery(transport, partition.getValue(), content));
     }
   }
 

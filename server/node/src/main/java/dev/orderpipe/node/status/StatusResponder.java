@@ -1,6 +1,10 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.LongCycle;
+import dev.orderpipe.io.LongCycleLog;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.node.status.codec.DelayEncoder;
 import dev.orderpipe.node.status.codec.MetricEncoder;
 import dev.orderpipe.node.status.codec.StatusRequestDecoder;
 import dev.orderpipe.node.status.codec.StatusResponseEncoder;
@@ -14,10 +18,16 @@ import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Answers operators' status requests, and passes every other message to the node's service. */
 public final class StatusResponder implements MessageHandler {
+  /** The answers of a partition must fit one socket buffer. */
+  private static final int MAX_LONG_CYCLES = 200;
+
+  private final DelayEncoder delay = new DelayEncoder();
   private final StatusRequestDecoder request = new StatusRequestDecoder();
   private final StatusResponseEncoder response = new StatusResponseEncoder();
   private final MetricEncoder metric = new MetricEncoder();
@@ -25,12 +35,15 @@ public final class StatusResponder implements MessageHandler {
   private final NodeService service;
   private final Transport transport;
   private final Metrics metrics;
+  private final Environment environment;
   private final long pid;
 
-  public StatusResponder(NodeService service, Transport transport, Metrics metrics, long pid) {
+  public StatusResponder(
+      NodeService service, Transport transport, Environment environment, long pid) {
+    this.environment = environment;
     this.service = service;
     this.transport = transport;
-    this.metrics = metrics;
+    metrics = environment.getMetrics();
     this.pid = pid;
   }
 
@@ -40,7 +53,11 @@ public final class StatusResponder implements MessageHandler {
       service.onMessage(sender, type, buffer, offset, length);
     } else if (length == StatusRequestDecoder.BLOCK_LENGTH) {
       request.wrap(buffer, offset, length, StatusRequestDecoder.SCHEMA_VERSION);
-      sendReport(sender, request.nonce(), request.includeMetrics() != 0);
+      sendReport(
+          sender,
+          request.nonce(),
+          request.includeMetrics() != 0,
+          listLongCycles(request.longCyclePeriodMs()));
     }
   }
 
@@ -54,10 +71,16 @@ public final class StatusResponder implements MessageHandler {
     return metrics.getValues();
   }
 
-  private void sendReport(Sender operator, long nonce, boolean includeMetrics) {
+  private void sendReport(
+      Sender operator, long nonce, boolean includeMetrics, List<LongCycle> cycles) {
     Map<String, Long> values =
         includeMetrics ? collectMetrics() : metrics.getValues(SummaryMetrics.NAMES);
-    response.wrap(body, 0).nonce(nonce).pid(pid).metricCount(values.size());
+    response
+        .wrap(body, 0)
+        .nonce(nonce)
+        .pid(pid)
+        .metricCount(values.size())
+        .delayCount(cycles.size());
     StatusCodec.encodeStatus(service.getStatus(), response);
     Outbox outbox = transport.getClientOutbox(Principals.OPERATOR, operator.getAddress());
     outbox.append(MessageType.STATUS_RESPONSE, body, 0, response.encodedLength());
@@ -66,5 +89,24 @@ public final class StatusResponder implements MessageHandler {
           metric.wrap(body, 0).nonce(nonce).value(value).name(name);
           outbox.append(MessageType.METRIC, body, 0, metric.encodedLength());
         });
+    for (LongCycle cycle : cycles) {
+      delay
+          .wrap(body, 0)
+          .nonce(nonce)
+          .endMicros(cycle.endMicros())
+          .durationMicros(cycle.durationMicros())
+          .occurrences(cycle.count())
+          .cause(cycle.cause().name());
+      outbox.append(MessageType.LONG_CYCLE, body, 0, delay.encodedLength());
+    }
+  }
+
+  private List<LongCycle> listLongCycles(long periodMs) {
+    LongCycleLog log = environment.getLongCycleLog();
+    return log == null || periodMs <= 0
+        ? List.of()
+        : log.listLongest(
+            environment.getClock().getEpochMicros() - TimeUnit.MILLISECONDS.toMicros(periodMs),
+            MAX_LONG_CYCLES);
   }
 }

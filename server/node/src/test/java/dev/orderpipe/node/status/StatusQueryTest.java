@@ -56,7 +56,11 @@ class StatusQueryTest {
     Key operatorKey = nodeKey.deriveClientKey(Principals.OPERATOR);
     StatusQuery query =
         new StatusQuery(
-            operator, CONFIG, operatorKey, CONFIG.getNodes(), /* includeMetrics= */ false);
+            operator,
+            CONFIG,
+            operatorKey,
+            CONFIG.getNodes(),
+            new ReportContent(/* includeMetrics= */ false, Duration.ZERO));
 
     operator.start(query);
 

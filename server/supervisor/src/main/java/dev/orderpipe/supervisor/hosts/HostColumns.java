@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,13 @@ record HostColumns(List<Column> columns, boolean hasHeader) {
   }
 
   static HostColumns parseHeader(List<String> names) {
+    boolean isComplete =
+        names.stream().map(HostColumns::findColumn).toList().containsAll(DEFAULT.columns);
     List<Column> columns = new ArrayList<>();
     for (String name : names) {
-      Column column = findColumn(name);
-      if (column == null) {
+      Column column = Objects.requireNonNullElse(findColumn(name), Column.NOTE);
+      // An unknown column could be a missing one under another name.
+      if (findColumn(name) == null && !isComplete) {
         throw new IllegalArgumentException(
             "unknown column \"" + name + "\"; the columns are host, domain, spare and note");
       } else if (DEFAULT.columns.contains(column) && columns.contains(column)) {
@@ -123,7 +127,7 @@ record HostColumns(List<Column> columns, boolean hasHeader) {
       case "host", "hostname", "address" -> Column.HOST;
       case "domain", "failuredomain", "rack", "zone" -> Column.DOMAIN;
       case SPARE_WORD, "role" -> Column.SPARE;
-      case "note", "notes", "comment" -> Column.NOTE;
+      case "note", "notes", "comment", "remarks" -> Column.NOTE;
       case "" -> Column.UNNAMED;
       default -> null;
     };

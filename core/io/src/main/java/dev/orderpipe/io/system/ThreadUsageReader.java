@@ -1,0 +1,67 @@
+package dev.orderpipe.io.system;
+
+import java.lang.management.CompilationMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link ThreadUsage} of the thread that creates it, without allocating. Linux only. */
+final class ThreadUsageReader implements AutoCloseable {
+  private static final NativeFunction GETRUSAGE = new NativeFunction("getrusage");
+  private static final NativeFunction CLOCK_GETTIME = new NativeFunction("clock_gettime");
+  private static final NativeFunction PREAD = new NativeFunction("pread");
+  private static final int RUSAGE_THREAD = 1;
+  private static final int CLOCK_THREAD_CPUTIME_ID = 3;
+  private static final int RUSAGE_BYTES = 144;
+  private static final int RU_MINFLT = 64;
+  private static final int RU_INBLOCK = 88;
+  private static final int RU_NVCSW = 128;
+
+  private final NativeStruct result = new NativeStruct(RUSAGE_BYTES);
+  private final int schedulerDescriptor =
+      Libc.openDescriptor(Path.of("/proc/thread-self/schedstat"), Libc.O_RDONLY);
+  private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+
+  /** The cycles of a concurrent collector stop no thread. */
+  private final GarbageCollectorMXBean[] pauseCounters =
+      ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(collector -> !collector.getName().endsWith("Cycles"))
+          .toArray(GarbageCollectorMXBean[]::new);
+
+  void readUsage(ThreadUsage target) {
+    CLOCK_GETTIME.call(CLOCK_THREAD_CPUTIME_ID, result.address);
+    target.cpuNs = result.bytes.getLong(0) * 1_000_000_000 + result.bytes.getLong(Long.BYTES);
+    GETRUSAGE.call(RUSAGE_THREAD, result.address);
+    target.pageFaultCount = result.bytes.getLong(RU_MINFLT);
+    target.diskReadCount = result.bytes.getLong(RU_INBLOCK);
+    target.sleepCount = result.bytes.getLong(RU_NVCSW);
+    target.runQueueNs = readRunQueueNs();
+    target.compilationMs = compiler == null ? 0 : compiler.getTotalCompilationTime();
+    target.collectionCount = 0;
+    for (GarbageCollectorMXBean counter : pauseCounters) {
+      target.collectionCount += counter.getCollectionCount();
+    }
+  }
+
+  @Override
+  public void close() {
+    Libc.closeDescriptor(schedulerDescriptor);
+  }
+
+  /** Returns the file's second number, or 0 if the kernel lacks the file. */
+  private long readRunQueueNs() {
+    int length = PREAD.call(schedulerDescriptor, result.address, RUSAGE_BYTES, 0, 0);
+    long value = 0;
+    int fieldIndex = 0;
+    for (int offset = 0; offset < length; offset++) {
+      byte character = result.bytes.get(offset);
+      if (character == ' ') {
+        fieldIndex++;
+      } else if (fieldIndex == 1) {
+        value = 10 * value + character - '0';
+      }
+    }
+    return value;
+  }
+}

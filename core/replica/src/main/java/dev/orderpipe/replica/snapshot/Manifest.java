@@ -15,8 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A snapshot: the files that hold a stage's state at {@code position}. See docs/recovery.md. */
-record Manifest(StreamPosition position, long stateHash, List<StoredFile> files) {
-  Manifest {
+public record Manifest(StreamPosition position, long stateHash, List<StoredFile> files) {
+  public Manifest {
     files = List.copyOf(files);
   }
 

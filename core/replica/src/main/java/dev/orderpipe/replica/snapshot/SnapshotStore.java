@@ -59,7 +59,7 @@ public final class SnapshotStore {
     return readIntactManifests().values().stream().map(Manifest::getCheckpoint).toList();
   }
 
-  Manifest readManifest(CheckpointId checkpoint) throws IOException {
+  public Manifest readManifest(CheckpointId checkpoint) throws IOException {
     try {
       return readManifest(getManifestName(checkpoint));
     } catch (NoSuchFileException _) {
@@ -93,7 +93,7 @@ public final class SnapshotStore {
   }
 
   /** Makes the snapshot exist, atomically and durably. Its files must be durable and pinned. */
-  void writeManifest(Manifest manifest) throws IOException {
+  public void writeManifest(Manifest manifest) throws IOException {
     byte[] bytes = manifest.encode();
     if (bytes.length > BulkTransport.MAX_MESSAGE_BYTES) {
       throw new IOException(

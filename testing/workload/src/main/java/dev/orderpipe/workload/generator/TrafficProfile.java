@@ -13,6 +13,7 @@ public enum TrafficProfile {
   REJECTIONS,
   CANCELS,
   OPEN_ORDERS,
+  RESTING_ORDERS,
   OLD_CANCELS,
   CANCEL_STORMS,
   RECONNECT_STORMS,
@@ -20,6 +21,7 @@ public enum TrafficProfile {
   SIMULTANEOUS_BURSTS,
   SILENCE;
 
+  private static final int RESTING_LIFETIME = 100_000_000;
   private static final int MIN_STORM_COUNT = 3;
   private static final int MAX_STORM_CYCLE_BLOCKS = 80_000;
   private static final int SILENCE_CYCLE_SECONDS = 5;
@@ -36,6 +38,7 @@ public enum TrafficProfile {
       case REJECTIONS -> standard.withMix(new RequestMix(92, 5, 2, 1, 100, 3_000_000));
       case CANCELS -> standard.withMix(new RequestMix(10, 87, 2, 1, 100, 3_000_000));
       case OPEN_ORDERS -> standard.withMix(new RequestMix(52, 45, 2, 1, 2_400_000, 3_200_000));
+      case RESTING_ORDERS -> standard.withMix(new RequestMix(49, 49, 2, 0, RESTING_LIFETIME, RESTING_LIFETIME));
       case OLD_CANCELS ->
           standard.withMix(
               new RequestMix(

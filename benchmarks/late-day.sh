@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Sourced by run-lan once its cluster runs. Brings one partition to the state of a late trading day:
+# 200,000,000 generated IDs from the directory $LATE_DAY, which the first use fills, and then
+# 10,000,000 open orders from checked traffic.
+
+# The index replaces that of a checkpoint, which must be stable.
+until (($(find "$scratch" -path '*/order-*' -name '*.manifest' | wc -l) >= 3)); do sleep 0.5; done
+sleep 1
+run_on_servers stop_server >/dev/null
+benchmarks/run-storage late-day "$LATE_DAY" "$scratch"/*/data/order-*
+run_on_servers restart_server >/dev/null
+wait_for_cluster
+run_on 0 ./orderpipe bench "$CLUSTER" --traffic resting-orders --rate 600000 --warmup 5 --seconds 31 \
+  --threads 5 2>&1 | tail -n 1 >&2

@@ -8,7 +8,8 @@ enum DiscardCause {
   DIVERGED("its digest differs from the majority's"),
   OUTVOTED_INPUT("two upstream replicas contradict the batches that it consumed"),
   FELL_OFF_RING("no upstream replica holds its next batch"),
-  CORRUPT_STATE("its state or its copy of the stable checkpoint is corrupt");
+  CORRUPT_STATE("its state or its copy of the stable checkpoint is corrupt"),
+  DISK_FAILURE("a read or write has failed, so its disk is full or faulty");
 
   private final String description;
 

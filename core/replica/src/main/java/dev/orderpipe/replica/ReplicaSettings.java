@@ -6,17 +6,26 @@ import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
 
 /**
- * The local limits of a replica. No decision depends on them.
+ * The local limits of a replica. Decisions depend on them only through the log.
  *
  * @param link the bounds of its input and output links
  * @param minFreeDiskBytes the free space below which it reports a low disk
+ * @param openOrderCapacity the memory that it reports for the risk tables, or 0 if unknown
  * @param pipelinesBursts whether to emit a backlog in small steps, so that the next stage starts on
  *     it sooner. The extra datagrams cost processor time, so it is on only with two cores per node;
  *     see journal/latency.md.
  */
 public record ReplicaSettings(
-    LinkSettings link, TransferSettings transfer, long minFreeDiskBytes, boolean pipelinesBursts) {
+    LinkSettings link,
+    TransferSettings transfer,
+    long minFreeDiskBytes,
+    long openOrderCapacity,
+    boolean pipelinesBursts) {
   public ReplicaSettings {
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
+  }
+
+  public ReplicaSettings withOpenOrderCapacity(long capacity) {
+    return new ReplicaSettings(link, transfer, minFreeDiskBytes, capacity, pipelinesBursts);
   }
 }

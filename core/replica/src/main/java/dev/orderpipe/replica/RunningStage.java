@@ -18,6 +18,7 @@ import dev.orderpipe.replica.snapshot.SnapshotMonitor;
 import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.Responder;
 import dev.orderpipe.replica.stage.StateMachine;
+import dev.orderpipe.storage.CorruptFileException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,7 +54,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final boolean pipelinesBursts;
   private final long initialStableIndex;
   private boolean hasRestoredRedundancy;
-  private boolean unreadable;
+  private @Nullable DiscardCause storageFailure;
 
   /** {@code link} continues after the position of {@code loaded}, in the epoch of {@code view}. */
   RunningStage(
@@ -142,8 +143,11 @@ final class RunningStage implements Agent, MessageHandler {
         onBatchApplied();
       }
     } catch (IOException e) {
-      LOG.warn("Cannot read the state for batch {}: {}", applier.getIndex() + 1, e.toString());
-      unreadable = true;
+      LOG.warn("Cannot apply batch {}: {}", applier.getIndex() + 1, e.toString());
+      storageFailure =
+          e instanceof CorruptFileException
+              ? DiscardCause.CORRUPT_STATE
+              : DiscardCause.DISK_FAILURE;
       return 1;
     }
     if (applier.getIndex() > startIndex) {
@@ -197,9 +201,10 @@ final class RunningStage implements Agent, MessageHandler {
     if (epoch != view.getEpoch()) {
       return DiscardCause.REWIND;
     }
-    if (unreadable
-        || checkpointer.isStateCorrupt()
-        || snapshotMonitor.isDamaged(view.getStableCheckpoint())) {
+    if (storageFailure != null) {
+      return storageFailure;
+    }
+    if (checkpointer.isStateCorrupt() || snapshotMonitor.isDamaged(view.getStableCheckpoint())) {
       return DiscardCause.CORRUPT_STATE;
     }
     if (link.isOutvoted()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.storage.CorruptFileException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -216,17 +217,27 @@ final class RejoinTest {
   }
 
   @Test
-  void unreadableStateIsRebuilt() {
-    replica.machine.unreadable = true;
+  void stateIsRebuiltAfterADiskFailureWithoutCountingAsCorrupt() {
+    replica.machine.storageFailure = new IOException("No space left on device");
 
     pipeline.assertConverges();
     assertThat(replica.loadedIndexes).containsExactly(0L, stableIndex);
+    assertThat(replica.getMetric("replica_discards_disk_failure_total")).isEqualTo(1);
+    assertThat(replica.getMetric("replica_discards_corrupt_state_total")).isZero();
+  }
+
+  @Test
+  void corruptStateIsRebuilt() {
+    replica.machine.storageFailure = new CorruptFileException("run", "checksum mismatch");
+
+    pipeline.assertConverges();
+    assertThat(replica.getMetric("replica_discards_corrupt_state_total")).isEqualTo(1);
   }
 
   @Test
   void stateThatFailsAtOnceIsReloadedAtALimitedRate() {
     for (int i = 0; i < 250; i++) {
-      replica.machine.unreadable = true;
+      replica.machine.storageFailure = new IOException("injected read failure");
       pipeline.sendBatches(1);
     }
     assertThat(replica.loadedIndexes).hasSizeBetween(3, 4);

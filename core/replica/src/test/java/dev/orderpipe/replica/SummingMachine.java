@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stage for tests. Its state is the sum and count of all records, and it emits the running sum. A
@@ -38,7 +39,7 @@ final class SummingMachine implements StateMachine, Responder {
   long releasedSequence;
   int prefetchCount;
   boolean waitingForDisk;
-  boolean unreadable;
+  @Nullable IOException storageFailure;
   boolean drifted;
 
   SummingMachine(Environment environment, FileStore store, List<StoredFile> files)
@@ -60,8 +61,8 @@ final class SummingMachine implements StateMachine, Responder {
 
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
-    if (unreadable) {
-      throw new IOException("injected read failure");
+    if (storageFailure != null) {
+      throw storageFailure;
     }
     return !waitingForDisk;
   }

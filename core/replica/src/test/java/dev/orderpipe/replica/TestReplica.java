@@ -61,7 +61,11 @@ final class TestReplica implements ApplyObserver {
       SnapshotStore snapshots = new SnapshotStore(disk);
       ReplicaSettings settings =
           new ReplicaSettings(
-              TestPipeline.LINK, TRANSFER, MIN_FREE_BYTES, /* pipelinesBursts= */ true);
+              TestPipeline.LINK,
+              TRANSFER,
+              MIN_FREE_BYTES,
+              /* openOrderCapacity= */ 0,
+              /* pipelinesBursts= */ true);
       ReplicaContext context =
           new ReplicaContext(id, settings, process, node.transport(), snapshots, this);
       service = new ReplicaService(context, files -> loadStage(snapshots.getFileStore(), files));

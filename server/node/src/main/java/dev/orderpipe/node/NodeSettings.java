@@ -33,7 +33,7 @@ public record NodeSettings(
   private static final int SLOW_MACHINE_TIMER_SCALE = 4;
 
   /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
-  private static final int WINDOW_TO_RING_RATIO = 4;
+  static final int WINDOW_TO_RING_RATIO = 4;
 
   /**
    * Applies the limits of {@code cluster} to each module's defaults.
@@ -70,8 +70,17 @@ public record NodeSettings(
         cluster.datagramBytes() <= MAX_SMALL_DATAGRAM_BYTES
             ? sequencer.withCheckpointInterval(SMALL_DATAGRAM_CHECKPOINT_INTERVAL)
             : sequencer,
-        new ReplicaSettings(link, transfer, minFreeDiskBytes, hasFreeCores),
+        new ReplicaSettings(
+            link, transfer, minFreeDiskBytes, /* openOrderCapacity= */ 0, hasFreeCores),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB));
+  }
+
+  public NodeSettings withMemoryBudget(MemoryBudget budget) {
+    return new NodeSettings(
+        log,
+        sequencer,
+        replica.withOpenOrderCapacity(budget.getOpenOrderCapacity()),
+        StorageSettings.createDefault(budget.getIndexMemoryBytes()));
   }
 
   public static LogSettings createLogSettings(ClusterConfig cluster) {

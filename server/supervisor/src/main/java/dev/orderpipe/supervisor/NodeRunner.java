@@ -3,6 +3,7 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.node.MemoryBudget;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeIdentity;
@@ -19,6 +20,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,9 +99,15 @@ public final class NodeRunner {
       throws IOException {
     NodeSettings settings =
         NodeSettings.createDefault(
-            cluster.config(),
-            node.partition(),
-            (double) countLocalNodes() / Runtime.getRuntime().availableProcessors());
+                cluster.config(),
+                node.partition(),
+                (double) countLocalNodes() / Runtime.getRuntime().availableProcessors())
+            .withMemoryBudget(
+                new MemoryBudget(
+                    MemoryProbe.readNodeMemory(),
+                    cluster.config(),
+                    node.address().getAddress(),
+                    Set.of()));
     return opener.openNode(identity, settings, environment, disks);
   }
 

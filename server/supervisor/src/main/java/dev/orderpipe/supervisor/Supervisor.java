@@ -3,6 +3,7 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.node.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -44,7 +45,9 @@ public final class Supervisor {
     try (Closeable _ = lock.get();
         FileDisk disk = new FileDisk(cluster.directory().getDataRoot().resolve(getName()));
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
-      HostAgent agent = new HostAgent(cluster.config(), host, key, environment, disk);
+      HostMemory memory =
+          MemoryProbe.predictNodeMemory(JavaCommands.readNodeOptions(/* hasRemotePeers= */ true));
+      HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
       SupervisionLoop loop = new SupervisionLoop(cluster, agent);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));
       while (Files.exists(getPidFile().path())) {

@@ -62,13 +62,16 @@ final class HostSelection {
   /**
    * Once per round, asks the last round's best host to reserve, and the others for their counts.
    */
-  void sendRequests(BiConsumer<HostRequest, InetAddress> sender, long nowNs) {
+  void sendRequests(
+      BiConsumer<HostRequest, InetAddress> sender, long openOrderCapacity, long nowNs) {
     if (nowNs < nextRoundNs) {
       return;
     }
     for (int index = 0; index < candidates.size(); index++) {
       int maxNodeCount = index == bestIndex ? bestNodeCount : HostRequest.QUERY;
-      sender.accept(new HostRequest(firstNonce + index, node, maxNodeCount), candidates.get(index));
+      sender.accept(
+          new HostRequest(firstNonce + index, node, maxNodeCount, openOrderCapacity),
+          candidates.get(index));
     }
     emptyRoundCount = bestIndex == NO_CANDIDATE ? emptyRoundCount + 1 : 0;
     nextRoundNs = nowNs + Math.max(1, emptyRoundCount) * ROUND_INTERVAL_NS;

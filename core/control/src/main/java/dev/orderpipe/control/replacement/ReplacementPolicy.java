@@ -119,11 +119,13 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       endSelection(ReplaceVerdict.PENDING);
       return replaceSlot(node, host, nowNs);
     } else if (current.hasFailed()) {
-      LOG.warn("Cannot replace {}: no eligible host answers and has capacity", node);
+      LOG.warn(
+          "Cannot replace {}: no eligible host answers and has the capacity and the memory", node);
       timers.recordFailure(node, nowNs);
       endSelection(ReplaceVerdict.HOST_UNAVAILABLE);
     } else {
-      current.sendRequests(context::sendToSupervisor, nowNs);
+      current.sendRequests(
+          context::sendToSupervisor, state.getOpenOrderLimit().getRequiredCapacity(), nowNs);
     }
     return null;
   }

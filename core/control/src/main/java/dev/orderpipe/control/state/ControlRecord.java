@@ -34,7 +34,19 @@ public sealed interface ControlRecord {
 
   record Resize(long accountCount, int gatewayCount, long maxOpenOrders) implements ControlRecord {}
 
-  record OpenOrderLimit(long maxOpenOrders, long maxAccountRows) implements ControlRecord {}
+  record OpenOrderLimit(long maxOpenOrders, long maxAccountRows) implements ControlRecord {
+    /** An account with its controls takes the memory of at most so many open orders. */
+    public static final int ORDERS_PER_ACCOUNT = 2;
+
+    /**
+     * Returns the memory of both limits in open orders, or 0 before the replicas reported theirs.
+     */
+    public long getRequiredCapacity() {
+      return maxAccountRows == Long.MAX_VALUE
+          ? 0
+          : maxOpenOrders + ORDERS_PER_ACCOUNT * maxAccountRows;
+    }
+  }
 
   record TestCluster() implements ControlRecord {}
 }

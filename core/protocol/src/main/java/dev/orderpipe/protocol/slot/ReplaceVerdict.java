@@ -8,7 +8,9 @@ public enum ReplaceVerdict {
   GROUP_NOT_READY("the two other nodes of its group must be active"),
   SHARED_FAILURE_DOMAIN("another node of its group is on that host or in its failure domain"),
   HOST_UNAVAILABLE(
-      "the supervisor of that host does not answer; run 'orderpipe up' with --host there");
+      "the supervisor of that host does not answer (run 'orderpipe up' with --host there), or the"
+          + " host lacks the memory for the limit of open orders (lower it with 'orderpipe"
+          + " resize')");
 
   private final String description;
 

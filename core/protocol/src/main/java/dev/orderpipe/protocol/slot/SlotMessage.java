@@ -11,14 +11,23 @@ public sealed interface SlotMessage {
   /** A committed table that the sender holds on disk. */
   record TableUpdate(SlotTable table) implements SlotMessage {}
 
-  /** Leader to supervisor: reserve capacity for the slot if it has at most {@code maxNodeCount}. */
-  record HostRequest(long nonce, NodeId node, int maxNodeCount) implements SlotMessage {
+  /**
+   * Leader to supervisor: reserve room for the slot if the host has at most {@code maxNodeCount}
+   * nodes, and the memory for {@code openOrderCapacity} in each of its risk replicas.
+   */
+  record HostRequest(long nonce, NodeId node, int maxNodeCount, long openOrderCapacity)
+      implements SlotMessage {
     /** A value of {@code maxNodeCount} that only asks for the node count. */
     public static final int QUERY = -1;
   }
 
   /** {@code nodeCount} covers the host's nodes and reservations, without the requested slot. */
-  record HostResponse(long nonce, int nodeCount, boolean reserved) implements SlotMessage {}
+  record HostResponse(long nonce, int nodeCount, boolean reserved) implements SlotMessage {
+    /**
+     * The {@code nodeCount} of a host that lacks the memory for the slot. It exceeds every limit.
+     */
+    public static final int TOO_SMALL = Integer.MAX_VALUE;
+  }
 
   /**
    * Operator to leader. It takes effect only with the {@code token} of a {@link ReplaceResponse},

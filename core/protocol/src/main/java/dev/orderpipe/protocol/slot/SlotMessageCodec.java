@@ -31,9 +31,9 @@ final class SlotMessageCodec {
     switch (message) {
       case TableRequest(int knownVersion) -> output.put(TABLE_REQUEST).putInt(knownVersion);
       case TableUpdate(SlotTable table) -> table.writeTo(output.put(TABLE_UPDATE));
-      case HostRequest(long nonce, NodeId node, int maxNodeCount) -> {
+      case HostRequest(long nonce, NodeId node, int maxNodeCount, long openOrderCapacity) -> {
         SlotFields.writeNode(node, output.put(HOST_REQUEST).putLong(nonce));
-        output.putInt(maxNodeCount);
+        output.putInt(maxNodeCount).putLong(openOrderCapacity);
       }
       case HostResponse(long nonce, int nodeCount, boolean reserved) ->
           output.put(HOST_RESPONSE).putLong(nonce).putInt(nodeCount).put(Flags.encode(reserved));
@@ -65,7 +65,8 @@ final class SlotMessageCodec {
       case TABLE_REQUEST -> new TableRequest(input.getInt());
       case TABLE_UPDATE -> new TableUpdate(SlotTable.readFrom(input));
       case HOST_REQUEST ->
-          new HostRequest(input.getLong(), SlotFields.readNode(input), input.getInt());
+          new HostRequest(
+              input.getLong(), SlotFields.readNode(input), input.getInt(), input.getLong());
       case HOST_RESPONSE -> new HostResponse(input.getLong(), input.getInt(), input.get() != 0);
       case REPLACE_REQUEST ->
           new ReplaceRequest(

@@ -12,11 +12,12 @@ final class Controls {
   private static final int KILL_SWITCH = 0;
   private static final int MAX_QUANTITY = 1;
   private static final int MAX_VALUE = 2;
+  static final int COLUMN_COUNT = 3;
 
   private final LongTable table;
 
   Controls(TableSet tables) {
-    table = tables.createTable(3);
+    table = tables.createTable(COLUMN_COUNT);
   }
 
   void setKillSwitch(KillScope scope, long target, boolean engaged) {

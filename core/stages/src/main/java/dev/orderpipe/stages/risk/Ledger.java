@@ -33,6 +33,9 @@ final class Ledger {
   private static final int ACCOUNT = 0;
   private static final int VALUE = 1;
 
+  static final int ACCOUNT_COLUMN_COUNT = 4;
+  static final int ORDER_COLUMN_COUNT = 2;
+
   private final LongTable settings;
   private final LongTable accounts;
   private final LongTable openOrders;
@@ -43,8 +46,8 @@ final class Ledger {
 
   Ledger(TableSet tables) {
     settings = tables.createTable(5);
-    accounts = tables.createTable(4);
-    openOrders = tables.createTable(2);
+    accounts = tables.createTable(ACCOUNT_COLUMN_COUNT);
+    openOrders = tables.createTable(ORDER_COLUMN_COUNT);
     accountPrefetcher = new RowPrefetcher(accounts, Operation.FIND);
     orderPrefetcher = new RowPrefetcher(openOrders, Operation.INSERT);
     cancelPrefetcher = new RowPrefetcher(openOrders, Operation.FIND);

@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.table.LongTable.getMaxBytesPerRow;
+
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
@@ -27,6 +29,16 @@ import java.util.function.Consumer;
 
 /** The risk stage: decides new requests and operator commands, and copies all other records. */
 public final class RiskStateMachine implements StateMachine {
+  /**
+   * The most heap that an open order takes. An account with its controls takes at most twice that.
+   */
+  public static final int MAX_BYTES_PER_OPEN_ORDER =
+      Math.max(
+          getMaxBytesPerRow(Ledger.ORDER_COLUMN_COUNT),
+          (getMaxBytesPerRow(Ledger.ACCOUNT_COLUMN_COUNT)
+                  + getMaxBytesPerRow(Controls.COLUMN_COUNT))
+              / 2);
+
   private static final int VERSION = NewOrderDecoder.SCHEMA_VERSION;
 
   private final NewOrderDecoder order = new NewOrderDecoder();

@@ -6,6 +6,8 @@ import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.node.HostMemory;
+import dev.orderpipe.node.MemoryBudget;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -45,6 +47,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private final Map<String, Long> reservationDeadlinesNs = new HashMap<>();
 
   private final InetAddress host;
+  private final HostMemory memory;
   private final Key nodeKey;
   private final Clock clock;
   private final SlotAuthenticators authenticators = new SlotAuthenticators(this::getKey);
@@ -54,10 +57,16 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
 
   /** Reads the stored tables and binds the supervisor port. Blocking. */
   public HostAgent(
-      ClusterConfig config, InetAddress host, Key nodeKey, Environment environment, Disk disk)
+      ClusterConfig config,
+      InetAddress host,
+      HostMemory memory,
+      Key nodeKey,
+      Environment environment,
+      Disk disk)
       throws IOException {
     this.config = config;
     this.host = host;
+    this.memory = memory;
     this.nodeKey = nodeKey;
     clock = environment.getClock();
     nodes = config.getNodesOn(host);
@@ -142,14 +151,18 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     long nowNs = clock.getMonotonicNs();
     String name = config.getNode(partition, request.node()).name();
     reservationDeadlinesNs.values().removeIf(deadlineNs -> deadlineNs <= nowNs);
-    Set<String> otherNames = new HashSet<>(reservationDeadlinesNs.keySet());
-    nodes.forEach(node -> otherNames.add(node.name()));
-    otherNames.remove(name);
-    boolean reserved = otherNames.size() <= request.maxNodeCount();
+    Set<String> names = new HashSet<>(reservationDeadlinesNs.keySet());
+    nodes.forEach(node -> names.add(node.name()));
+    names.add(name);
+    if (!new MemoryBudget(memory, config, host, names).canRunNodes(request.openOrderCapacity())) {
+      return new HostResponse(request.nonce(), HostResponse.TOO_SMALL, /* reserved= */ false);
+    }
+    int otherNodeCount = names.size() - 1;
+    boolean reserved = otherNodeCount <= request.maxNodeCount();
     if (reserved) {
       reservationDeadlinesNs.put(name, nowNs + RESERVATION_TIMEOUT_NS);
     }
-    return new HostResponse(request.nonce(), otherNames.size(), reserved);
+    return new HostResponse(request.nonce(), otherNodeCount, reserved);
   }
 
   private Key getKey(int principal) {

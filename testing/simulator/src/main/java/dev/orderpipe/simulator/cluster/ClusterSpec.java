@@ -157,7 +157,11 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             sequencer.minFreeDiskBytes(),
             null),
         new ReplicaSettings(
-            link, transfer, sequencer.minFreeDiskBytes(), /* pipelinesBursts= */ true),
+            link,
+            transfer,
+            sequencer.minFreeDiskBytes(),
+            /* openOrderCapacity= */ 1_000_000,
+            /* pipelinesBursts= */ true),
         new StorageSettings(
             random.nextInt(5, 11),
             random.nextInt(6, 12),

@@ -1,6 +1,7 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.node.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -22,6 +23,8 @@ public final class SimulatedHost {
   interface NodeFactory {
     SimulatedNode createNode(ClusterConfig config, NodeConfig node, SimulatedCore core);
   }
+
+  private static final HostMemory MEMORY = new HostMemory(64L << 30, 32L << 30);
 
   private final Map<NodeConfig, SimulatedNode> nodes = new LinkedHashMap<>();
   private final SimulatedCore core = new SimulatedCore();
@@ -92,7 +95,7 @@ public final class SimulatedHost {
   private HostAgent openAgent() {
     try {
       supervisor.start(observeAssignments());
-      return new HostAgent(config, address, nodeKey, supervisor, disk);
+      return new HostAgent(config, address, MEMORY, nodeKey, supervisor, disk);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

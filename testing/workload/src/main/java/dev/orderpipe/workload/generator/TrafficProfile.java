@@ -38,7 +38,8 @@ public enum TrafficProfile {
       case REJECTIONS -> standard.withMix(new RequestMix(92, 5, 2, 1, 100, 3_000_000));
       case CANCELS -> standard.withMix(new RequestMix(10, 87, 2, 1, 100, 3_000_000));
       case OPEN_ORDERS -> standard.withMix(new RequestMix(52, 45, 2, 1, 2_400_000, 3_200_000));
-      case RESTING_ORDERS -> standard.withMix(new RequestMix(49, 49, 2, 0, RESTING_LIFETIME, RESTING_LIFETIME));
+      case RESTING_ORDERS ->
+          standard.withMix(new RequestMix(49, 49, 2, 0, RESTING_LIFETIME, RESTING_LIFETIME));
       case OLD_CANCELS ->
           standard.withMix(
               new RequestMix(

@@ -16,9 +16,11 @@
     <module>core/transport</module>
     <module>core/config</module>
     <module>core/multicast</module>
+    <module>core/feed</module>
     <module>core/consensus</module>
     <module>core/control</module>
     <module>core/sequencer</module>
+    <module>core/recorder</module>
     <module>core/storage</module>
     <module>core/replica</module>
     <module>core/stages</module>
@@ -106,12 +108,22 @@
       </dependency>
       <dependency>
         <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-feed</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-consensus</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-sequencer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-recorder</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

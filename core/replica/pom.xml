@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-feed</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-multicast</artifactId>
     </dependency>
     <dependency>

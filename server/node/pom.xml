@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-recorder</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-sequencer</artifactId>
     </dependency>
     <dependency>

@@ -206,4 +206,7 @@ public final class LogMember
     historyReader.close();
     context.store().close();
   }
+
+/** Returns a cursor whose background reads run on a worker called {@code workerName}. */
+public LogCursor createCursor(String workerName) { return new LogCursor(context, this, workerName); }
 }

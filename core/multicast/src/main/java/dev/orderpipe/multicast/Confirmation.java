@@ -89,7 +89,9 @@ final class Confirmation {
     return matchedMarks[slot];
   }
 
-  long getConfirmedIndex() {
+  long getUpstreamMark(int slot) { return upstreamMarks[slot]; }
+
+long getConfirmedIndex() {
     return NodeId.getMajorityMark(matchedMarks[0], matchedMarks[1], matchedMarks[2]);
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.replica;
 
+import dev.orderpipe.feed.decisions.DecisionSender;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.multicast.LinkReceiver;
@@ -47,6 +48,11 @@ final class RunningStage implements Agent, MessageHandler {
   private final BatchApplier applier;
   private final StageInput input;
   private final StageOutput output;
+
+/** Only the reply stage has one. */
+private final @Nullable DecisionSender decisions;
+
+
   private final Checkpointer checkpointer;
   private final FileScrubber scrubber;
   private final SnapshotMonitor snapshotMonitor;
@@ -82,7 +88,8 @@ final class RunningStage implements Agent, MessageHandler {
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
             : new ReplyOutput(responder, link, history, catchUp);
-    checkpointer =
+    decisions = responder == null ? null : new DecisionSender(transport, context.environment().getRandom().nextLong(), loaded.position().index(), link::getReplicaMark);
+checkpointer =
         new Checkpointer(context.snapshots(), snapshotWorker, loaded, context.environment());
     scrubber =
         new FileScrubber(
@@ -107,7 +114,8 @@ final class RunningStage implements Agent, MessageHandler {
         metrics.recordSent(history, sentIndex, output.getSentIndex());
       }
     }
-    metrics.publishLatencies(nowNs);
+    if (decisions != null) { decisions.setStableIndex(view.getStableCheckpoint().index()); workCount += decisions.doWork(nowNs); }
+metrics.publishLatencies(nowNs);
     if (holdsStableCheckpoint()) {
       snapshotMonitor.startCheckIfDue(checkpointer.getDurableCheckpoint(), nowNs);
     }
@@ -175,7 +183,7 @@ final class RunningStage implements Agent, MessageHandler {
         applier.getInputDigest(),
         applier.getOutputDigest(),
         input.getTimestampMicros());
-    output.onBatchApplied(applier);
+    output.onBatchApplied(applier);if (decisions != null) { decisions.addBatch(applier.getOutput(), applier.getOutputDigest()); }
     if (applier.isAtCheckpoint() && applier.getIndex() >= view.getStableCheckpoint().index()) {
       checkpointer.startCheckpoint(applier.getPosition());
     }
@@ -184,13 +192,12 @@ final class RunningStage implements Agent, MessageHandler {
   @Override
   public long getNextDeadlineNs() {
     long scrubDeadlineNs = catchUp.isCaughtUp() ? scrubber.getNextDeadlineNs() : Long.MAX_VALUE;
-    return Math.min(
-        output.getNextDeadlineNs(), Math.min(machine.getNextDeadlineNs(), scrubDeadlineNs));
+    long decisionDeadlineNs = decisions == null ? Long.MAX_VALUE : decisions.getNextDeadlineNs(); return Math.min(Math.min(output.getNextDeadlineNs(), decisionDeadlineNs), Math.min(machine.getNextDeadlineNs(), scrubDeadlineNs));
   }
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
-    output.onMessage(sender, type, buffer, offset, length);
+    output.onMessage(sender, type, buffer, offset, length);if (decisions != null) { decisions.onMessage(sender, type, buffer, offset, length); }
   }
 
   /**

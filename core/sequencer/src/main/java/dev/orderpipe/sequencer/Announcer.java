@@ -36,6 +36,7 @@ final class Announcer {
   private final ReplicatedLog log;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
+private final AuditRecord auditRecord;
   private StableCheckpoint fallback = StableCheckpoint.INITIAL;
   private StableCheckpoint formerFallback = StableCheckpoint.INITIAL;
 
@@ -44,7 +45,7 @@ final class Announcer {
       Transport transport,
       ReplicatedLog log,
       SequencerState committed,
-      ClusterMonitor monitor) {
+      ClusterMonitor monitor, AuditRecord auditRecord) { this.auditRecord = auditRecord;
     this.self = self;
     this.transport = transport;
     this.log = log;
@@ -59,7 +60,7 @@ final class Announcer {
         .lowDisk(Flags.encode(lowDisk))
         .reachableNodes(monitor.getReachableNodes())
         .commitIndex(log.getCommitIndex())
-        .checkpointIndex(log.getDurableSnapshotIndex());
+        .checkpointIndex(auditRecord.getStoredCheckpointIndex());
     for (NodeId node : NodeId.ALL) {
       report.receivedCounts(node.index(), (int) transport.getReceivedCount(node));
       report.lostCounts(node.index(), (int) transport.getLostCount(node));

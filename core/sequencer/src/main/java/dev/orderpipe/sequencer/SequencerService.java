@@ -55,6 +55,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final SequencerSettings settings;
   private final Environment environment;
   private final ReplicatedLog log;
+private final AuditRecord auditRecord;
   private final ClusterMonitor monitor;
   private final FlowWindow window;
   private final RoundPacer pacer;
@@ -73,12 +74,11 @@ public final class SequencerService implements NodeService, LogListener {
       RefillConfig refill,
       Environment environment,
       Transport transport,
-      ReplicatedLog log,
-      Disk dataDisk) {
+      ReplicatedLog log, AuditRecord auditRecord, Disk dataDisk) {
     this.self = self;
     this.settings = settings;
     this.environment = environment;
-    this.log = log;
+    this.log = log;this.auditRecord = auditRecord;
     Metrics metrics = environment.getMetrics();
     LinkSender link = new LinkSender(environment, transport, Role.ORDER, settings.link());
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
@@ -95,7 +95,7 @@ public final class SequencerService implements NodeService, LogListener {
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits = new CommitHandler(committed, log, emitter, monitor, clients, metrics);
     router = new MessageRouter(clients, monitor, pacer, link);
-    announcer = new Announcer(self, transport, log, committed, monitor);
+    announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
         new Heartbeat(
             environment.getClock(),
@@ -180,7 +180,7 @@ public final class SequencerService implements NodeService, LogListener {
       heartbeat.requestTick();
     } else {
       heartbeat.markBusy();
-    }
+    }auditRecord.onEntry(index, committed.getTradingDay().number());
     if (index == 1) {
       warnIfSettingsDiffer();
     }
@@ -188,7 +188,7 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public void restoreSnapshot(long index, long digest, byte[] state) {
-    commits.restoreSnapshot(index, digest, state);
+    commits.restoreSnapshot(index, digest, state);auditRecord.onSnapshot(index, committed.getTradingDay().number());
     warnIfSettingsDiffer();
   }
 

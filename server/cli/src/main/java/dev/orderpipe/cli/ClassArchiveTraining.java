@@ -51,7 +51,7 @@ final class ClassArchiveTraining {
         defaults.minFreeDiskMib(),
         defaults.indexMemoryMib(),
         /* checkpointIntervalRequests= */ 1000,
-        defaults.ringMib());
+        defaults.ringMib(), defaults.auditRecordMib());
   }
 
   private static void runNode(ClusterDirectory directory, NodeConfig node) {

@@ -73,9 +73,7 @@ public final class Node implements Agent {
                 identity.cluster().refill(),
                 environment,
                 transport,
-                disks,
-                hooks)
-            .createService();
+                disks, hooks, identity).createService();
     return new Node(
         transport,
         service,

@@ -1,5 +1,6 @@
 package dev.orderpipe.node;
 
+import dev.orderpipe.recorder.Recorder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.transport.MessageHandler;
@@ -7,8 +8,8 @@ import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Sender;
 
-/** Routes messages to a sequencer or to its replicated log. The sequencer drives the log. */
-record SequencerWithLog(NodeService sequencer, MessageHandler log) implements NodeService {
+/** Routes messages to a sequencer, its replicated log or its recorder. The sequencer drives the log. */
+record SequencerWithLog(NodeService sequencer, MessageHandler log, Recorder recorder) implements NodeService {
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
@@ -19,19 +20,19 @@ record SequencerWithLog(NodeService sequencer, MessageHandler log) implements No
     }
     if (type.getOrigin() == MessageType.Origin.LOG_MEMBER || type == MessageType.WITNESS_RESPONSE) {
       log.onMessage(sender, type, buffer, offset, length);
-    } else {
+    } else if (type == MessageType.DECISIONS) { recorder.onMessage(sender, type, buffer, offset, length); } else {
       sequencer.onMessage(sender, type, buffer, offset, length);
     }
   }
 
   @Override
   public int doWork(long nowNs) {
-    return sequencer.doWork(nowNs);
+    return sequencer.doWork(nowNs) + recorder.doWork(nowNs);
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return sequencer.getNextDeadlineNs();
+    return Math.min(sequencer.getNextDeadlineNs(), recorder.getNextDeadlineNs());
   }
 
   @Override

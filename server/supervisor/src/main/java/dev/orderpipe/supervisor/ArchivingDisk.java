@@ -39,7 +39,9 @@ record ArchivingDisk(Disk delegate, Path directory, LogArchive archive) implemen
     delegate.syncDirectory();
   }
 
-  @Override
+  @Override public long getTotalBytes() throws IOException { return delegate.getTotalBytes(); }
+
+@Override
   public long getFreeBytes() throws IOException {
     return delegate.getFreeBytes();
   }

@@ -129,7 +129,10 @@ public final class SimulatedDisk implements Disk {
     directory.sync();
   }
 
-  @Override
+  /** A lower capacity stands for space that other programs have taken. */
+@Override public long getTotalBytes() { return DEFAULT_CAPACITY_BYTES; }
+
+@Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
   }

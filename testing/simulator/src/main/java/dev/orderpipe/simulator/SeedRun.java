@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator;
 
+import dev.orderpipe.simulator.cluster.SimulatedSubscriber;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.PartitionCheckers;
 import dev.orderpipe.simulator.cluster.Draws;
@@ -42,9 +43,9 @@ final class SeedRun {
   SortedMap<String, Long> execute(Scenario scenario) throws IOException {
     SimulatedCluster cluster = scenario.createCluster(simulation);
     ProgressChecker progress = new ProgressChecker(cluster);
-    progress.awaitLoadStart();
+    progress.awaitLoadStart();List<SimulatedSubscriber> subscribers = SimulatedSubscriber.startSubscribers(cluster);
     scenario.injectFaults(cluster);
-    progress.finishRun();
+    progress.finishRun();progress.awaitCompleteRecords(subscribers);
     LoadResult result = cluster.getLoad().getResult().orElseThrow();
     scenario.checkLatency(result.latency());
     LOG.info("Answers: {}", result.check().answers().formatReasons());

@@ -71,6 +71,7 @@ final class ConfigFormatter {
     index_memory_mib = %s
     checkpoint_interval_requests = %s
     ring_mib = %s
+    audit_record_mib = %s
     """
         .formatted(
             limits.maxOpenOrders(),
@@ -78,7 +79,7 @@ final class ConfigFormatter {
             limits.minFreeDiskMib(),
             limits.indexMemoryMib(),
             limits.checkpointIntervalRequests(),
-            limits.ringMib());
+            limits.ringMib(), limits.auditRecordMib());
   }
 
   private static String formatSchedule(@Nullable EndOfDaySchedule schedule) {

@@ -10,6 +10,8 @@ import static dev.orderpipe.protocol.Ranges.checkRange;
  * @param minFreeDiskMib the free disk space below which new orders and deposits are refused
  * @param indexMemoryMib the memory cap of an order replica's request index
  * @param ringMib the size of a node's retransmission ring
+ * @param auditRecordMib the most that a sequencer's audit record takes; 0 divides half of the disk
+ *     among the machine's sequencers
  */
 public record ResourceLimits(
     long maxOpenOrders,
@@ -17,9 +19,9 @@ public record ResourceLimits(
     long minFreeDiskMib,
     long indexMemoryMib,
     long checkpointIntervalRequests,
-    long ringMib) {
+    long ringMib, long auditRecordMib) {
   public static final ResourceLimits DEFAULT =
-      new ResourceLimits(50_000_000, 1024, 1024, 4096, 4_000_000, 64);
+      new ResourceLimits(50_000_000, 1024, 1024, 4096, 4_000_000, 64, 0);
 
   private static final long MAX_MIB = 1L << 30;
 
@@ -29,6 +31,6 @@ public record ResourceLimits(
     checkRange("min_free_disk_mib", minFreeDiskMib, 0, MAX_MIB);
     checkRange("index_memory_mib", indexMemoryMib, 64, 1 << 20);
     checkRange("checkpoint_interval_requests", checkpointIntervalRequests, 1000, 4_000_000);
-    checkRange("ring_mib", ringMib, 16, 1024);
+    checkRange("ring_mib", ringMib, 16, 1024);checkRange("audit_record_mib", auditRecordMib, 0, MAX_MIB);
   }
 }

@@ -45,7 +45,7 @@ class ClusterDirectoryTest {
             3,
             8952,
             /* compression= */ false,
-            new ResourceLimits(1, 2, 3, 400, 5000, 60),
+            new ResourceLimits(1, 2, 3, 400, 5000, 60, 7),
             new EndOfDaySchedule(LocalTime.of(17, 30), ZoneId.of("Asia/Tokyo")),
             Placement.placeNodesOn(hosts.subList(0, 3), 9100, 2),
             new RefillConfig(

@@ -128,7 +128,9 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  @Override
+  @Override public long getTotalBytes() throws IOException { return fileStore.getTotalSpace(); }
+
+@Override
   public long getFreeBytes() throws IOException {
     return fileStore.getUsableSpace();
   }

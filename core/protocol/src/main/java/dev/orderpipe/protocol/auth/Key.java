@@ -45,7 +45,10 @@ public final class Key {
     return deriveKey("client " + Principals.requireValid(principal));
   }
 
-  /** Derives a key that is independent of those with another {@code purpose}. */
+  /** Derives from the operator key the key that only reads the feed of decisions. */
+public Key deriveFeedKey() { return deriveKey("feed"); }
+
+/** Derives a key that is independent of those with another {@code purpose}. */
   public Key deriveKey(String purpose) {
     return new Key(createMac().doFinal(purpose.getBytes(US_ASCII)));
   }

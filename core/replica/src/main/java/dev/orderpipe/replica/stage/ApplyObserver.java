@@ -1,5 +1,6 @@
 package dev.orderpipe.replica.stage;
 
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.BatchReader;
 
 /** Sees everything that a {@link BatchApplier} applies. For checkers outside the product. */
@@ -12,5 +13,8 @@ public interface ApplyObserver {
   /** {@code input} is on the applied record, and must not be moved. */
   default void onRecordApplied(BatchReader input, long stageDigest) {}
 
-  default void onBatchApplied(long index, long inputDigest, long outputDigest) {}
+  /** Follows {@link #onBatchApplied}. */
+default void onOutputWritten(BatchWriter output) {}
+
+default void onBatchApplied(long index, long inputDigest, long outputDigest) {}
 }

@@ -75,7 +75,7 @@ public final class BatchApplier {
             output.getBuffer(),
             0,
             output.getLength());
-    observer.onBatchApplied(index, inputDigest, outputDigest);
+    observer.onBatchApplied(index, inputDigest, outputDigest);observer.onOutputWritten(output);
     return true;
   }
 

@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
@@ -33,7 +35,8 @@ public final class BulkTransport {
 
   private final AtomicLong counter = new AtomicLong();
   private final BulkCompression compression = new BulkCompression();
-  private final Network network;
+  private final Map<Byte, Network.BulkHandler> clientServices = new ConcurrentHashMap<>();
+private final Network network;
   private final Metrics metrics;
   private final InetSocketAddress localAddress;
   private final Identity identity;
@@ -59,7 +62,8 @@ public final class BulkTransport {
             && NodeId.ALL.get(identity.endpoint()).role() == Role.SEQUENCER;
     return network.listen(
         localAddress,
-        (request, response) -> {
+        (request, response) -> { Network.BulkHandler service = request.length == 0 ? null : clientServices.get(request[0]);
+if (service != null) { service.handle(request, response); return; }
           BulkMessage body = new BulkMessage();
           body.append(request);
           openMessage(body, REQUEST_PURPOSE);
@@ -87,6 +91,9 @@ public final class BulkTransport {
     exchange(target, body, response);
     return response.toByteArray();
   }
+
+/** Passes the requests that start with {@code format} to a handler that authenticates them. */
+public void addClientService(byte format, Network.BulkHandler handler) { clientServices.put(format, handler); }
 
   private void beginMessage(BulkMessage message, int destination) {
     int offset = message.claim(BODY_OFFSET);

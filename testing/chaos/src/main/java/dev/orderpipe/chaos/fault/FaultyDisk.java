@@ -50,7 +50,9 @@ public final class FaultyDisk implements Disk {
     delegate.pause(durationNs);
   }
 
-  @Override
+  @Override public long getTotalBytes() throws IOException { return delegate.getTotalBytes(); }
+
+@Override
   public long getFreeBytes() throws IOException {
     return switches.isDiskFull() ? 0 : delegate.getFreeBytes();
   }

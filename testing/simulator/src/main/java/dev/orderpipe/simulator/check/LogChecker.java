@@ -87,7 +87,9 @@ public final class LogChecker {
     return generations[node.index()];
   }
 
-  void checkCommitted(NodeId node, long index, long digest) {
+  long getDigest(long index) { return digests.getLong((int) index); }
+
+void checkCommitted(NodeId node, long index, long digest) {
     if (index >= digests.size()) {
       throw createFailure(node + " applied entry " + index + ", which is not committed");
     }

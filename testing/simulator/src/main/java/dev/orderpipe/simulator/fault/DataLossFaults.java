@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator.fault;
 
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
@@ -80,7 +81,7 @@ final class DataLossFaults {
     SimulatedNode candidate = targets.drawNode();
     SimulatedNode node =
         cluster.getGroup(candidate).stream().filter(this::isDamaged).findFirst().orElse(candidate);
-    damagedProcesses.put(node.getName(), node.getProcess());
+    damagedProcesses.put(node.getName(), node.getProcess());NodeConfig config = node.getConfig(); cluster.getCheckers().get(config.partition()).getFeedChecker().recordDiskDamage(config.id());
     return node;
   }
 

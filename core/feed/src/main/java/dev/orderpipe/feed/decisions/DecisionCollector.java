@@ -1,0 +1,122 @@
+package dev.orderpipe.feed.decisions;
+
+import dev.orderpipe.io.Agent;
+import java.util.Arrays;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.feed.message.DecisionsDecoder;
+import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
+import dev.orderpipe.protocol.NodeId;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.Transport;
+
+/**
+ * Receives the reply replicas' decisions at a sequencer, and confirms them in batch order by the
+ * rule of a gateway: two reply replicas agree, and two replicas of each earlier stage computed what
+ * they consumed. Polling thread only.
+ */
+public final class DecisionCollector implements Agent, MessageHandler {
+  private static final int GROUP_MASK = (1 << NodeId.GROUP_SIZE) - 1;
+
+  private final DecisionsDecoder message = new DecisionsDecoder();
+  private final DecisionSource[] sources = new DecisionSource[NodeId.GROUP_SIZE];
+  private final Clock clock;
+  private boolean isBusy;
+  private boolean isUrgent;
+
+  public DecisionCollector(Transport transport, Clock clock) {
+    this.clock = clock;
+    Arrays.setAll(sources, slot -> new DecisionSource(transport.getOutbox(NodeId.of(Role.REPLY, slot))));
+  }
+
+  /** Returns the batch that is confirmed next. */
+  public long getNextIndex() {
+    return sources[0].getQueue().getFirstIndex();
+  }
+
+  public void restartAt(long index) {
+    for (DecisionSource source : sources) {
+      source.getQueue().restartAt(index);
+    }
+  }
+
+  /** Returns a queue that starts with the next batch's decisions, once those are confirmed. */
+  public @Nullable DecisionQueue findConfirmedBatch() {
+    for (int first = 0; first < sources.length - 1; first++) {
+      DecisionQueue queue = sources[first].getQueue();
+      int replicas = 0;
+      for (int second = first + 1; second < sources.length; second++) {
+        if (queue.hasSameBatch(sources[second].getQueue())) {
+          replicas |= sources[first].getConfirmingReplicas(getNextIndex()) | sources[second].getConfirmingReplicas(getNextIndex());
+        }
+      }
+      if (Integer.bitCount(replicas & GROUP_MASK) >= NodeId.MAJORITY && Integer.bitCount(replicas >> NodeId.GROUP_SIZE) >= NodeId.MAJORITY) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  public void skipBatch() {
+    for (DecisionSource source : sources) {
+      source.getQueue().skipBatch();
+    }
+  }
+
+  /** Returns the oldest batch that two responsive replicas can send, or Long.MAX_VALUE. */
+  public long getFirstAvailableIndex(long nowNs) {
+    return NodeId.getMajorityMark(getFirstIndex(0, nowNs), getFirstIndex(1, nowNs), getFirstIndex(2, nowNs));
+  }
+
+  /** Returns the batch through which two responsive replicas have applied, or -1. */
+  public long getAppliedIndex(long nowNs) {
+    return NodeId.getMajorityMark(getLastIndex(0, nowNs), getLastIndex(1, nowNs), getLastIndex(2, nowNs));
+  }
+
+  /** With {@code urgent}, the replicas send each round's decisions at once. */
+  public void setDemand(long commitIndex, boolean urgent) {
+    isBusy = commitIndex >= getNextIndex();
+    isUrgent = urgent;
+  }
+
+  @Override
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    NodeId node = sender.getNode();
+    if (type == MessageType.DECISIONS && length >= DecisionsDecoder.BLOCK_LENGTH && node != null ) {
+      message.wrap(buffer, offset, DecisionsDecoder.BLOCK_LENGTH, DecisionsDecoder.SCHEMA_VERSION);
+      sources[node.slot()].onDecisions(message, offset + length, clock.getMonotonicNs());
+    }
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    int requestCount = 0;
+    for (DecisionSource source : sources) {
+      if (nowNs >= source.getRequestDeadlineNs(isBusy, isUrgent)) {
+        source.sendRequest(isUrgent, nowNs);
+        requestCount++;
+      }
+    }
+    return requestCount;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    long deadlineNs = Long.MAX_VALUE;
+    for (DecisionSource source : sources) {
+      deadlineNs = Math.min(deadlineNs, source.getRequestDeadlineNs(isBusy, isUrgent));
+    }
+    return deadlineNs;
+  }
+
+  private long getFirstIndex(int slot, long nowNs) {
+    return sources[slot].isResponsive(nowNs) ? sources[slot].getFirstIndex() : Long.MAX_VALUE;
+  }
+
+  private long getLastIndex(int slot, long nowNs) {
+    return sources[slot].isResponsive(nowNs) ? sources[slot].getAppliedIndex() : -1;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.orderpipe.feed.decisions;
+
+import dev.orderpipe.io.Agent;
+import java.util.Arrays;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.feed.message.DecisionRequestDecoder;
+import dev.orderpipe.feed.message.DecisionsEncoder;
+import java.util.function.IntToLongFunction;
+import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.transport.Outbox;
+import dev.orderpipe.protocol.record.ReplyDecoder;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.Sender;
+import java.util.concurrent.TimeUnit;
+import dev.orderpipe.protocol.transport.Transport;
+
+/**
+ * Sends the decisions of one loaded state of a reply replica to the sequencers that request them.
+ * It never waits for a sequencer. Polling thread only.
+ */
+public final class DecisionSender implements Agent, MessageHandler {
+  /** Without a live subscriber, a sequencer gets many rounds in one burst. */
+  private static final long DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Under load, new marks leave with the next round's decisions before this time has passed. */
+  private static final long URGENT_MARKS_DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final int HEADER_BYTES = DecisionsEncoder.BLOCK_LENGTH;
+
+  private final class Receiver {
+    final DecisionRing.Cursor cursor = ring.new Cursor();
+    final Outbox outbox;
+    int creditBytes;
+    boolean isUrgent;
+    boolean isAnswerDue;
+    long sentMarkSum;
+    long sentNs;
+
+    Receiver(Outbox outbox) {
+      this.outbox = outbox;
+    }
+  }
+
+  private final DecisionRequestDecoder request = new DecisionRequestDecoder();
+  private final DecisionsEncoder header = new DecisionsEncoder();
+  private final ReplyDecoder reply = new ReplyDecoder();
+  private final BatchReader replies = new BatchReader();
+  private final long[] marks = new long[DecisionsEncoder.marksLength()];
+  private final Receiver[] receivers = new Receiver[NodeId.GROUP_SIZE];
+  private final DecisionRing ring;
+  private final IntToLongFunction upstreamMarks;
+  private final long stateNonce;
+  private final int maxMessageBytes;
+  private long markSum;
+  private long stableIndex;
+
+  /**
+   * Starts after the batch at {@code appliedIndex}.
+   *
+   * @param upstreamMarks returns, for the order replicas 0 to 2 and the risk replicas 3 to 5, the
+   *     batch through which each is known to have computed what this replica consumed
+   */
+  public DecisionSender(Transport transport, long stateNonce, long appliedIndex, IntToLongFunction upstreamMarks) {
+    this.stateNonce = stateNonce;
+    this.upstreamMarks = upstreamMarks;
+    ring = new DecisionRing(appliedIndex + 1);
+    maxMessageBytes = transport.getMaxMessageLength();
+    Arrays.setAll(receivers, slot -> new Receiver(transport.getOutbox(NodeId.of(Role.SEQUENCER, slot))));
+  }
+
+  /** Takes the reply stage's {@code output} for the next batch, and its digest. */
+  public void addBatch(BatchWriter output, long digest) {
+    replies.wrap(output.getBuffer(), 0, output.getLength());
+    while (replies.next()) {
+      reply.wrap(replies.getBuffer(), replies.getBodyOffset(), ReplyDecoder.BLOCK_LENGTH, ReplyDecoder.SCHEMA_VERSION);
+      ring.appendDecision(digest, reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence());
+    }
+    ring.endBatch(digest);
+  }
+
+  /** Drops the decisions before the previous stable checkpoint, which two records hold. */
+  public void setStableIndex(long index) {
+    if (index > stableIndex) {
+      ring.dropBefore(stableIndex);
+      stableIndex = index;
+    }
+  }
+
+  @Override
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    NodeId node = sender.getNode();
+    if (type != MessageType.DECISION_REQUEST || length != DecisionRequestDecoder.BLOCK_LENGTH || node == null ) {
+      return;
+    }
+    request.wrap(buffer, offset, length, DecisionRequestDecoder.SCHEMA_VERSION);
+    Receiver receiver = receivers[node.slot()];
+    if (request.resend() != 0 || request.chunkKey() > receiver.cursor.getKey()) {
+      receiver.cursor.seek(request.chunkKey());
+    }
+    if (receiver.creditBytes < DecisionRing.MAX_CHUNK_BYTES) {
+      // A backlog is limited by the credit alone.
+      receiver.sentNs -= DEFERRAL_NS;
+    }
+    receiver.creditBytes = Math.min(request.creditBytes(), DecisionSource.MAX_CREDIT_BYTES);
+    receiver.isUrgent = request.urgent() != 0;
+    receiver.isAnswerDue = true;
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    markSum = 0;
+    for (int i = 0; i < marks.length; i++) {
+      marks[i] = Math.min(upstreamMarks.applyAsLong(i), ring.getLastIndex());
+      markSum += marks[i];
+    }
+    int workCount = 0;
+    for (Receiver receiver : receivers) {
+      if (nowNs >= getDeadlineNs(receiver)) {
+        do {
+          sendMessage(receiver);
+        } while (canSendChunk(receiver));
+        receiver.isAnswerDue = false;
+        receiver.sentMarkSum = markSum;
+        receiver.sentNs = nowNs;
+        workCount++;
+      }
+    }
+    return workCount;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    long deadlineNs = Long.MAX_VALUE;
+    for (Receiver receiver : receivers) {
+      deadlineNs = Math.min(deadlineNs, getDeadlineNs(receiver));
+    }
+    return deadlineNs;
+  }
+
+  private long getDeadlineNs(Receiver receiver) {
+    if (canSendChunk(receiver)) {
+      return receiver.sentNs + (receiver.isUrgent ? 0 : DEFERRAL_NS);
+    }
+    boolean hasNewMarks = markSum != receiver.sentMarkSum && receiver.creditBytes >= DecisionRing.MAX_CHUNK_BYTES;
+    return receiver.isAnswerDue || hasNewMarks ? receiver.sentNs + (receiver.isUrgent ? URGENT_MARKS_DEFERRAL_NS : DEFERRAL_NS) : Long.MAX_VALUE;
+  }
+
+  private static boolean canSendChunk(Receiver receiver) {
+    return receiver.creditBytes >= DecisionRing.MAX_CHUNK_BYTES && receiver.cursor.hasChunk();
+  }
+
+  private void sendMessage(Receiver receiver) {
+    Outbox outbox = receiver.outbox;
+    int maxChunkBytes = canSendChunk(receiver) ? Math.min(receiver.creditBytes, maxMessageBytes - HEADER_BYTES) : 0;
+    int offset = outbox.claim(MessageType.DECISIONS, HEADER_BYTES + maxChunkBytes);
+    header.wrap(outbox.getBuffer(), offset).stateNonce(stateNonce).firstIndex(ring.getFirstIndex()).appliedIndex(ring.getLastIndex()).chunkKey(receiver.cursor.getKey());
+    for (int i = 0; i < marks.length; i++) {
+      header.marks(i, marks[i]);
+    }
+    int chunkBytes = receiver.cursor.copyChunks(outbox.getBuffer(), header.limit(), maxChunkBytes);
+    outbox.truncate(HEADER_BYTES + chunkBytes);
+    receiver.creditBytes -= chunkBytes;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.orderpipe.feed.exchange;
+
+
+import java.util.ArrayList;
+import dev.orderpipe.feed.format.BlockCursor;
+import java.util.Collections;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.message.FetchStatus;
+import java.io.IOException;
+import dev.orderpipe.io.Invariants;
+import java.util.List;
+import dev.orderpipe.protocol.NodeId;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.feed.PositionGoneException;
+import dev.orderpipe.feed.exchange.FeedClient.Answer;
+import dev.orderpipe.protocol.Role;
+
+/**
+ * Reads every record of a partition in sequence order. It stays with one sequencer for as long as
+ * that has the next record or is up to date. Blocking, and not thread-safe.
+ */
+public final class FeedReader {
+  /** Consumes the current record of {@code entry}, and must not move its cursor. */
+  public interface RecordHandler {
+    void onRecord(DecidedEntry entry) throws IOException;
+  }
+
+  private final FeedClient client;
+  private long nextSequence;
+  private long lastKnownSequence;
+  private int slot;
+  private @Nullable String outageCause;
+
+  /** Starts at {@code firstSequence}, with the sequencer in {@code slot}. */
+  public FeedReader(FeedClient client, long firstSequence, int slot) {
+    this.client = client;
+    this.slot = slot;
+    nextSequence = firstSequence;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the newest confirmed sequence number that any sequencer has named. */
+  public long getLastKnownSequence() {
+    return lastKnownSequence;
+  }
+
+  /** Returns why no sequencer served the last poll, or null if one did. */
+  public @Nullable String getOutageCause() {
+    return outageCause;
+  }
+
+  /**
+   * Passes the next records to {@code handler}, after waiting up to {@code maxWaitMs} for the first.
+   * A record for which {@code handler} throws is passed again by the next call.
+   *
+   * @throws PositionGoneException if all three sequencers lack the next record
+   */
+  public void pollRecords(int maxWaitMs, RecordHandler handler) throws IOException {
+    BlockCursor entries = fetchEntries(maxWaitMs);
+    if (entries == null) {
+      return;
+    }
+    for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
+      Invariants.check(entry.getFirstSequence() <= nextSequence, "the feed has no gap", entry.getFirstSequence(), nextSequence);
+      while (entry.nextRecord()) {
+        if (entry.getRecord().getSequence() == nextSequence) {
+          handler.onRecord(entry);
+          nextSequence++;
+        }
+      }
+    }
+  }
+
+  /** Moves to the oldest record that a majority's answers name; returns false without a majority. */
+  public boolean trySkipToRetainedRecord() {
+    List<String> causes = new ArrayList<>();
+    long oldestSequence = Long.MAX_VALUE;
+    for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
+      Answer answer = tryFetch(0, causes);
+      if (answer != null) {
+        oldestSequence = Math.min(oldestSequence, Math.max(nextSequence, answer.nextSequence()));
+      }
+    }
+    if (NodeId.GROUP_SIZE - causes.size() < NodeId.MAJORITY) {
+      outageCause = String.join("; ", causes);
+      return false;
+    }
+    nextSequence = oldestSequence;
+    return true;
+  }
+
+  private @Nullable BlockCursor fetchEntries(int maxWaitMs) throws PositionGoneException {
+    List<String> causes = new ArrayList<>();
+    List<Long> retainedSequences = new ArrayList<>();
+    for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
+      Answer answer = tryFetch(maxWaitMs, causes);
+      if (answer == null) {
+        continue;
+      }
+      if (answer.status() != FetchStatus.ABSENT) {
+        outageCause = null;
+        return answer.entries();
+      }
+      retainedSequences.add(answer.nextSequence());
+      causes.add(describeCause("lacks sequence numbers " + nextSequence + " to " + (answer.nextSequence() - 1)));
+    }
+    if (retainedSequences.size() == NodeId.GROUP_SIZE) {
+      throw new PositionGoneException(nextSequence, Collections.min(retainedSequences));
+    }
+    outageCause = String.join("; ", causes);
+    return null;
+  }
+
+  /** Returns null, and adds to {@code causes}, if the current sequencer has no usable answer. */
+  private @Nullable Answer tryFetch(int maxWaitMs, List<String> causes) {
+    try {
+      Answer answer = client.fetchEntries(client.getAddress(slot), nextSequence, maxWaitMs);
+      lastKnownSequence = Math.max(lastKnownSequence, answer.lastSequence());
+      if (answer.status() == FetchStatus.BEHIND) {
+        causes.add(describeCause("receives no confirmed decisions"));
+        return null;
+      }
+      return answer;
+    } catch (IOException e) {
+      causes.add(describeCause(String.valueOf(e.getMessage())));
+      return null;
+    }
+  }
+
+  private String describeCause(String cause) {
+    return NodeId.of(Role.SEQUENCER, slot) + ": " + cause;
+  }
+
+  private void selectNextSequencer() {
+    slot = (slot + 1) % NodeId.GROUP_SIZE;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.orderpipe.feed.format;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.io.BulkMessage;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
+import com.github.luben.zstd.Zstd;
+
+/** A reusable cursor over the entries of consecutive blocks whose bodies are already verified. */
+public final class BlockCursor {
+  private final BulkMessage decompressed = new BulkMessage();
+  private final Buffer entries = new Buffer(0);
+  private final DecidedEntry entry = new DecidedEntry();
+  private byte[] blocks = {};
+  private int blockOffset;
+  private int blocksEnd;
+  private int entryOffset;
+  private int entriesEnd;
+
+  /** Positions the cursor before the first entry. {@code message} must not change while in use. */
+  public BlockCursor wrap(BulkMessage message) {
+    blocks = message.getArray();
+    blockOffset = message.getOffset();
+    blocksEnd = blockOffset + message.getLength();
+    entryOffset = entriesEnd;
+    return this;
+  }
+
+  /** Returns the next entry, which is valid until the next call, or null at the end. */
+  public @Nullable DecidedEntry nextEntry() throws IOException {
+    if (entryOffset == entriesEnd) {
+      if (blockOffset == blocksEnd) {
+        return null;
+      }
+      openBlock(RecordBlocks.decodeHeader(blocks, blockOffset));
+    }
+    entryOffset += entry.wrap(entries, entryOffset).getLength();
+    return entry;
+  }
+
+  private void openBlock(RecordBlockHeaderDecoder header) {
+    if (header.compressed() == 0) {
+      entries.wrap(blocks);
+      entryOffset = header.limit();
+    } else {
+      decompressed.clear();
+      entryOffset = decompressed.claim(header.entryBytes());
+      entries.wrap(decompressed.getArray());
+      Zstd.decompressByteArray(entries.byteArray(), entryOffset, header.entryBytes(), blocks, header.limit(), header.bodyBytes());
+    }
+    entriesEnd = entryOffset + header.entryBytes();
+    blockOffset = header.limit() + header.bodyBytes();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.orderpipe.feed.format;
+
+import dev.orderpipe.protocol.record.ConfigureDecoder;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.feed.message.DecidedEntryHeaderDecoder;
+
+/** A reusable view of a log entry with its confirmed decisions, and a cursor over its records. */
+public final class DecidedEntry {
+  public static final int HEADER_BYTES = DecidedEntryHeaderDecoder.BLOCK_LENGTH;
+
+  private final DecidedEntryHeaderDecoder header = new DecidedEntryHeaderDecoder();
+  private final BatchReader records = new BatchReader();
+  private int decisionOffset;
+  private int nextDecisionOffset;
+
+  /** Positions the cursor before the first record. */
+  public DecidedEntry wrap(Buffer buffer, int offset) {
+    header.wrap(buffer, offset, HEADER_BYTES, DecidedEntryHeaderDecoder.SCHEMA_VERSION);
+    records.wrap(buffer, header.limit(), header.payloadBytes());
+    nextDecisionOffset = header.limit() + header.payloadBytes();
+    return this;
+  }
+
+  public long getIndex() {
+    return header.index();
+  }
+
+  public long getDigest() {
+    return header.digest();
+  }
+
+  /** Returns the trading day that was open before this entry. */
+  public int getTradingDay() {
+    return header.tradingDay();
+  }
+
+  public long getFirstSequence() {
+    return records.getFirstSequence();
+  }
+
+  public long getLastSequence() {
+    return getFirstSequence() + header.recordCount() - 1;
+  }
+
+  public int getLength() {
+    return HEADER_BYTES + header.payloadBytes() + header.decisionBytes();
+  }
+
+  /**
+ * Returns whether the record that {@code batch} is on holds the secret key of the request index. Subscribers must not learn it, so the audit record has zeros in its place.
+ */
+public static boolean holdsSecret(BatchReader batch) { return batch.getSessionId() == Sessions.SEQUENCER && batch.getType() == ConfigureDecoder.TEMPLATE_ID; }
+
+/**
+ * Returns whether the payload continues the log's hash chain after {@code previousDigest}, or cannot because its secret was erased. The cursor must be on the first record.
+ */
+public boolean isSuccessorOf(long previousDigest) { return holdsSecret(records) ||  getDigest() == BatchDigest.chain(previousDigest, getIndex(), 0, header.view(), header.buffer(), header.limit(), header.payloadBytes());
+  }
+
+  public void appendTo(BulkMessage target) {
+    int offset = target.claim(getLength());
+    header.buffer().getBytes(header.offset(), target.getArray(), offset, getLength());
+  }
+
+  /** Moves to the next record, or returns false at the end. */
+  public boolean nextRecord() {
+    if (!records.next()) {
+      return false;
+    }
+    decisionOffset = nextDecisionOffset;
+    nextDecisionOffset += DecisionCodec.getLength(header.buffer(), decisionOffset);
+    return true;
+  }
+
+  /** Returns a reader on the current record, which the caller must not move. */
+  public BatchReader getRecord() {
+    return records;
+  }
+
+  public byte getReasonCode() {
+    return DecisionCodec.getReasonCode(header.buffer(), decisionOffset);
+  }
+
+  /** Returns the sequence number of the request that the current record retries, or 0. */
+  public long getOriginalSequence() {
+    return DecisionCodec.getOriginalSequence(header.buffer(), decisionOffset);
+  }
+}

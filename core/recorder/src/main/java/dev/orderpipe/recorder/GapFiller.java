@@ -1,0 +1,99 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.message.FetchStatus;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.orderpipe.protocol.NodeId;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.recorder.store.RecordAppender;
+import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import java.util.concurrent.TimeUnit;
+
+/** Copies what a record lacks from the records of the other two sequencers. Blocking. */
+final class GapFiller {
+  private static final Logger LOG = LoggerFactory.getLogger(GapFiller.class);
+  private static final long MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
+
+  private final BulkMessage entries = new BulkMessage();
+  private final NodeId self;
+  private final RecordStore store;
+  private final RecordAppender appender;
+  private final FeedClient client;
+  private final SlotChannel slots;
+
+  private List<RecordStore.Gap> unfilledGaps = List.of();
+  private long retryDelayNs;
+  private long retryNs;
+  private int peerNumber;
+
+  GapFiller(NodeId self, RecordStore store, RecordLimits limits, FeedClient client, SlotChannel slots) {
+    this.self = self;
+    this.store = store;
+    this.client = client;
+    this.slots = slots;
+    appender = new RecordAppender(store, limits.getFileBytes());
+  }
+
+  /** Copies one response for the first of {@code gaps} that a peer can shorten, if there is one. */
+  boolean fillGaps(List<RecordStore.Gap> gaps, long nowNs) throws IOException {
+    boolean isRetry = gaps.equals(unfilledGaps);
+    if (isRetry && nowNs < retryNs) {
+      return false;
+    }
+    for (RecordStore.Gap gap : gaps) {
+      for (int attempt = 0; attempt < NodeId.GROUP_SIZE - 1; attempt++) {
+        BlockCursor fetched = fetchEntries(self.getPeer(peerNumber), gap);
+        if (fetched != null) {
+          appendEntries(fetched, gap);
+          return true;
+        }
+        peerNumber = 1 - peerNumber;
+      }
+    }
+    unfilledGaps = gaps;
+    retryDelayNs = Math.clamp(isRetry ? 2 * retryDelayNs : 0, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
+    retryNs = nowNs + retryDelayNs;
+    appender.completeFile();
+    return false;
+  }
+
+  /** Returns the oldest entries within {@code gap} that {@code peer} has, or null. */
+  private @Nullable BlockCursor fetchEntries(NodeId peer, RecordStore.Gap gap) {
+    try {
+      FeedClient.Answer answer = client.fetchEntries(slots.getAddress(peer), gap.firstSequence(), 0);
+      if (answer.status() == FetchStatus.ABSENT && answer.nextSequence() <= gap.lastSequence()) {
+        answer = client.fetchEntries(slots.getAddress(peer), answer.nextSequence(), 0);
+      }
+      return answer.status() == FetchStatus.FOUND ? answer.entries() : null;
+    } catch (IOException e) {
+      LOG.debug("Cannot fetch {} from {}: {}", gap, peer, e.toString());
+      return null;
+    }
+  }
+
+  private void appendEntries(BlockCursor fetched, RecordStore.Gap gap) throws IOException {
+    entries.clear();
+    for (DecidedEntry entry = fetched.nextEntry(); entry != null; entry = fetched.nextEntry()) {
+      if (entry.getFirstSequence() >= gap.firstSequence() && entry.getLastSequence() <= gap.lastSequence()) {
+        entry.appendTo(entries);
+      }
+      if (entries.getLength() >= RecordAppender.BLOCK_BYTES) {
+        appender.appendBlock(entries);
+        entries.clear();
+        store.getDisk().pause(RecordWriter.PAUSE_NS);
+      }
+    }
+    if (entries.getLength() > 0) {
+      appender.appendBlock(entries);
+    }
+  }
+}

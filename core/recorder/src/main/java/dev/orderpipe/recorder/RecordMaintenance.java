@@ -1,0 +1,89 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.io.Agent;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.orderpipe.io.Environment;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.recorder.store.RecordRetention;
+import dev.orderpipe.recorder.store.RecordStore;
+import java.util.concurrent.TimeUnit;
+import dev.orderpipe.io.Worker;
+
+/** Runs the retention and the gap filler on a background thread: periodically, or while busy. */
+final class RecordMaintenance implements Agent, Worker.Job {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordMaintenance.class);
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Limits a refill to about 13 MB/s of compressed blocks, and spaces deletions. */
+  private static final long BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final RecordStore store;
+  private final RecordRetention retention;
+  private final GapFiller filler;
+  private final TradingDayIndex days;
+  private final Worker worker;
+  private final AtomicLong failureCount;
+  private long deadlineNs;
+  private boolean isFailing;
+
+  // While a job runs, only it uses these fields.
+  private long startNs;
+  private int tradingDay;
+  private boolean hasProgressed;
+
+  RecordMaintenance(Environment environment, RecordStore store, RecordLimits limits, GapFiller filler, TradingDayIndex days) {
+    this.store = store;
+    this.filler = filler;
+    this.days = days;
+    retention = new RecordRetention(store, limits, environment.getMetrics());
+    worker = environment.createWorker("audit-maintenance", Environment.Priority.BACKGROUND);
+    failureCount = environment.getMetrics().register(Recorder.FAILURE_METRIC);
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    if (nowNs < deadlineNs) {
+      return 0;
+    }
+    deadlineNs = Long.MAX_VALUE;
+    startNs = nowNs;
+    tradingDay = days.getCurrentDay();
+    worker.submit(this);
+    return 1;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    return deadlineNs;
+  }
+
+  @Override
+  public void run() throws IOException {
+    hasProgressed = false;
+    retention.publishCoverage(tradingDay);
+    boolean needsOlderEntries = retention.needsOlderEntries(tradingDay);
+    List<RecordStore.Gap> gaps = store.listGaps().stream().filter(gap -> gap.firstSequence() > 1 || needsOlderEntries).toList();
+    try {
+      hasProgressed = filler.fillGaps(gaps, startNs);
+    } finally {
+      hasProgressed |= retention.discardOldestFile(tradingDay);
+    }
+  }
+
+  @Override
+  public void complete(@Nullable IOException failure) {
+    if (failure != null) {
+      if (!isFailing) {
+        LOG.warn("Cannot refill, archive or discard an audit file; retrying: {}", failure.toString());
+      }
+      failureCount.incrementAndGet();
+    }
+    isFailing = failure != null;
+    deadlineNs = startNs + (hasProgressed ? BUSY_INTERVAL_NS : INTERVAL_NS);
+  }
+}

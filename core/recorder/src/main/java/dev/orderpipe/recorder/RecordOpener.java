@@ -1,0 +1,86 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.consensus.store.Entry;
+import dev.orderpipe.io.Environment;
+import java.io.IOException;
+import dev.orderpipe.consensus.LogCursor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.orderpipe.consensus.MemberState;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.consensus.ReplicatedLog;
+import java.util.concurrent.TimeUnit;
+import dev.orderpipe.io.Worker;
+
+/**
+ * Opens the record in the background, and cuts off an end that the log does not continue. That
+ * happens when an operator has accepted the loss of the log's newest entries.
+ */
+final class RecordOpener {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordOpener.class);
+  private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final Environment environment;
+  private final Worker worker;
+  private final Disk disk;
+  private final ReplicatedLog log;
+  private final LogCursor entries;
+  private @Nullable RecordStore store;
+  private long maxIndex = Long.MAX_VALUE;
+  private long nextAttemptNs;
+  private boolean isFailing;
+
+  RecordOpener(Environment environment, Worker worker, Disk disk, ReplicatedLog log, LogCursor entries) {
+    this.environment = environment;
+    this.worker = worker;
+    this.disk = disk;
+    this.log = log;
+    this.entries = entries;
+  }
+
+  boolean isFailing() {
+    return isFailing;
+  }
+
+  /** Returns the store once it is open and the log has joined its group. */
+  @Nullable RecordStore pollStore(long nowNs) {
+    if (nowNs >= nextAttemptNs) {
+      startAttempt();
+    }
+    if (store == null || log.getState() != MemberState.ACTIVE) {
+      return null;
+    }
+    RecordFile last = store.findLastFile();
+    if (last == null || last.lastIndex() < entries.getFirstIndex()) {
+      return store;
+    }
+    Entry logged = entries.findEntry(last.lastIndex());
+    if (logged != null && logged.getDigest() == last.lastDigest()) {
+      return store;
+    }
+    if (logged != null || last.lastIndex() > log.getLastIndex()) {
+      LOG.warn("The log lacks batch {}; removing it from the audit record", last.lastIndex());
+      maxIndex = Math.min(last.lastIndex() - 1, log.getLastIndex());
+      startAttempt();
+    }
+    return null;
+  }
+
+  private void startAttempt() {
+    store = null;
+    nextAttemptNs = Long.MAX_VALUE;
+    worker.submit(() -> RecordStore.open(disk, maxIndex), opened -> store = opened, this::onFailure);
+  }
+
+  private void onFailure(IOException failure) {
+    if (!isFailing) {
+      LOG.warn("Cannot open the audit record; retrying: {}", failure.toString());
+    }
+    isFailing = true;
+    environment.getMetrics().register(Recorder.FAILURE_METRIC).incrementAndGet();
+    nextAttemptNs = environment.getClock().getMonotonicNs() + RETRY_INTERVAL_NS;
+  }
+}

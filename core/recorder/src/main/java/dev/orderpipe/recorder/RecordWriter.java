@@ -1,0 +1,145 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.io.Agent;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.Environment;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.recorder.store.RecordAppender;
+import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.recorder.store.RecordStore;
+import java.util.concurrent.TimeUnit;
+import dev.orderpipe.io.Worker;
+
+/** Moves the ring's entries to the record files, in paced steps on a background thread. */
+final class RecordWriter implements Agent, Worker.Job {
+  static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
+  private static final long FLUSH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_BLOCKS_PER_JOB = 16;
+
+  private final BulkMessage entries = new BulkMessage();
+  private final EntryRing ring;
+  private final Disk disk;
+  private final RecordAppender appender;
+  private final Worker worker;
+  private final AtomicLong failureCount;
+
+  private long retainedNumber;
+  private long nextJobNs;
+  private boolean isRunning;
+  private boolean isFailing;
+
+  /** A requested sync covers the entries before syncNumber, which end at batch syncIndex. */
+  private long syncNumber;
+
+  private long syncIndex;
+  private long durableIndex;
+
+  // While a job runs, only it uses these fields.
+  private long jobNumber;
+  private long jobEndNumber;
+  private long jobSyncNumber;
+  private boolean isJobPaced;
+
+  RecordWriter(Environment environment, Worker worker, EntryRing ring, RecordStore store, RecordLimits limits) {
+    this.ring = ring;
+    this.worker = worker;
+    disk = store.getDisk();
+    appender = new RecordAppender(store, limits.getFileBytes());
+    failureCount = environment.getMetrics().register(Recorder.FAILURE_METRIC);
+  }
+
+  /** Returns the first entry of the ring that is not yet in a file. */
+  long getRetainedNumber() {
+    return retainedNumber;
+  }
+
+  /** Returns the batch through which the last sync made the record durable. */
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  boolean isFailing() {
+    return isFailing;
+  }
+
+  /** Syncs the ring's entries, which end at batch {@code lastIndex}, unless a sync is pending. */
+  void requestSync(long lastIndex) {
+    if (!isSyncPending()) {
+      syncIndex = lastIndex;
+      syncNumber = ring.getEndNumber();
+    }
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    if (isFailing && !isRunning && ring.isHalfFull(retainedNumber)) {
+      // The live feed continues, and the peers fill the gap when the disk works again.
+      retainedNumber = ring.getEndNumber();
+    }
+    if (nowNs < getNextDeadlineNs()) {
+      return 0;
+    }
+    jobNumber = retainedNumber;
+    jobEndNumber = ring.getEndNumber();
+    jobSyncNumber = isSyncPending() ? syncNumber : Long.MAX_VALUE;
+    isJobPaced = !ring.isHalfFull(retainedNumber);
+    nextJobNs = nowNs + FLUSH_INTERVAL_NS;
+    isRunning = true;
+    worker.submit(this);
+    return 1;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    long pendingBytes = ring.getBytesFrom(retainedNumber);
+    if (isRunning || (pendingBytes == 0 && !isSyncPending())) {
+      return Long.MAX_VALUE;
+    }
+    boolean isDue = isSyncPending() || pendingBytes >= 4 * RecordAppender.BLOCK_BYTES;
+    return isDue && !isFailing ? 0 : nextJobNs;
+  }
+
+  @Override
+  public void run() throws IOException {
+    for (int count = 0; count < MAX_BLOCKS_PER_JOB && jobNumber < jobEndNumber; count++) {
+      if (isJobPaced && count > 0) {
+        disk.pause(PAUSE_NS);
+      }
+      entries.clear();
+      int entryCount = ring.copyEntries(jobNumber, RecordAppender.BLOCK_BYTES, entries);
+      appender.appendBlock(entries);
+      jobNumber += entryCount;
+    }
+    if (jobNumber >= jobSyncNumber) {
+      appender.sync();
+    }
+  }
+
+  @Override
+  public void complete(@Nullable IOException failure) {
+    retainedNumber = jobNumber;
+    if (failure != null) {
+      if (!isFailing) {
+        LOG.warn("Cannot write the audit record; retrying: {}", failure.toString());
+      }
+      failureCount.incrementAndGet();
+      nextJobNs += RETRY_INTERVAL_NS;
+    } else if (jobNumber >= jobSyncNumber) {
+      durableIndex = syncIndex;
+    }
+    isFailing = failure != null;
+    isRunning = false;
+  }
+
+  private boolean isSyncPending() {
+    return syncIndex > durableIndex;
+  }
+}

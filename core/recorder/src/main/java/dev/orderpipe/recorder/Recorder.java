@@ -1,0 +1,125 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.sequencer.AuditRecord;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.feed.exchange.ClientExchange;
+import dev.orderpipe.feed.decisions.DecisionCollector;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.consensus.LogCursor;
+import dev.orderpipe.consensus.LogMember;
+import dev.orderpipe.protocol.transport.MessageHandler;
+import dev.orderpipe.protocol.transport.MessageType;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.protocol.transport.TransportSettings;
+import dev.orderpipe.io.Worker;
+
+/**
+ * Keeps a sequencer's audit record, and serves the feed from it. It runs on the sequencer's polling
+ * thread, which only copies entries; docs/audit.md describes the design.
+ */
+public final class Recorder implements Agent, AuditRecord, MessageHandler {
+  static final String FAILURE_METRIC = "audit_failures_total";
+
+  private record OpenRecord(RecordWriter writer, RecordMaintenance maintenance) {}
+
+  private final EntryRing ring = new EntryRing();
+  private final TradingDayIndex days = new TradingDayIndex();
+  private final CheckpointGate gate = new CheckpointGate();
+  private final RecorderContext context;
+  private final ReplicatedLog log;
+  private final Worker writerThread;
+  private final DecisionCollector decisions;
+  private final RecordOpener opener;
+  private final EntryJoiner joiner;
+  private final FeedServer server;
+  private @Nullable OpenRecord open;
+
+  /** Also adds the feed to the services of the node's TCP port. */
+  public Recorder(RecorderContext context, LogMember log) {
+    this.context = context;
+    this.log = log;
+    Environment environment = context.environment();
+    Transport transport = context.transport();
+    LogCursor entries = log.createCursor("audit-log-reader");
+    writerThread = environment.createWorker("audit-writer", Environment.Priority.BACKGROUND);
+    decisions = new DecisionCollector(transport, environment.getClock());
+    opener = new RecordOpener(environment, writerThread, context.disk(), log, entries);
+    joiner = new EntryJoiner(entries, decisions, days, ring);
+    server = new FeedServer(environment, transport.getSlotChannel(), ring);
+    TransportSettings settings = context.transportSettings();
+    ClientExchange exchange = ClientExchange.forFeed(context.feedKey(), settings.clusterId(), settings.partition());
+    transport.getBulkTransport().addClientService(exchange.format(), exchange.createHandler(server));
+  }
+
+  @Override
+  public void onEntry(long index, int tradingDay) {
+    days.addEntry(index, tradingDay);
+  }
+
+  @Override
+  public void onSnapshot(long index, int tradingDay) {
+    days.restartAfter(index, tradingDay);
+  }
+
+  @Override
+  public long getStoredCheckpointIndex() {
+    return gate.getReportedIndex();
+  }
+
+  @Override
+  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
+    decisions.onMessage(sender, type, buffer, offset, length);
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    if (open == null) {
+      gate.update(log.getDurableSnapshotIndex(), opener.isFailing(), /* isUndecided= */ false, nowNs);
+      RecordStore store = opener.pollStore(nowNs);
+      if (store == null) {
+        return 0;
+      }
+      open = startRecording(store);
+    }
+    RecordWriter writer = open.writer();
+    int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
+    server.publishProgress(entryCount > 0, joiner.isLive(nowNs));
+    decisions.setDemand(log.getCommitIndex(), server.hasLiveSubscriber(nowNs));
+    updateGate(writer, nowNs);
+    return entryCount + decisions.doWork(nowNs) + writer.doWork(nowNs) + open.maintenance().doWork(nowNs);
+  }
+
+  /** The sequencer's heartbeats start cycles often enough for the timeouts that this omits. */
+  @Override
+  public long getNextDeadlineNs() {
+    return open == null ? Long.MAX_VALUE : Math.min(decisions.getNextDeadlineNs(), Math.min(open.writer().getNextDeadlineNs(), open.maintenance().getNextDeadlineNs()));
+  }
+
+  private OpenRecord startRecording(RecordStore store) {
+    RecordFile last = store.findLastFile();
+    decisions.restartAt(last == null ? 1 : last.lastIndex() + 1);
+    server.setStore(store);
+    Environment environment = context.environment();
+    FeedClient client = new FeedClient(environment, context.transportSettings(), context.feedKey());
+    GapFiller filler = new GapFiller(context.self(), store, context.limits(), client, context.transport().getSlotChannel());
+    return new OpenRecord(new RecordWriter(environment, writerThread, ring, store, context.limits()), new RecordMaintenance(environment, store, context.limits(), filler, days));
+  }
+
+  private void updateGate(RecordWriter writer, long nowNs) {
+    long snapshotIndex = log.getDurableSnapshotIndex();
+    boolean isDurable = writer.getDurableIndex() >= snapshotIndex;
+    if (!isDurable && decisions.getNextIndex() > snapshotIndex) {
+      writer.requestSync(decisions.getNextIndex() - 1);
+    }
+    long appliedIndex = decisions.getAppliedIndex(nowNs);
+    boolean isUndecided = appliedIndex >= 0 && appliedIndex < snapshotIndex;
+    gate.update(snapshotIndex, isDurable || writer.isFailing(), isUndecided, nowNs);
+  }
+}

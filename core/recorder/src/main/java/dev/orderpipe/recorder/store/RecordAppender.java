@@ -1,0 +1,89 @@
+package dev.orderpipe.recorder.store;
+
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.DiskFile;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
+import dev.orderpipe.feed.format.RecordBlocks;
+
+/**
+ * Compresses entries into blocks, and appends those to the files of a store. A file ends at its
+ * maximum length, at a gap and after a failure. Blocking, and not thread-safe.
+ */
+public final class RecordAppender {
+  /** Compressing a block holds a core for about 0.3 ms. */
+  public static final int BLOCK_BYTES = 64 << 10;
+
+  /** The log's synchronous writes wait behind these, so they are small. */
+  private static final int WRITE_BACK_BYTES = 64 << 10;
+
+  private final BulkMessage block = new BulkMessage();
+  private final RecordStore store;
+  private final long maxFileBytes;
+  private @Nullable OpenFile current;
+
+  private record OpenFile(RecordFile description, DiskFile file) {}
+
+  public RecordAppender(RecordStore store, long maxFileBytes) {
+    this.store = store;
+    this.maxFileBytes = maxFileBytes;
+  }
+
+  /** Appends one block with {@code entries}, which are consecutive and missing from the store. */
+  public void appendBlock(BulkMessage entries) throws IOException {
+    block.clear();
+    RecordBlocks.appendCompressedBlock(entries, block);
+    RecordBlockHeaderDecoder header = RecordBlocks.decodeHeader(block.getArray(), 0);
+    if (current != null && !canContinue(current.description(), header)) {
+      completeFile();
+    }
+    OpenFile target = current == null ? createFile(header) : current;
+    long start = target.description().length();
+    long end = start + block.getLength();
+    current = null;
+    try {
+      target.file().write(start, block.getArray(), 0, block.getLength());
+    } catch (IOException e) {
+      target.file().close();
+      if (start == 0) {
+        store.getDisk().delete(target.description().name());
+      }
+      throw e;
+    }
+    current = new OpenFile(target.description().withEnd(header, end), target.file());
+    store.putFile(current.description());
+    for (long unit = start / WRITE_BACK_BYTES; unit < end / WRITE_BACK_BYTES; unit++) {
+      target.file().writeBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
+    }
+  }
+
+  /** Makes all appended blocks durable. */
+  public void sync() throws IOException {
+    if (current != null) {
+      current.file().sync();
+      store.getDisk().syncDirectory();
+    }
+  }
+
+  /** Makes all appended blocks durable, and ends the current file. */
+  public void completeFile() throws IOException {
+    OpenFile completed = current;
+    current = null;
+    if (completed != null) {
+      try (DiskFile file = completed.file()) {
+        store.completeFile(completed.description(), file);
+      }
+    }
+  }
+
+  /** The store lacks {@code file} if a reader found it corrupt, or if it was discarded. */
+  private boolean canContinue(RecordFile file, RecordBlockHeaderDecoder header) {
+    return file.length() < maxFileBytes && header.firstSequence() == file.lastSequence() + 1 && store.containsFile(file);
+  }
+
+private OpenFile createFile(RecordBlockHeaderDecoder first) throws IOException {
+String name = RecordFile.formatName(first.firstSequence());
+return new OpenFile(RecordFile.createEmpty(name, first), store.getDisk().open(name, Disk.Mode.WRITE)); }
+}

@@ -1,0 +1,109 @@
+package dev.orderpipe.recorder.store;
+
+import dev.orderpipe.io.BulkMessage;
+import java.io.Closeable;
+import dev.orderpipe.feed.format.CorruptBlockException;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
+import dev.orderpipe.feed.format.RecordBlocks;
+
+/** A cursor over the blocks of a record file. Blocking; it changes nothing. */
+public final class RecordFileReader implements Closeable {
+  private final String name;
+  private final DiskFile file;
+  private long position;
+
+  public RecordFileReader(Disk disk, String name) throws IOException {
+    this.name = name;
+    file = disk.open(name, Disk.Mode.READ);
+  }
+
+  /** Returns null if the first block is not intact. Reads every block only without a footer. */
+  public @Nullable RecordFile describeFile() throws IOException {
+    RecordFile complete = describeCompleteFile();
+    return complete != null ? complete : scanBlocks(Long.MAX_VALUE);
+  }
+
+  /** Returns null unless the first header and the footer are intact. */
+  @Nullable RecordFile describeCompleteFile() throws IOException {
+    long footerPosition = file.getLength() - RecordBlocks.HEADER_BYTES;
+    try {
+      RecordFile start = RecordFile.createEmpty(name, readHeader(0));
+      RecordBlockHeaderDecoder footer = readHeader(footerPosition);
+      return footer.bodyBytes() == 0 ? start.withEnd(footer, footerPosition) : null;
+    } catch (CorruptBlockException _) {
+      return null;
+    }
+  }
+
+  /** Describes the leading intact blocks through entry {@code maxIndex}, or returns null. */
+  @Nullable RecordFile scanBlocks(long maxIndex) throws IOException {
+    BulkMessage block = new BulkMessage();
+    RecordFile result = null;
+    position = 0;
+    try {
+      for (var header = readBlock(block); header.bodyBytes() > 0 && header.lastIndex() <= maxIndex; header = readBlock(block)) {
+        result = (result == null ? RecordFile.createEmpty(name, header) : result).withEnd(header, position);
+        block.clear();
+      }
+      return result;
+    } catch (CorruptBlockException _) {
+      return result;
+    }
+  }
+
+  public long getPosition() {
+    return position;
+  }
+
+  /** Returns the header of the next block, without moving. */
+  public RecordBlockHeaderDecoder peekHeader() throws IOException {
+    return readHeader(position);
+  }
+
+  /** Moves to the block with {@code sequence}, searching from the block at {@code startPosition}. */
+  public void seek(long sequence, long startPosition) throws IOException {
+    position = startPosition;
+    for (var header = readHeader(position); header.lastSequence() < sequence; header = readHeader(position)) {
+      position += RecordBlocks.HEADER_BYTES + header.bodyBytes();
+    }
+  }
+
+  /**
+   * Appends the next block to {@code target}, and returns its header.
+   *
+   * @throws CorruptBlockException if it is not intact; {@code target} may then end with a part of it
+   */
+  public RecordBlockHeaderDecoder readBlock(BulkMessage target) throws IOException {
+    int length = RecordBlocks.HEADER_BYTES + readHeader(position).bodyBytes();
+    int offset = target.claim(length);
+    readBytes(position, target.getArray(), offset, length);
+    RecordBlockHeaderDecoder header = RecordBlocks.decodeHeader(target.getArray(), offset);
+    RecordBlocks.verifyBody(header);
+    position += length;
+    return header;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private RecordBlockHeaderDecoder readHeader(long headerPosition) throws IOException {
+    byte[] header = new byte[RecordBlocks.HEADER_BYTES];
+    readBytes(headerPosition, header, 0, header.length);
+    return RecordBlocks.decodeHeader(header, 0);
+  }
+
+  private void readBytes(long start, byte[] target, int offset, int length) throws IOException {
+    try {
+      file.read(start, target, offset, length);
+    } catch (EOFException _) {
+      throw new CorruptBlockException(name + " ends within the block at byte " + start);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.orderpipe.recorder.store;
+
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.orderpipe.io.Metrics;
+import java.util.concurrent.TimeUnit;
+
+/** Discards a record's oldest files, and publishes what the rest covers. Blocking. */
+public final class RecordRetention {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordRetention.class);
+  private static final double WARNING_FRACTION = 0.8;
+
+  private final RecordStore store;
+  private final RecordLimits limits;
+  private final Metrics metrics;
+  private long discardedSequence;
+  private boolean isNearLimit;
+
+  public RecordRetention(RecordStore store, RecordLimits limits, Metrics metrics) {
+    this.store = store;
+    this.limits = limits;
+    this.metrics = metrics;
+    metrics.register("audit_max_bytes").set(limits.maxBytes());
+  }
+
+  /** Discards the oldest file if the limits demand that, and returns whether it did. */
+  public boolean discardOldestFile(int tradingDay) throws IOException {
+    List<RecordFile> files = store.listFiles();
+    if (files.size() < 2) {
+      return false;
+    }
+    long usedBytes = sumLengths(files);
+    boolean isExpired = precedesRequiredDays(files.get(1), tradingDay);
+    // The margin is for what is written until the next call.
+    boolean isFull = usedBytes + limits.getFileBytes() > limits.maxBytes();
+    if (!isFull && !(isExpired && usedBytes > limits.retentionBytes())) {
+      return false;
+    }
+    store.deleteFile(files.getFirst());
+    discardedSequence = files.getFirst().lastSequence();
+    if (!isExpired) {
+      LOG.warn("The audit record reached its limit of {} bytes; discarded sequence numbers through {}", limits.maxBytes(), discardedSequence);
+    }
+    return true;
+  }
+
+  /** Returns whether entries before the oldest file are required, and would not be discarded. */
+  public boolean needsOlderEntries(int tradingDay) {
+    List<RecordFile> files = store.listFiles();
+    return discardedSequence == 0 && !files.isEmpty() && !precedesRequiredDays(files.getFirst(), tradingDay) && sumLengths(files) < WARNING_FRACTION * limits.maxBytes();
+  }
+
+  public void publishCoverage(int tradingDay) {
+    List<RecordFile> files = store.listFiles();
+    if (files.isEmpty()) {
+      return;
+    }
+    int gapless = files.size() - 1;
+    while (gapless > 0 && files.get(gapless - 1).lastSequence() + 1 >= files.get(gapless).firstSequence()) {
+      gapless--;
+    }
+    RecordFile first = files.get(gapless);
+    boolean isComplete = first.firstSequence() == 1 || precedesRequiredDays(first, tradingDay);
+    metrics.register("audit_first_sequence").set(first.firstSequence());
+    metrics.register("audit_last_sequence").set(files.getLast().lastSequence());
+    metrics.register("audit_complete").set(isComplete ? 1 : 0);
+    metrics.register("audit_start_timestamp_seconds").set(TimeUnit.MICROSECONDS.toSeconds(first.startMicros()));
+
+    int required = files.size() - 1;
+    while (required > 0 && !precedesRequiredDays(files.get(required), tradingDay)) {
+      required--;
+    }
+    publishRequiredBytes(sumLengths(files.subList(required, files.size())));
+  }
+
+  private void publishRequiredBytes(long requiredBytes) {
+    metrics.register("audit_required_bytes").set(requiredBytes);
+    boolean wasNearLimit = isNearLimit;
+    isNearLimit = requiredBytes > WARNING_FRACTION * limits.maxBytes();
+    if (isNearLimit && !wasNearLimit) {
+      LOG.warn("The audit record of the current and the previous day takes {} of at most {} bytes", requiredBytes, limits.maxBytes());
+    }
+  }
+
+  /** Returns whether {@code file} starts before the day that precedes {@code tradingDay}. */
+  private static boolean precedesRequiredDays(RecordFile file, int tradingDay) {
+    return file.tradingDay() < tradingDay - 1;
+  }
+
+  private static long sumLengths(List<RecordFile> files) {
+    return files.stream().mapToLong(RecordFile::length).sum();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.orderpipe.recorder.store;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.orderpipe.feed.format.RecordBlocks;
+
+/**
+ * The files of one sequencer's audit record. A sequence number belongs to the last file that starts
+ * at or before it. Thread-safe; the polling thread calls no method that takes or changes files.
+ */
+public final class RecordStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordStore.class);
+
+  /** Sequence numbers that the record lacks; both bounds are inclusive. */
+  public record Gap(long firstSequence, long lastSequence) {}
+
+  private final ConcurrentNavigableMap<Long, RecordFile> filesBySequence = new ConcurrentSkipListMap<>();
+  private final AtomicLong lastSequence = new AtomicLong();private final Disk disk;
+
+  private RecordStore(Disk disk) {
+    this.disk = disk;
+  }
+
+  /**
+   * Completes the files that a crash left open, and removes the blocks that extend beyond the log
+   * entry {@code maxIndex}.
+   */
+  public static RecordStore open(Disk disk, long maxIndex) throws IOException {
+    RecordStore store = new RecordStore(disk);
+    for (String name : disk.listFiles(RecordFile.PREFIX)) {
+      if (RecordFile.isRecordFile(name)) {
+        store.recoverFile(name, maxIndex);
+      }
+    }
+    return store;
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  /** Returns the newest sequence number that any file has held. */
+public long getLastSequence() { return lastSequence.get(); }
+
+/** Returns the files, oldest first. */
+  public List<RecordFile> listFiles() {
+    return List.copyOf(filesBySequence.values());
+  }
+
+  public @Nullable RecordFile findFile(long sequence) {
+    Map.Entry<Long, RecordFile> floor = filesBySequence.floorEntry(sequence);
+    return floor != null && sequence <= floor.getValue().lastSequence() ? floor.getValue() : null;
+  }
+
+  public @Nullable RecordFile findLastFile() {
+    Map.Entry<Long, RecordFile> last = filesBySequence.lastEntry();
+    return last == null ? null : last.getValue();
+  }
+
+  /** Returns the start of the first file after {@code sequence}, or Long.MAX_VALUE. */
+  public long getNextFileSequence(long sequence) {
+    return Objects.requireNonNullElse(filesBySequence.higherKey(sequence), Long.MAX_VALUE);
+  }
+
+  /** Returns what is missing through {@link #getLastSequence}, newest first. */
+  public List<Gap> listGaps() {
+    List<Gap> gaps = new ArrayList<>();
+    long endSequence = getLastSequence();long nextSequence = 1;
+    for (RecordFile file : filesBySequence.values()) {
+      if (file.firstSequence() > nextSequence) {
+        gaps.addFirst(new Gap(nextSequence, file.firstSequence() - 1));
+      }
+      nextSequence = file.lastSequence() + 1;
+    }
+    if (nextSequence <= endSequence) { gaps.addFirst(new Gap(nextSequence, endSequence)); }return gaps;
+  }
+
+  /** Turns the part of {@code file} from its first corrupt block on into a gap. */
+  public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {
+    try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
+      RecordFile intactPart = reader.scanBlocks(file.lastIndex());
+      if (intactPart != null) {
+        filesBySequence.replace(file.firstSequence(), file, intactPart);
+      } else if (filesBySequence.remove(file.firstSequence(), file)) {
+        quarantineFile(file.name());
+      }
+    } catch (NoSuchFileException _) {
+      filesBySequence.remove(file.firstSequence(), file);
+    }
+  }
+
+  void putFile(RecordFile file) {
+    filesBySequence.put(file.firstSequence(), file);lastSequence.accumulateAndGet(file.lastSequence(), Math::max);
+  }
+
+  boolean containsFile(RecordFile file) {
+    return file.equals(filesBySequence.get(file.firstSequence()));
+  }
+
+  void deleteFile(RecordFile file) throws IOException {
+    disk.delete(file.name());
+    filesBySequence.remove(file.firstSequence());
+  }
+
+  /** Syncs the blocks before it writes the footer, which declares them durable. */
+  void completeFile(RecordFile description, DiskFile file) throws IOException {
+    file.truncate(description.length());
+    file.sync();
+    disk.syncDirectory();
+    byte[] footer = RecordBlocks.createFooter(description.lastSequence(), description.lastIndex(), description.lastDigest());
+    file.write(description.length(), footer, 0, footer.length);
+  }
+
+  private void recoverFile(String name, long maxIndex) throws IOException {
+    try (RecordFileReader reader = new RecordFileReader(disk, name)) {
+      RecordFile complete = reader.describeCompleteFile();
+      if (complete != null && complete.lastIndex() <= maxIndex) {
+        putFile(complete);
+        return;
+      }
+      RecordFile intactPart = reader.scanBlocks(maxIndex);
+      if (intactPart == null) {
+        quarantineFile(name);
+        return;
+      }
+      try (DiskFile file = disk.open(name, Disk.Mode.WRITE)) {
+        completeFile(intactPart, file);
+      }
+      putFile(intactPart);
+    }
+  }
+
+  private void quarantineFile(String name) throws IOException {
+    LOG.warn("{} starts with no valid block; renaming it to {}.invalid", name, name);
+    disk.rename(name, name + ".invalid");
+  }
+}

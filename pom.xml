@@ -30,6 +30,7 @@
     <module>server/audit</module>
     <module>server/cli</module>
     <module>clients/client</module>
+    <module>clients/subscriber</module>
     <module>clients/gateway</module>
     <module>clients/examples</module>
     <module>testing/simulated-io</module>
@@ -149,6 +150,11 @@
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-subscriber</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -74,3 +74,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} has less than 10 GiB of free disk space
+      - alert: OrderpipeAuditRecordNearLimit
+        expr: >-
+          orderpipe_audit_required_bytes > 0.8 * orderpipe_audit_max_bytes
+          or predict_linear(orderpipe_audit_required_bytes[5m], 1800) > orderpipe_audit_max_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} will soon discard audit records of the current or the previous day
+      - alert: OrderpipeAuditRecordIncomplete
+        expr: orderpipe_audit_complete == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} lacks audit records of the current or the previous day
+      - alert: OrderpipeAuditRecordFailing
+        expr: increase(orderpipe_audit_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.node }} cannot write, read or archive an audit file

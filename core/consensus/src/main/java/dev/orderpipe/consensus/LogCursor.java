@@ -2,8 +2,8 @@ package dev.orderpipe.consensus;
 
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.EntryCursor;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds committed entries for a reader that follows the log: in the cache, or else by a background

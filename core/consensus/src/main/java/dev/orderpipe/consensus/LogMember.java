@@ -207,6 +207,8 @@ public final class LogMember
     context.store().close();
   }
 
-/** Returns a cursor whose background reads run on a worker called {@code workerName}. */
-public LogCursor createCursor(String workerName) { return new LogCursor(context, this, workerName); }
+  /** Returns a cursor whose background reads run on a worker called {@code workerName}. */
+  public LogCursor createCursor(String workerName) {
+    return new LogCursor(context, this, workerName);
+  }
 }

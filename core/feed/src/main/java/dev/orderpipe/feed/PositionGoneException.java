@@ -9,7 +9,9 @@ public final class PositionGoneException extends IOException {
   private final long nextRetainedSequence;
 
   public PositionGoneException(long sequence, long nextRetainedSequence) {
-    super("sequence number %d is no longer retained; the feed resumes at %d".formatted(sequence, nextRetainedSequence));
+    super(
+        "sequence number %d is no longer retained; the feed resumes at %d"
+            .formatted(sequence, nextRetainedSequence));
     this.nextRetainedSequence = nextRetainedSequence;
   }
 

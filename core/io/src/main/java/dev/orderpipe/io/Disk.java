@@ -72,8 +72,8 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
-/** Returns the capacity of the file system. */
-long getTotalBytes() throws IOException;
+  /** Returns the capacity of the file system. */
+  long getTotalBytes() throws IOException;
 
   /** Leaves the device to other writers for {@code durationNs}. */
   void pause(long durationNs);

@@ -89,9 +89,11 @@ final class Confirmation {
     return matchedMarks[slot];
   }
 
-  long getUpstreamMark(int slot) { return upstreamMarks[slot]; }
+  long getUpstreamMark(int slot) {
+    return upstreamMarks[slot];
+  }
 
-long getConfirmedIndex() {
+  long getConfirmedIndex() {
     return NodeId.getMajorityMark(matchedMarks[0], matchedMarks[1], matchedMarks[2]);
   }
 

@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
  * records must hold all earlier ones.
  */
 final class CheckpointGate {
-  /** Recovery needs checkpoints, so a record that does not advance holds one back only this long. */
+  /**
+   * Recovery needs checkpoints, so a record that does not advance holds one back only this long.
+   */
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
   private long releasedIndex;
@@ -27,7 +29,8 @@ final class CheckpointGate {
    */
   void update(long snapshotIndex, boolean isReleased, boolean isUndecided, long nowNs) {
     // A report after the timeout is withdrawn if the stages turn out to be still replaying.
-    deadlineNs = isReleased || isUndecided ? Long.MAX_VALUE : Math.min(deadlineNs, nowNs + TIMEOUT_NS);
+    deadlineNs =
+        isReleased || isUndecided ? Long.MAX_VALUE : Math.min(deadlineNs, nowNs + TIMEOUT_NS);
     releasedIndex = isReleased ? snapshotIndex : releasedIndex;
     reportedIndex = nowNs >= deadlineNs ? snapshotIndex : releasedIndex;
   }

@@ -1,15 +1,15 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.protocol.record.ConfigureEncoder;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.consensus.LogCursor;
+import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.feed.decisions.DecisionCollector;
 import dev.orderpipe.feed.decisions.DecisionQueue;
-import dev.orderpipe.consensus.store.Entry;
-import dev.orderpipe.consensus.LogCursor;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.ConfigureEncoder;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
 
 /** Joins committed log entries with their confirmed decisions, in order, and fills the ring. */
 final class EntryJoiner {
@@ -39,7 +39,9 @@ final class EntryJoiner {
     this.ring = ring;
   }
 
-  /** Returns the number of joined entries. It keeps the ring's entries from {@code retainedNumber}. */
+  /**
+   * Returns the number of joined entries. It keeps the ring's entries from {@code retainedNumber}.
+   */
   int joinEntries(long retainedNumber, long nowNs) {
     long startNumber = ring.getEndNumber();
     while (ring.getBytesFrom(startNumber) < MAX_BYTES_PER_CYCLE && tryJoinEntry(retainedNumber)) {
@@ -70,17 +72,31 @@ final class EntryJoiner {
       return false;
     }
     batch.wrap(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
-    batch.next(); return ring.tryAppend(DecidedEntry.holdsSecret(batch) ? copyWithoutSecret(entry) : entry, days.advanceTo(index), confirmed, batch.getFirstSequence(), retainedNumber);
+    batch.next();
+    return ring.tryAppend(
+        DecidedEntry.holdsSecret(batch) ? copyWithoutSecret(entry) : entry,
+        days.advanceTo(index),
+        confirmed,
+        batch.getFirstSequence(),
+        retainedNumber);
   }
 
-  private Entry copyWithoutSecret(Entry entry) { Entry copy = entry.createCopy(); int bodyOffset = batch.getBodyOffset() - entry.getPayloadOffset() + copy.getPayloadOffset(); new ConfigureEncoder().wrap(copy.getBuffer(), bodyOffset).hashKeyHigh(0).hashKeyLow(0); return copy; }
+  private Entry copyWithoutSecret(Entry entry) {
+    Entry copy = entry.createCopy();
+    int bodyOffset = batch.getBodyOffset() - entry.getPayloadOffset() + copy.getPayloadOffset();
+    new ConfigureEncoder().wrap(copy.getBuffer(), bodyOffset).hashKeyHigh(0).hashKeyLow(0);
+    return copy;
+  }
 
-/**
+  /**
    * The log and the reply replicas drop only what precedes a stable checkpoint, which two other
    * records hold. So the skipped entries become a gap that the peers fill.
    */
   private void skipUnavailableEntries(long nowNs) {
-    long firstIndex = Math.max(decisions.getFirstAvailableIndex(nowNs), Math.max(log.getFirstIndex(), days.getFirstIndex()));
+    long firstIndex =
+        Math.max(
+            decisions.getFirstAvailableIndex(nowNs),
+            Math.max(log.getFirstIndex(), days.getFirstIndex()));
     if (firstIndex > decisions.getNextIndex() && firstIndex <= log.getLastIndex() + 1) {
       LOG.info("The audit record skips from batch {} to {}", decisions.getNextIndex(), firstIndex);
       decisions.restartAt(firstIndex);

@@ -1,12 +1,12 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
-import dev.orderpipe.feed.format.DecisionCodec;
-import dev.orderpipe.feed.decisions.DecisionQueue;
 import dev.orderpipe.consensus.store.Entry;
+import dev.orderpipe.feed.decisions.DecisionQueue;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.format.DecisionCodec;
+import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.protocol.Buffer;
 import java.lang.invoke.VarHandle;
 
 /**
@@ -20,7 +20,8 @@ final class EntryRing {
   private static final int CAPACITY_BYTES = 8 << 20;
   private static final int MAX_ENTRIES = 1 << 14;
 
-  private final DecidedEntryHeaderEncoder header = new DecidedEntryHeaderEncoder().wrap(new Buffer(DecidedEntry.HEADER_BYTES), 0);
+  private final DecidedEntryHeaderEncoder header =
+      new DecidedEntryHeaderEncoder().wrap(new Buffer(DecidedEntry.HEADER_BYTES), 0);
   private final byte[] bytes = new byte[CAPACITY_BYTES];
   private final long[] positions = new long[MAX_ENTRIES];
   private final long[] firstSequences = new long[MAX_ENTRIES];
@@ -43,7 +44,12 @@ final class EntryRing {
   }
 
   /** Appends an entry, unless that would overwrite the one at {@code retainedNumber}. */
-  boolean tryAppend(Entry entry, int tradingDay, DecisionQueue decisions, long firstSequence, long retainedNumber) {
+  boolean tryAppend(
+      Entry entry,
+      int tradingDay,
+      DecisionQueue decisions,
+      long firstSequence,
+      long retainedNumber) {
     int decisionBytes = decisions.getDecisionBytes();
     int length = DecidedEntry.HEADER_BYTES + entry.getPayloadLength() + decisionBytes;
     if (!hasRoom(retainedNumber, length)) {
@@ -56,12 +62,24 @@ final class EntryRing {
     firstNumber = number;
     VarHandle.storeStoreFence();
 
-    int recordCount = DecisionCodec.countDecisions(decisions.getBuffer(), decisions.getDecisionOffset(), decisionBytes);
-    header.index(entry.getIndex()).view(entry.getView()).digest(entry.getDigest()).tradingDay(tradingDay).recordCount(recordCount).payloadBytes(entry.getPayloadLength()).decisionBytes(decisionBytes);
+    int recordCount =
+        DecisionCodec.countDecisions(
+            decisions.getBuffer(), decisions.getDecisionOffset(), decisionBytes);
+    header
+        .index(entry.getIndex())
+        .view(entry.getView())
+        .digest(entry.getDigest())
+        .tradingDay(tradingDay)
+        .recordCount(recordCount)
+        .payloadBytes(entry.getPayloadLength())
+        .decisionBytes(decisionBytes);
     number = endNumber;
-    long position = putBytes(positions[getSlot(number)], header.buffer(), 0, DecidedEntry.HEADER_BYTES);
-    position = putBytes(position, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
-    positions[getSlot(number + 1)] = putBytes(position, decisions.getBuffer(), decisions.getDecisionOffset(), decisionBytes);
+    long position =
+        putBytes(positions[getSlot(number)], header.buffer(), 0, DecidedEntry.HEADER_BYTES);
+    position =
+        putBytes(position, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+    positions[getSlot(number + 1)] =
+        putBytes(position, decisions.getBuffer(), decisions.getDecisionOffset(), decisionBytes);
     firstSequences[getSlot(number)] = firstSequence;
     lastSequences[getSlot(number)] = firstSequence + recordCount - 1;
     endNumber = number + 1;
@@ -108,7 +126,9 @@ final class EntryRing {
     long end = endNumber;
     long start = positions[getSlot(number)];
     long next = number + 1;
-    while (next < end && positions[getSlot(next)] - start < minBytes && firstSequences[getSlot(next)] == lastSequences[getSlot(next - 1)] + 1) {
+    while (next < end
+        && positions[getSlot(next)] - start < minBytes
+        && firstSequences[getSlot(next)] == lastSequences[getSlot(next - 1)] + 1) {
       next++;
     }
     int length = (int) (positions[getSlot(next)] - start);
@@ -134,7 +154,8 @@ final class EntryRing {
 
   /** One slot stays free for the position of the end. */
   private boolean hasRoom(long retainedNumber, int length) {
-    return getBytesFrom(retainedNumber) + length <= CAPACITY_BYTES && endNumber - retainedNumber < MAX_ENTRIES - 1;
+    return getBytesFrom(retainedNumber) + length <= CAPACITY_BYTES
+        && endNumber - retainedNumber < MAX_ENTRIES - 1;
   }
 
   private long putBytes(long position, Buffer source, int sourceOffset, int length) {

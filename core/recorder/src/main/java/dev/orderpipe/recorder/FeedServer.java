@@ -1,32 +1,32 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.protocol.Addresses;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.feed.format.CorruptBlockException;
-import dev.orderpipe.io.Environment;
+import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchResponseEncoder;
 import dev.orderpipe.feed.message.FetchStatus;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.io.InterruptedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Network;
-import java.nio.file.NoSuchFileException;
+import dev.orderpipe.protocol.Addresses;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Phaser;
-import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.transport.SlotChannel;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers subscribers on the threads of their connections: from the ring, or else from the record
@@ -85,41 +85,53 @@ final class FeedServer implements Network.BulkHandler {
     if (bytes.length != FetchRequestDecoder.BLOCK_LENGTH) {
       throw new IOException("a feed request cannot have " + bytes.length + " bytes");
     }
-    FetchRequestDecoder request = new FetchRequestDecoder().wrap(new Buffer(bytes), 0, bytes.length, FetchRequestDecoder.SCHEMA_VERSION);
+    FetchRequestDecoder request =
+        new FetchRequestDecoder()
+            .wrap(new Buffer(bytes), 0, bytes.length, FetchRequestDecoder.SCHEMA_VERSION);
     RecordStore files = store;
     if (files == null) {
       throw new IOException("this sequencer has not opened its audit record yet");
     }
-    SubscriberTable.Subscriber subscriber = subscribers.admitSubscriber(request.subscriberId(), environment.getClock().getMonotonicNs());
+    SubscriberTable.Subscriber subscriber =
+        subscribers.admitSubscriber(
+            request.subscriberId(), environment.getClock().getMonotonicNs());
     long sequence = request.sequence();
     int headerOffset = response.claim(FetchResponseEncoder.BLOCK_LENGTH);
     FetchStatus status;
     if (!awaitDecision(files, sequence, Math.min(request.maxWaitMs(), MAX_WAIT_MS))) {
       status = isLive ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
-    } else if (copyFromRing(sequence, response) || copyFromFile(files, sequence, subscriber, response)) {
+    } else if (copyFromRing(sequence, response)
+        || copyFromFile(files, sequence, subscriber, response)) {
       status = FetchStatus.FOUND;
     } else {
       status = FetchStatus.ABSENT;
     }
-    FetchResponseEncoder header = new FetchResponseEncoder().wrap(new Buffer(response.getArray()), headerOffset);
-    header.status(status).nextSequence(status == FetchStatus.ABSENT ? findNextSequence(files, sequence) : 0).lastSequence(getLastSequence(files));
+    FetchResponseEncoder header =
+        new FetchResponseEncoder().wrap(new Buffer(response.getArray()), headerOffset);
+    header
+        .status(status)
+        .nextSequence(status == FetchStatus.ABSENT ? findNextSequence(files, sequence) : 0)
+        .lastSequence(getLastSequence(files));
     putAddresses(header);
     sentBytes.addAndGet(response.getLength());
   }
 
   private long getLastSequence(RecordStore files) {
-    
+
     return Math.max(ring.getLastSequence(), files.getLastSequence());
   }
 
   private long findNextSequence(RecordStore files, long sequence) {
     long number = ring.findEntry(sequence);
-    long ringSequence = number == EntryRing.NOT_FOUND ? Long.MAX_VALUE : ring.getFirstSequence(number);
+    long ringSequence =
+        number == EntryRing.NOT_FOUND ? Long.MAX_VALUE : ring.getFirstSequence(number);
     return Math.min(ringSequence, files.getNextFileSequence(sequence));
   }
 
-  private boolean awaitDecision(RecordStore files, long sequence, int maxWaitMs) throws IOException {
-    long deadlineNs = environment.getClock().getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
+  private boolean awaitDecision(RecordStore files, long sequence, int maxWaitMs)
+      throws IOException {
+    long deadlineNs =
+        environment.getClock().getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
     try {
       for (int phase = progress.getPhase(); sequence > getLastSequence(files); ) {
         long nowNs = environment.getClock().getMonotonicNs();
@@ -153,23 +165,29 @@ final class FeedServer implements Network.BulkHandler {
       response.trim(0, RecordBlocks.HEADER_BYTES);
       return false;
     }
-    RecordBlocks.putUncompressedHeader(response.getArray(), offset, response.getLength() - previousLength);
+    RecordBlocks.putUncompressedHeader(
+        response.getArray(), offset, response.getLength() - previousLength);
     return true;
   }
 
-  private boolean copyFromFile(RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response) throws IOException {
+  private boolean copyFromFile(
+      RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response)
+      throws IOException {
     RecordFile file = files.findFile(sequence);
     if (file == null) {
       return false;
     }
     SubscriberTable.ReadPosition previous = subscriber.readPosition;
-    boolean continuesRead = previous.fileName().equals(file.name()) && previous.sequence() == sequence;
-    subscriber.readPosition = new SubscriberTable.ReadPosition(file.name(), file.firstSequence(), 0);
+    boolean continuesRead =
+        previous.fileName().equals(file.name()) && previous.sequence() == sequence;
+    subscriber.readPosition =
+        new SubscriberTable.ReadPosition(file.name(), file.firstSequence(), 0);
     try (RecordFileReader reader = new RecordFileReader(files.getDisk(), file.name())) {
       reader.seek(sequence, continuesRead ? previous.position() : 0);
       do {
         long nextSequence = reader.readBlock(response).lastSequence() + 1;
-        subscriber.readPosition = new SubscriberTable.ReadPosition(file.name(), nextSequence, reader.getPosition());
+        subscriber.readPosition =
+            new SubscriberTable.ReadPosition(file.name(), nextSequence, reader.getPosition());
       } while (reader.getPosition() < file.length() && response.getLength() < RESPONSE_BYTES);
     } catch (CorruptBlockException | NoSuchFileException e) {
       LOG.warn("Cannot read sequence number {} from {}: {}", sequence, file.name(), e.toString());
@@ -188,7 +206,13 @@ final class FeedServer implements Network.BulkHandler {
     for (NodeId node : NodeId.getGroup(Role.SEQUENCER)) {
       InetSocketAddress address = slots.getAddress(node);
       header.ports(node.slot(), address.getPort());
-      header.buffer().putBytes(offset + node.slot() * Addresses.LENGTH, Addresses.encode(address), 0, Addresses.LENGTH);
+      header
+          .buffer()
+          .putBytes(
+              offset + node.slot() * Addresses.LENGTH,
+              Addresses.encode(address),
+              0,
+              Addresses.LENGTH);
     }
   }
 }

@@ -1,21 +1,21 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.feed.format.BlockCursor;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.FetchStatus;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.recorder.store.RecordAppender;
 import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.protocol.transport.SlotChannel;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies what a record lacks from the records of the other two sequencers. Blocking. */
 final class GapFiller {
@@ -35,7 +35,8 @@ final class GapFiller {
   private long retryNs;
   private int peerNumber;
 
-  GapFiller(NodeId self, RecordStore store, RecordLimits limits, FeedClient client, SlotChannel slots) {
+  GapFiller(
+      NodeId self, RecordStore store, RecordLimits limits, FeedClient client, SlotChannel slots) {
     this.self = self;
     this.store = store;
     this.client = client;
@@ -60,7 +61,8 @@ final class GapFiller {
       }
     }
     unfilledGaps = gaps;
-    retryDelayNs = Math.clamp(isRetry ? 2 * retryDelayNs : 0, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
+    retryDelayNs =
+        Math.clamp(isRetry ? 2 * retryDelayNs : 0, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
     retryNs = nowNs + retryDelayNs;
     appender.completeFile();
     return false;
@@ -69,7 +71,8 @@ final class GapFiller {
   /** Returns the oldest entries within {@code gap} that {@code peer} has, or null. */
   private @Nullable BlockCursor fetchEntries(NodeId peer, RecordStore.Gap gap) {
     try {
-      FeedClient.Answer answer = client.fetchEntries(slots.getAddress(peer), gap.firstSequence(), 0);
+      FeedClient.Answer answer =
+          client.fetchEntries(slots.getAddress(peer), gap.firstSequence(), 0);
       if (answer.status() == FetchStatus.ABSENT && answer.nextSequence() <= gap.lastSequence()) {
         answer = client.fetchEntries(slots.getAddress(peer), answer.nextSequence(), 0);
       }
@@ -83,7 +86,8 @@ final class GapFiller {
   private void appendEntries(BlockCursor fetched, RecordStore.Gap gap) throws IOException {
     entries.clear();
     for (DecidedEntry entry = fetched.nextEntry(); entry != null; entry = fetched.nextEntry()) {
-      if (entry.getFirstSequence() >= gap.firstSequence() && entry.getLastSequence() <= gap.lastSequence()) {
+      if (entry.getFirstSequence() >= gap.firstSequence()
+          && entry.getLastSequence() <= gap.lastSequence()) {
         entry.appendTo(entries);
       }
       if (entries.getLength() >= RecordAppender.BLOCK_BYTES) {

@@ -1,18 +1,18 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.io.Agent;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.orderpipe.io.Environment;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
+import dev.orderpipe.io.Worker;
 import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.recorder.store.RecordRetention;
 import dev.orderpipe.recorder.store.RecordStore;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import dev.orderpipe.io.Worker;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the retention and the gap filler on a background thread: periodically, or while busy. */
 final class RecordMaintenance implements Agent, Worker.Job {
@@ -36,7 +36,12 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private int tradingDay;
   private boolean hasProgressed;
 
-  RecordMaintenance(Environment environment, RecordStore store, RecordLimits limits, GapFiller filler, TradingDayIndex days) {
+  RecordMaintenance(
+      Environment environment,
+      RecordStore store,
+      RecordLimits limits,
+      GapFiller filler,
+      TradingDayIndex days) {
     this.store = store;
     this.filler = filler;
     this.days = days;
@@ -67,7 +72,10 @@ final class RecordMaintenance implements Agent, Worker.Job {
     hasProgressed = false;
     retention.publishCoverage(tradingDay);
     boolean needsOlderEntries = retention.needsOlderEntries(tradingDay);
-    List<RecordStore.Gap> gaps = store.listGaps().stream().filter(gap -> gap.firstSequence() > 1 || needsOlderEntries).toList();
+    List<RecordStore.Gap> gaps =
+        store.listGaps().stream()
+            .filter(gap -> gap.firstSequence() > 1 || needsOlderEntries)
+            .toList();
     try {
       hasProgressed = filler.fillGaps(gaps, startNs);
     } finally {
@@ -79,7 +87,8 @@ final class RecordMaintenance implements Agent, Worker.Job {
   public void complete(@Nullable IOException failure) {
     if (failure != null) {
       if (!isFailing) {
-        LOG.warn("Cannot refill, archive or discard an audit file; retrying: {}", failure.toString());
+        LOG.warn(
+            "Cannot refill, archive or discard an audit file; retrying: {}", failure.toString());
       }
       failureCount.incrementAndGet();
     }

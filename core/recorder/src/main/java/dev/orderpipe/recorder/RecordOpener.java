@@ -1,19 +1,19 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.io.Disk;
-import dev.orderpipe.consensus.store.Entry;
-import dev.orderpipe.io.Environment;
-import java.io.IOException;
 import dev.orderpipe.consensus.LogCursor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.orderpipe.consensus.MemberState;
-import org.jspecify.annotations.Nullable;
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.consensus.store.Entry;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Worker;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.consensus.ReplicatedLog;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import dev.orderpipe.io.Worker;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens the record in the background, and cuts off an end that the log does not continue. That
@@ -33,7 +33,8 @@ final class RecordOpener {
   private long nextAttemptNs;
   private boolean isFailing;
 
-  RecordOpener(Environment environment, Worker worker, Disk disk, ReplicatedLog log, LogCursor entries) {
+  RecordOpener(
+      Environment environment, Worker worker, Disk disk, ReplicatedLog log, LogCursor entries) {
     this.environment = environment;
     this.worker = worker;
     this.disk = disk;
@@ -72,7 +73,8 @@ final class RecordOpener {
   private void startAttempt() {
     store = null;
     nextAttemptNs = Long.MAX_VALUE;
-    worker.submit(() -> RecordStore.open(disk, maxIndex), opened -> store = opened, this::onFailure);
+    worker.submit(
+        () -> RecordStore.open(disk, maxIndex), opened -> store = opened, this::onFailure);
   }
 
   private void onFailure(IOException failure) {

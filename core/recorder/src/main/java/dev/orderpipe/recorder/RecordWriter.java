@@ -1,19 +1,19 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.io.Agent;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
+import dev.orderpipe.io.Worker;
 import dev.orderpipe.recorder.store.RecordAppender;
 import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.recorder.store.RecordStore;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import dev.orderpipe.io.Worker;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves the ring's entries to the record files, in paced steps on a background thread. */
 final class RecordWriter implements Agent, Worker.Job {
@@ -48,7 +48,12 @@ final class RecordWriter implements Agent, Worker.Job {
   private long jobSyncNumber;
   private boolean isJobPaced;
 
-  RecordWriter(Environment environment, Worker worker, EntryRing ring, RecordStore store, RecordLimits limits) {
+  RecordWriter(
+      Environment environment,
+      Worker worker,
+      EntryRing ring,
+      RecordStore store,
+      RecordLimits limits) {
     this.ring = ring;
     this.worker = worker;
     disk = store.getDisk();

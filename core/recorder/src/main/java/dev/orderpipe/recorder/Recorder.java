@@ -1,24 +1,24 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.io.Agent;
-import dev.orderpipe.sequencer.AuditRecord;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.feed.exchange.ClientExchange;
-import dev.orderpipe.feed.decisions.DecisionCollector;
-import dev.orderpipe.io.Environment;
-import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.consensus.LogCursor;
 import dev.orderpipe.consensus.LogMember;
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.feed.decisions.DecisionCollector;
+import dev.orderpipe.feed.exchange.ClientExchange;
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
-import dev.orderpipe.io.Worker;
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.sequencer.AuditRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a sequencer's audit record, and serves the feed from it. It runs on the sequencer's polling
@@ -54,8 +54,11 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     joiner = new EntryJoiner(entries, decisions, days, ring);
     server = new FeedServer(environment, transport.getSlotChannel(), ring);
     TransportSettings settings = context.transportSettings();
-    ClientExchange exchange = ClientExchange.forFeed(context.feedKey(), settings.clusterId(), settings.partition());
-    transport.getBulkTransport().addClientService(exchange.format(), exchange.createHandler(server));
+    ClientExchange exchange =
+        ClientExchange.forFeed(context.feedKey(), settings.clusterId(), settings.partition());
+    transport
+        .getBulkTransport()
+        .addClientService(exchange.format(), exchange.createHandler(server));
   }
 
   @Override
@@ -81,7 +84,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   @Override
   public int doWork(long nowNs) {
     if (open == null) {
-      gate.update(log.getDurableSnapshotIndex(), opener.isFailing(), /* isUndecided= */ false, nowNs);
+      gate.update(
+          log.getDurableSnapshotIndex(), opener.isFailing(), /* isUndecided= */ false, nowNs);
       RecordStore store = opener.pollStore(nowNs);
       if (store == null) {
         return 0;
@@ -93,13 +97,20 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     server.publishProgress(entryCount > 0, joiner.isLive(nowNs));
     decisions.setDemand(log.getCommitIndex(), server.hasLiveSubscriber(nowNs));
     updateGate(writer, nowNs);
-    return entryCount + decisions.doWork(nowNs) + writer.doWork(nowNs) + open.maintenance().doWork(nowNs);
+    return entryCount
+        + decisions.doWork(nowNs)
+        + writer.doWork(nowNs)
+        + open.maintenance().doWork(nowNs);
   }
 
   /** The sequencer's heartbeats start cycles often enough for the timeouts that this omits. */
   @Override
   public long getNextDeadlineNs() {
-    return open == null ? Long.MAX_VALUE : Math.min(decisions.getNextDeadlineNs(), Math.min(open.writer().getNextDeadlineNs(), open.maintenance().getNextDeadlineNs()));
+    return open == null
+        ? Long.MAX_VALUE
+        : Math.min(
+            decisions.getNextDeadlineNs(),
+            Math.min(open.writer().getNextDeadlineNs(), open.maintenance().getNextDeadlineNs()));
   }
 
   private OpenRecord startRecording(RecordStore store) {
@@ -108,8 +119,12 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     server.setStore(store);
     Environment environment = context.environment();
     FeedClient client = new FeedClient(environment, context.transportSettings(), context.feedKey());
-    GapFiller filler = new GapFiller(context.self(), store, context.limits(), client, context.transport().getSlotChannel());
-    return new OpenRecord(new RecordWriter(environment, writerThread, ring, store, context.limits()), new RecordMaintenance(environment, store, context.limits(), filler, days));
+    GapFiller filler =
+        new GapFiller(
+            context.self(), store, context.limits(), client, context.transport().getSlotChannel());
+    return new OpenRecord(
+        new RecordWriter(environment, writerThread, ring, store, context.limits()),
+        new RecordMaintenance(environment, store, context.limits(), filler, days));
   }
 
   private void updateGate(RecordWriter writer, long nowNs) {

@@ -2,11 +2,18 @@ package dev.orderpipe.recorder;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
+import dev.orderpipe.recorder.store.RecordLimits;
 
 /** What the recorder of the sequencer {@code self} works with. */
-public record RecorderContext(NodeId self, Environment environment, Transport transport, TransportSettings transportSettings, Key feedKey, Disk disk, RecordLimits limits) {}
+public record RecorderContext(
+    NodeId self,
+    Environment environment,
+    Transport transport,
+    TransportSettings transportSettings,
+    Key feedKey,
+    Disk disk,
+    RecordLimits limits) {}

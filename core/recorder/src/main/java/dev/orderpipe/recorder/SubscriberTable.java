@@ -1,7 +1,7 @@
 package dev.orderpipe.recorder;
 
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 

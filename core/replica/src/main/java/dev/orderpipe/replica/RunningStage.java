@@ -49,9 +49,8 @@ final class RunningStage implements Agent, MessageHandler {
   private final StageInput input;
   private final StageOutput output;
 
-/** Only the reply stage has one. */
-private final @Nullable DecisionSender decisions;
-
+  /** Only the reply stage has one. */
+  private final @Nullable DecisionSender decisions;
 
   private final Checkpointer checkpointer;
   private final FileScrubber scrubber;
@@ -88,8 +87,15 @@ private final @Nullable DecisionSender decisions;
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
             : new ReplyOutput(responder, link, history, catchUp);
-    decisions = responder == null ? null : new DecisionSender(transport, context.environment().getRandom().nextLong(), loaded.position().index(), link::getReplicaMark);
-checkpointer =
+    decisions =
+        responder == null
+            ? null
+            : new DecisionSender(
+                transport,
+                context.environment().getRandom().nextLong(),
+                loaded.position().index(),
+                link::getReplicaMark);
+    checkpointer =
         new Checkpointer(context.snapshots(), snapshotWorker, loaded, context.environment());
     scrubber =
         new FileScrubber(
@@ -114,8 +120,11 @@ checkpointer =
         metrics.recordSent(history, sentIndex, output.getSentIndex());
       }
     }
-    if (decisions != null) { decisions.setStableIndex(view.getStableCheckpoint().index()); workCount += decisions.doWork(nowNs); }
-metrics.publishLatencies(nowNs);
+    if (decisions != null) {
+      decisions.setStableIndex(view.getStableCheckpoint().index());
+      workCount += decisions.doWork(nowNs);
+    }
+    metrics.publishLatencies(nowNs);
     if (holdsStableCheckpoint()) {
       snapshotMonitor.startCheckIfDue(checkpointer.getDurableCheckpoint(), nowNs);
     }
@@ -183,7 +192,10 @@ metrics.publishLatencies(nowNs);
         applier.getInputDigest(),
         applier.getOutputDigest(),
         input.getTimestampMicros());
-    output.onBatchApplied(applier);if (decisions != null) { decisions.addBatch(applier.getOutput(), applier.getOutputDigest()); }
+    output.onBatchApplied(applier);
+    if (decisions != null) {
+      decisions.addBatch(applier.getOutput(), applier.getOutputDigest());
+    }
     if (applier.isAtCheckpoint() && applier.getIndex() >= view.getStableCheckpoint().index()) {
       checkpointer.startCheckpoint(applier.getPosition());
     }
@@ -192,12 +204,18 @@ metrics.publishLatencies(nowNs);
   @Override
   public long getNextDeadlineNs() {
     long scrubDeadlineNs = catchUp.isCaughtUp() ? scrubber.getNextDeadlineNs() : Long.MAX_VALUE;
-    long decisionDeadlineNs = decisions == null ? Long.MAX_VALUE : decisions.getNextDeadlineNs(); return Math.min(Math.min(output.getNextDeadlineNs(), decisionDeadlineNs), Math.min(machine.getNextDeadlineNs(), scrubDeadlineNs));
+    long decisionDeadlineNs = decisions == null ? Long.MAX_VALUE : decisions.getNextDeadlineNs();
+    return Math.min(
+        Math.min(output.getNextDeadlineNs(), decisionDeadlineNs),
+        Math.min(machine.getNextDeadlineNs(), scrubDeadlineNs));
   }
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
-    output.onMessage(sender, type, buffer, offset, length);if (decisions != null) { decisions.onMessage(sender, type, buffer, offset, length); }
+    output.onMessage(sender, type, buffer, offset, length);
+    if (decisions != null) {
+      decisions.onMessage(sender, type, buffer, offset, length);
+    }
   }
 
   /**

@@ -36,7 +36,7 @@ final class Announcer {
   private final ReplicatedLog log;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
-private final AuditRecord auditRecord;
+  private final AuditRecord auditRecord;
   private StableCheckpoint fallback = StableCheckpoint.INITIAL;
   private StableCheckpoint formerFallback = StableCheckpoint.INITIAL;
 
@@ -45,7 +45,9 @@ private final AuditRecord auditRecord;
       Transport transport,
       ReplicatedLog log,
       SequencerState committed,
-      ClusterMonitor monitor, AuditRecord auditRecord) { this.auditRecord = auditRecord;
+      ClusterMonitor monitor,
+      AuditRecord auditRecord) {
+    this.auditRecord = auditRecord;
     this.self = self;
     this.transport = transport;
     this.log = log;

@@ -55,7 +55,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final SequencerSettings settings;
   private final Environment environment;
   private final ReplicatedLog log;
-private final AuditRecord auditRecord;
+  private final AuditRecord auditRecord;
   private final ClusterMonitor monitor;
   private final FlowWindow window;
   private final RoundPacer pacer;
@@ -74,11 +74,14 @@ private final AuditRecord auditRecord;
       RefillConfig refill,
       Environment environment,
       Transport transport,
-      ReplicatedLog log, AuditRecord auditRecord, Disk dataDisk) {
+      ReplicatedLog log,
+      AuditRecord auditRecord,
+      Disk dataDisk) {
     this.self = self;
     this.settings = settings;
     this.environment = environment;
-    this.log = log;this.auditRecord = auditRecord;
+    this.log = log;
+    this.auditRecord = auditRecord;
     Metrics metrics = environment.getMetrics();
     LinkSender link = new LinkSender(environment, transport, Role.ORDER, settings.link());
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
@@ -180,7 +183,8 @@ private final AuditRecord auditRecord;
       heartbeat.requestTick();
     } else {
       heartbeat.markBusy();
-    }auditRecord.onEntry(index, committed.getTradingDay().number());
+    }
+    auditRecord.onEntry(index, committed.getTradingDay().number());
     if (index == 1) {
       warnIfSettingsDiffer();
     }
@@ -188,7 +192,8 @@ private final AuditRecord auditRecord;
 
   @Override
   public void restoreSnapshot(long index, long digest, byte[] state) {
-    commits.restoreSnapshot(index, digest, state);auditRecord.onSnapshot(index, committed.getTradingDay().number());
+    commits.restoreSnapshot(index, digest, state);
+    auditRecord.onSnapshot(index, committed.getTradingDay().number());
     warnIfSettingsDiffer();
   }
 

@@ -106,7 +106,8 @@ final class TestCluster {
             RefillConfig.createDefault(List.of()),
             endpoint.process(),
             endpoint.transport(),
-            log, log::getDurableSnapshotIndex,
+            log,
+            log::getDurableSnapshotIndex,
             data);
     log.setListener(service);
     endpoint.transport().getBulkTransport().listen(log);

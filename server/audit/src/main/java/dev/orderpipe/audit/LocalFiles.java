@@ -3,73 +3,125 @@ package dev.orderpipe.audit;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.supervisor.AuditArchive;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.LogArchive;
+import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Predicate;
 
-/** The files of one partition that are on this machine. */
-public record LocalFiles(Cluster cluster, int partition) {
-  /** Returns the sequencer that wrote its log last. */
-  public Optional<NodeConfig> findNewestSequencer() throws IOException {
-    NodeConfig newest = null;
-    long newestTimeMs = 0;
-    for (NodeConfig node : getNodes(Role.SEQUENCER)) {
-      for (Path segment : listFiles(node, "*.segment")) {
-        if (segment.toFile().lastModified() > newestTimeMs) {
-          newest = node;
-          newestTimeMs = segment.toFile().lastModified();
-        }
-      }
-    }
-    return Optional.ofNullable(newest);
+/** The files of one partition on this machine, with those of {@code sequencers} only. */
+record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
+  private static final String RECORD_GLOB = RecordFile.PREFIX + "*" + RecordFile.SUFFIX;
+  private static final String SEGMENT_GLOB = "*.segment";
+
+  /** Selects the sequencers that {@code filter} accepts. */
+  static LocalFiles of(Cluster cluster, int partition, Predicate<NodeConfig> filter) {
+    List<NodeConfig> all = new LocalFiles(cluster, partition, List.of()).listNodes(Role.SEQUENCER);
+    return new LocalFiles(cluster, partition, all.stream().filter(filter).toList());
   }
 
-  List<Path> listSegments(NodeConfig sequencer) throws IOException {
-    List<Path> segments = listFiles(sequencer, "*.segment");
-    segments.addAll(LogArchive.of(cluster.directory(), sequencer).listSegments());
+  boolean isEmpty() throws IOException {
+    return listRecordFiles().isEmpty()
+        && listSegments().isEmpty()
+        && listRunningSequencers().isEmpty();
+  }
+
+  List<NodeConfig> listRunningSequencers() throws IOException {
+    List<NodeConfig> running = new ArrayList<>();
+    for (NodeConfig node : sequencers) {
+      if (isRunning(node)) {
+        running.add(node);
+      }
+    }
+    return running;
+  }
+
+  /** Returns the files of the audit record, grouped by directory. */
+  List<List<Path>> listRecordFiles() throws IOException {
+    List<Path> directories = new ArrayList<>();
+    for (NodeConfig node : sequencers) {
+      directories.add(getDataDirectory(node));
+      directories.add(AuditArchive.of(cluster.directory(), node).getDirectory());
+    }
+    return listByDirectory(directories, RECORD_GLOB);
+  }
+
+  /**
+   * Returns, grouped by directory, the log segments of earlier releases and, if no sequencer runs,
+   * the current log that was written last.
+   */
+  List<List<Path>> listSegments() throws IOException {
+    List<Path> directories = new ArrayList<>();
+    for (NodeConfig node : sequencers) {
+      Path archive = AuditArchive.of(cluster.directory(), node).root();
+      // Earlier releases renamed a node's archive after a failed copy, or the loss of its disk.
+      directories.addAll(FileTrees.listFiles(archive, node.getFileName() + "{,-until-*}"));
+      directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
+    }
+    List<List<Path>> segments = listByDirectory(directories, SEGMENT_GLOB);
+    if (listRunningSequencers().isEmpty()) {
+      listByDirectory(sequencers.stream().map(this::getDataDirectory).toList(), SEGMENT_GLOB)
+          .stream()
+          .max(Comparator.comparingLong(LocalFiles::getLastModifiedMs))
+          .ifPresent(segments::add);
+    }
     return segments;
   }
 
-  /** Snapshot files are named by their content, so those of several replicas can be combined. */
+  /**
+   * Omits the files that a running node may delete. The others are named by their content, so those
+   * of several replicas can be combined.
+   */
   List<Path> listSnapshotFiles(Role stage) throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (NodeConfig node : getNodes(stage)) {
-      files.addAll(listFiles(node, "*.{manifest,data}"));
+    List<Path> directories = new ArrayList<>();
+    for (NodeConfig node : listNodes(stage)) {
+      directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
+      if (!isRunning(node)) {
+        directories.add(getDataDirectory(node));
+      }
     }
-    return files;
+    return listByDirectory(directories, "*.{manifest,data}").stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
-  /** Returns the current occupants, and the replaced ones that have a data directory here. */
-  public List<NodeConfig> getNodes(Role role) {
+  /** Returns the current occupants, and all that they may have replaced. */
+  private List<NodeConfig> listNodes(Role role) {
     List<NodeConfig> nodes = new ArrayList<>();
     for (NodeId id : NodeId.getGroup(role)) {
       NodeConfig current = cluster.config().getNode(partition, id);
-      for (int generation = 0; generation < current.generation(); generation++) {
-        NodeConfig earlier =
-            new NodeConfig(current.name(), partition, id, current.address(), generation);
-        if (Files.isDirectory(cluster.directory().getDataDirectory(earlier))) {
-          nodes.add(earlier);
-        }
+      for (int generation = 0; generation <= current.generation(); generation++) {
+        nodes.add(new NodeConfig(current.name(), partition, id, current.address(), generation));
       }
-      nodes.add(current);
     }
     return nodes;
   }
 
-  private List<Path> listFiles(NodeConfig node, String glob) throws IOException {
-    Path directory = cluster.directory().getDataDirectory(node);
-    List<Path> files = new ArrayList<>();
-    if (Files.isDirectory(directory)) {
-      try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, glob)) {
-        entries.forEach(files::add);
-      }
+  private boolean isRunning(NodeConfig node) throws IOException {
+    return cluster.getPidFile(node).findOwner().isPresent();
+  }
+
+  private Path getDataDirectory(NodeConfig node) {
+    return cluster.directory().getDataDirectory(node);
+  }
+
+  private static long getLastModifiedMs(List<Path> files) {
+    return files.stream().mapToLong(file -> file.toFile().lastModified()).max().orElseThrow();
+  }
+
+  private static List<List<Path>> listByDirectory(List<Path> directories, String glob)
+      throws IOException {
+    List<List<Path>> groups = new ArrayList<>();
+    for (Path directory : directories) {
+      groups.add(FileTrees.listFiles(directory, glob));
     }
-    return files;
+    groups.removeIf(List::isEmpty);
+    return groups;
   }
 }

@@ -2,52 +2,106 @@ package dev.orderpipe.audit;
 
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
-import dev.orderpipe.node.NodeSettings;
+import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.subscriber.EventDecoder;
+import dev.orderpipe.subscriber.FeedHandler;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 
-/** Replays one sequencer's log, and reports what that proved. */
-public final class PartitionAudit {
+/**
+ * Exports the events of one partition from this machine's files. The audit record supplies them. A
+ * replay of the log adds those that a crash or an earlier release left unrecorded.
+ */
+final class PartitionAudit {
   private static final long PROGRESS_INTERVAL_NS = 5_000_000_000L;
 
   private final LocalFiles files;
-  private final NodeConfig sequencer;
+  private final AuditRange range;
+  private final Coverage coverage;
   private final PrintWriter report;
+  private long lastIntactIndex;
   private long lastProgressNs = System.nanoTime();
 
-  public PartitionAudit(LocalFiles files, NodeConfig sequencer, PrintWriter report) {
+  PartitionAudit(LocalFiles files, AuditRange range, PrintWriter report) {
     this.files = files;
-    this.sequencer = sequencer;
+    this.range = range;
     this.report = report;
+    coverage = new Coverage(range);
   }
 
-  /** Throws {@link IOException} if the log is damaged or the replay contradicts it. */
-  public void execute(LogReplay.RecordHandler handler) throws IOException {
+  /** Returns in which way less was covered than was asked for, if that is so. */
+  Optional<String> exportEvents(FeedHandler handler) throws IOException {
+    long liveSequence = LiveEnd.awaitRecorded(files);
     try (WorkDirectory work = new WorkDirectory();
-        OfflineStage order = openStage(Role.ORDER, work);
+        RecordCursor cursor =
+            new RecordCursor(work.createDisks(files.listRecordFiles()), this::printLine)) {
+      cursor.seek(range);
+      long recordedIndex = cursor.getLastIndex();
+      EventDecoder decoder =
+          new EventDecoder(files.cluster().config().clusterId(), files.partition());
+      EventMerger merger = new EventMerger(cursor, decoder, coverage, handler);
+      ReplayEnd end = replayLog(work, merger);
+      merger.exportRecordedBefore(Long.MAX_VALUE);
+      coverage.skipThrough(Math.max(liveSequence, end.lastRequestSequence()));
+
+      printLine(coverage.describeSelection());
+      if (end.log().lastIndex() + end.log().unconfirmedCount()
+          > Math.max(recordedIndex, end.log().lastIndex())) {
+        printLine(
+            "the log ends with entries whose commit this disk does not record; they appear after"
+                + " the next start");
+      }
+      if (!coverage.isFinished()
+          && end.log().lastIndex() > Math.max(recordedIndex, lastIntactIndex)) {
+        return Optional.of("the last entries of the log are corrupt or missing");
+      }
+      if (coverage.findShortfall().isEmpty()) {
+        printLine(
+            "the hash chain is intact"
+                + (merger.getComparedCount() == 0
+                    ? ""
+                    : ", and a replay reproduced "
+                        + merger.getComparedCount()
+                        + " recorded decisions"));
+      }
+      return coverage.findShortfall();
+    }
+  }
+
+  private record ReplayEnd(LogAudit.Summary log, long lastRequestSequence) {}
+
+  private ReplayEnd replayLog(WorkDirectory work, EventMerger merger) throws IOException {
+    List<Disk> segments = work.createDisks(files.listSegments());
+    if (segments.isEmpty()) {
+      return new ReplayEnd(new LogAudit.Summary(0, 0, 0, 0), 0);
+    }
+    try (OfflineStage order = openStage(Role.ORDER, work);
         OfflineStage risk = openStage(Role.RISK, work);
         OfflineStage reply = openStage(Role.REPLY, work)) {
-      LogReplay replay = new LogReplay(List.of(order, risk, reply), handler);
-      LogAudit.Summary log =
-          LogAudit.readEntries(
-              work.createDisk(files.listSegments(sequencer)), entry -> replayEntry(replay, entry));
-      reportResult(log, replay.getCoverage());
+      LogReplay replay = new LogReplay(List.of(order, risk, reply), merger);
+      LogAudit.Summary log = LogAudit.readEntries(segments, entry -> replayEntry(replay, entry));
+      return new ReplayEnd(log, replay.getLastRequestSequence());
     }
   }
 
   private OfflineStage openStage(Role role, WorkDirectory work) throws IOException {
-    NodeSettings settings =
-        NodeSettings.createDefault(
-            files.cluster().config(), files.partition(), /* nodesPerCore= */ 1);
+    long indexMemoryBytes = files.cluster().config().limits().indexMemoryMib() << 20;
     return new OfflineStage(
-        role, work.createDisk(files.listSnapshotFiles(role)), settings.storage());
+        role,
+        work.createDisk(files.listSnapshotFiles(role)),
+        StorageSettings.createDefault(indexMemoryBytes));
   }
 
   private void replayEntry(LogReplay replay, Entry entry) {
+    lastIntactIndex = entry.getIndex();
+    if (coverage.isFinished()) {
+      return;
+    }
     try {
       replay.replayEntry(entry);
     } catch (IOException e) {
@@ -55,43 +109,11 @@ public final class PartitionAudit {
     }
     if (System.nanoTime() - lastProgressNs >= PROGRESS_INTERVAL_NS) {
       lastProgressNs = System.nanoTime();
-      printLine("reading log entry " + entry.getIndex());
+      printLine("replaying log entry " + entry.getIndex());
     }
-  }
-
-  private void reportResult(LogAudit.Summary log, LogReplay.Coverage coverage) throws IOException {
-    if (coverage.lastSequence() == 0) {
-      throw new IOException(
-          "this machine has no snapshots from which the log of " + sequencer.name() + " continues");
-    }
-    printLine(
-        "replayed sequence numbers " + coverage.firstSequence() + " to " + coverage.lastSequence());
-    if (coverage.skippedEntryCount() > 0) {
-      printLine(
-          coverage.skippedEntryCount()
-              + " log entries were not replayed, because no snapshot precedes them");
-    }
-    if (log.unconfirmedCount() > 0) {
-      printLine(
-          log.unconfirmedCount()
-              + " log entries at the end were not replayed, because the disk does not record their"
-              + " commit");
-    }
-    if (log.missingCount() > 0) {
-      throw new IOException(
-          "%d entries of the log of %s are corrupt or missing; try another with --sequencer"
-              .formatted(log.missingCount(), sequencer.name()));
-    }
-    printLine(
-        coverage.verifiedSequence() == 0
-            ? "the hash chain is intact; the log has no stable checkpoint whose digests could be"
-                + " compared"
-            : "the hash chain is intact, and the stage digests match the cluster's through sequence"
-                + " number "
-                + coverage.verifiedSequence());
   }
 
   private void printLine(String text) {
-    report.println(sequencer.name() + ": " + text);
+    report.println("partition " + files.partition() + ": " + text);
   }
 }

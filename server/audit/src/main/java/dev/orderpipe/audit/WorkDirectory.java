@@ -20,6 +20,14 @@ final class WorkDirectory implements Closeable {
 
   WorkDirectory() throws IOException {}
 
+  List<Disk> createDisks(List<List<Path>> fileGroups) throws IOException {
+    List<Disk> created = new ArrayList<>();
+    for (List<Path> files : fileGroups) {
+      created.add(createDisk(files));
+    }
+    return created;
+  }
+
   /** Of several files with one name, the disk shows the first. */
   Disk createDisk(List<Path> files) throws IOException {
     Path directory = Files.createDirectory(root.resolve("disk-" + disks.size()));

@@ -51,7 +51,8 @@ final class ClassArchiveTraining {
         defaults.minFreeDiskMib(),
         defaults.indexMemoryMib(),
         /* checkpointIntervalRequests= */ 1000,
-        defaults.ringMib(), defaults.auditRecordMib());
+        defaults.ringMib(),
+        defaults.auditRecordMib());
   }
 
   private static void runNode(ClusterDirectory directory, NodeConfig node) {

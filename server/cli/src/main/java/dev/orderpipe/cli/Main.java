@@ -12,6 +12,7 @@ import dev.orderpipe.cli.admin.TrustDiskCommand;
 import dev.orderpipe.cli.admin.UpCommand;
 import dev.orderpipe.cli.admin.WarmUpCommand;
 import dev.orderpipe.cli.audit.AuditCommand;
+import dev.orderpipe.cli.audit.FollowCommand;
 import dev.orderpipe.cli.chaos.ChaosCommand;
 import dev.orderpipe.cli.control.KillSwitchCommand;
 import dev.orderpipe.cli.control.OrderLimitCommand;
@@ -61,6 +62,7 @@ public final class Main {
           KillSwitchCommand.class,
           OrderLimitCommand.class,
           AuditCommand.class,
+          FollowCommand.class,
           MonitorCommand.class,
           LongCyclesCommand.class,
           ChaosCommand.class,

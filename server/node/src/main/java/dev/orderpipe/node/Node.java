@@ -73,7 +73,10 @@ public final class Node implements Agent {
                 identity.cluster().refill(),
                 environment,
                 transport,
-                disks, hooks, identity).createService();
+                disks,
+                hooks,
+                identity)
+            .createService();
     return new Node(
         transport,
         service,

@@ -1,15 +1,18 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.recorder.Recorder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.recorder.Recorder;
 
-/** Routes messages to a sequencer, its replicated log or its recorder. The sequencer drives the log. */
-record SequencerWithLog(NodeService sequencer, MessageHandler log, Recorder recorder) implements NodeService {
+/**
+ * Routes messages to a sequencer, its replicated log or its recorder. The sequencer drives the log.
+ */
+record SequencerWithLog(NodeService sequencer, MessageHandler log, Recorder recorder)
+    implements NodeService {
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
@@ -20,7 +23,9 @@ record SequencerWithLog(NodeService sequencer, MessageHandler log, Recorder reco
     }
     if (type.getOrigin() == MessageType.Origin.LOG_MEMBER || type == MessageType.WITNESS_RESPONSE) {
       log.onMessage(sender, type, buffer, offset, length);
-    } else if (type == MessageType.DECISIONS) { recorder.onMessage(sender, type, buffer, offset, length); } else {
+    } else if (type == MessageType.DECISIONS) {
+      recorder.onMessage(sender, type, buffer, offset, length);
+    } else {
       sequencer.onMessage(sender, type, buffer, offset, length);
     }
   }

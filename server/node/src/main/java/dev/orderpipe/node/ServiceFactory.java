@@ -1,18 +1,18 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.recorder.store.RecordLimits;
-import dev.orderpipe.recorder.Recorder;
-import dev.orderpipe.recorder.RecorderContext;
 import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.RefillConfig;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.recorder.Recorder;
+import dev.orderpipe.recorder.RecorderContext;
+import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.replica.ReplicaContext;
 import dev.orderpipe.replica.ReplicaService;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
@@ -35,7 +35,8 @@ record ServiceFactory(
     Environment environment,
     Transport transport,
     NodeDisks disks,
-    NodeHooks hooks, NodeIdentity identity) {
+    NodeHooks hooks,
+    NodeIdentity identity) {
 
   NodeService createService() throws IOException {
     return self.role() == Role.SEQUENCER ? createSequencer() : createReplica();
@@ -46,22 +47,44 @@ record ServiceFactory(
         LogMember.open(
             self.slot(), settings.log(), environment, transport, disks.data(), disks.proof());
     Recorder recorder = new Recorder(createRecorderContext(), log);
-SequencerService sequencer =
+    SequencerService sequencer =
         new SequencerService(
-            self, settings.sequencer(), refill, environment, transport, log, recorder, disks.data());
-log.requireWitnesses();
+            self,
+            settings.sequencer(),
+            refill,
+            environment,
+            transport,
+            log,
+            recorder,
+            disks.data());
+    log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
     transport.getBulkTransport().listen(log);
-    return new SequencerWithLog(sequencer, log, recorder); }
+    return new SequencerWithLog(sequencer, log, recorder);
+  }
 
-private RecorderContext createRecorderContext() throws IOException {
-ClusterConfig cluster = identity.cluster();
-NodeConfig node = identity.node();
-long localSequencerCount = cluster.getNodes().stream().filter(other -> other.id().role() == Role.SEQUENCER && other.isOn(node.address().getAddress())).count();
-long configuredBytes = cluster.limits().auditRecordMib() << 20;
-long defaultBytes = disks.data().getTotalBytes() / 2 / Math.max(1, localSequencerCount);
-return new RecorderContext(self, environment, transport, cluster.getTransportSettings(node.partition()), identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey(), disks.data(), new RecordLimits(cluster.limits().logRetentionMib() << 20, configuredBytes == 0 ? defaultBytes : configuredBytes));
-}
+  private RecorderContext createRecorderContext() throws IOException {
+    ClusterConfig cluster = identity.cluster();
+    NodeConfig node = identity.node();
+    long localSequencerCount =
+        cluster.getNodes().stream()
+            .filter(
+                other ->
+                    other.id().role() == Role.SEQUENCER && other.isOn(node.address().getAddress()))
+            .count();
+    long configuredBytes = cluster.limits().auditRecordMib() << 20;
+    long defaultBytes = disks.data().getTotalBytes() / 2 / Math.max(1, localSequencerCount);
+    return new RecorderContext(
+        self,
+        environment,
+        transport,
+        cluster.getTransportSettings(node.partition()),
+        identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey(),
+        disks.data(),
+        new RecordLimits(
+            cluster.limits().logRetentionMib() << 20,
+            configuredBytes == 0 ? defaultBytes : configuredBytes));
+  }
 
   private NodeService createReplica() throws IOException {
     SnapshotStore snapshots = new SnapshotStore(disks.data());

@@ -2,25 +2,29 @@ package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.recorder.store.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The disk of {@code directory}, which archives a log segment before it is deleted, or renamed for
- * reuse. If the copy fails, so does the operation, and the segment stays where it is.
+ * The disk of {@code directory}, which archives an audit file before it is deleted. If the copy
+ * fails, so does the deletion.
  */
-record ArchivingDisk(Disk delegate, Path directory, LogArchive archive) implements Disk {
+record ArchivingDisk(Disk delegate, Path directory, AuditArchive archive) implements Disk {
   @Override
   public void rename(String sourceName, String targetName) throws IOException {
-    archiveIfSegment(sourceName);
+
     delegate.rename(sourceName, targetName);
   }
 
   @Override
   public void delete(String name) throws IOException {
-    archiveIfSegment(name);
+    Path file = directory.resolve(name);
+    if (RecordFile.isRecordFile(name) && Files.exists(file)) {
+      archive.addFile(file);
+    }
     delegate.delete(name);
   }
 
@@ -39,9 +43,12 @@ record ArchivingDisk(Disk delegate, Path directory, LogArchive archive) implemen
     delegate.syncDirectory();
   }
 
-  @Override public long getTotalBytes() throws IOException { return delegate.getTotalBytes(); }
+  @Override
+  public long getTotalBytes() throws IOException {
+    return delegate.getTotalBytes();
+  }
 
-@Override
+  @Override
   public long getFreeBytes() throws IOException {
     return delegate.getFreeBytes();
   }
@@ -49,12 +56,5 @@ record ArchivingDisk(Disk delegate, Path directory, LogArchive archive) implemen
   @Override
   public void pause(long durationNs) {
     delegate.pause(durationNs);
-  }
-
-  private void archiveIfSegment(String name) throws IOException {
-    Path file = directory.resolve(name);
-    if (LogArchive.isSegment(file) && Files.exists(file)) {
-      archive.addSegment(file);
-    }
   }
 }

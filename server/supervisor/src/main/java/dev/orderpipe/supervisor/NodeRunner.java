@@ -65,6 +65,7 @@ public final class NodeRunner {
         }
         cluster.syncConfiguration();
         cluster.revokePublicAccess(node);
+        PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
         environment.run(openNode(identity, environment, addArchive(storage.getDisks()), opener));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
@@ -78,7 +79,7 @@ public final class NodeRunner {
   }
 
   private NodeDisks addArchive(NodeDisks disks) {
-    LogArchive archive = LogArchive.of(cluster.directory(), node);
+    AuditArchive archive = AuditArchive.of(cluster.directory(), node);
     Path dataDirectory = cluster.directory().getDataDirectory(node);
     return archive.isEnabled()
         ? new NodeDisks(new ArchivingDisk(disks.data(), dataDirectory, archive), disks.proof())

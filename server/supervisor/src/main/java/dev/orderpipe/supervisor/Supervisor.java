@@ -40,6 +40,7 @@ public final class Supervisor {
           getName() + " is already running; 'orderpipe down' stops it");
     }
     Logging.logEventsToFile(cluster.getLogFile(getName()));
+    cluster.directory().getKeyFiles().addMissingFeedKey();
     cluster.syncConfiguration();
     Key key = cluster.directory().getKeyFiles().readNodeKey();
     try (Closeable _ = lock.get();

@@ -9,6 +9,7 @@ import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,46 +19,49 @@ class ArchivingDiskTest {
   @TempDir private Path dataDirectory;
   @TempDir private Path archiveRoot;
   @AutoClose private FileDisk files;
-  private LogArchive archive;
+  private AuditArchive archive;
   private Disk disk;
 
   @BeforeEach
   void openDisk() throws IOException {
     files = new FileDisk(dataDirectory);
-    archive = new LogArchive(archiveRoot, "sequencer-1");
+    archive = new AuditArchive(archiveRoot, "sequencer-1");
     disk = new ArchivingDisk(files, dataDirectory, archive);
   }
 
   @Test
-  void copiesOnlySegmentsBeforeTheyAreReusedOrDeleted() throws IOException {
-    disk.rename(writeFile("log-1.segment", "first"), "log-3.segment");
-    writeFile("log-3.segment", "reused");
-    disk.delete(writeFile("log-2.segment", "second"));
-    disk.delete(writeFile("other", "other"));
+  void copiesOnlyAuditFilesBeforeTheyAreDeleted() throws IOException {
+    disk.delete(writeFile("audit-1.record", "x".repeat(600_000)));
+    disk.delete(writeFile("log-1.segment", "log"));
 
-    assertThat(archive.listSegments()).map(Files::readString).containsExactly("first", "second");
-    assertThat(disk.listFiles()).containsExactly("log-3.segment");
+    assertThat(listArchive()).map(Files::readString).containsExactly("x".repeat(600_000));
+    assertThat(disk.listFiles()).isEmpty();
   }
 
   @Test
-  void keepsTheOlderArchiveWhenSegmentNumbersRestart() throws IOException {
-    disk.delete(writeFile("log-1.segment", "old disk"));
-    disk.delete(writeFile("log-1.segment", "new disk"));
+  void keepsBothFilesThatStartAtOneSequenceNumber() throws IOException {
+    disk.delete(writeFile("audit-1.record", "old disk"));
+    disk.delete(writeFile("audit-1.record", "refilled disk"));
 
-    assertThat(archive.listSegments()).map(Files::readString).containsExactly("new disk");
-    assertThat(FileTrees.listTree(archiveRoot))
-        .filteredOn(LogArchive::isSegment)
-        .map(Files::readString)
-        .contains("old disk");
+    assertThat(listArchive()).map(Files::readString).contains("old disk", "refilled disk");
   }
 
   @Test
-  void keepsASegmentThatCannotBeArchived() throws IOException {
-    Files.createFile(archiveRoot.resolve("sequencer-1"));
-    String name = writeFile("log-1.segment", "first");
-
+  void keepsAFileUntilItsCopySucceeds() throws IOException {
+    Path obstacle = Files.createFile(archive.getDirectory());
+    String name = writeFile("audit-1.record", "first");
     assertThatIOException().isThrownBy(() -> disk.delete(name));
     assertThat(disk.listFiles()).containsExactly(name);
+
+    Files.delete(obstacle);
+    disk.delete(writeFile("audit-2.record", "second"));
+    disk.delete(name);
+
+    assertThat(listArchive()).map(Files::readString).containsExactly("first", "second");
+  }
+
+  private List<Path> listArchive() throws IOException {
+    return FileTrees.listFiles(archive.getDirectory(), "*");
   }
 
   private String writeFile(String name, String content) throws IOException {

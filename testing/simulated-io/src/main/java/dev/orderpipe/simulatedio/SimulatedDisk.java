@@ -130,9 +130,12 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** A lower capacity stands for space that other programs have taken. */
-@Override public long getTotalBytes() { return DEFAULT_CAPACITY_BYTES; }
+  @Override
+  public long getTotalBytes() {
+    return DEFAULT_CAPACITY_BYTES;
+  }
 
-@Override
+  @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
   }

@@ -1,11 +1,11 @@
 package dev.orderpipe.simulator;
 
-import dev.orderpipe.simulator.cluster.SimulatedSubscriber;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.PartitionCheckers;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedSubscriber;
 import dev.orderpipe.simulator.fault.FaultSchedules;
 import dev.orderpipe.workload.latency.LatencyReport;
 import dev.orderpipe.workload.load.LoadResult;
@@ -43,9 +43,11 @@ final class SeedRun {
   SortedMap<String, Long> execute(Scenario scenario) throws IOException {
     SimulatedCluster cluster = scenario.createCluster(simulation);
     ProgressChecker progress = new ProgressChecker(cluster);
-    progress.awaitLoadStart();List<SimulatedSubscriber> subscribers = SimulatedSubscriber.startSubscribers(cluster);
+    progress.awaitLoadStart();
+    List<SimulatedSubscriber> subscribers = SimulatedSubscriber.startSubscribers(cluster);
     scenario.injectFaults(cluster);
-    progress.finishRun();progress.awaitCompleteRecords(subscribers);
+    progress.finishRun();
+    progress.awaitCompleteRecords(subscribers);
     LoadResult result = cluster.getLoad().getResult().orElseThrow();
     scenario.checkLatency(result.latency());
     LOG.info("Answers: {}", result.check().answers().formatReasons());

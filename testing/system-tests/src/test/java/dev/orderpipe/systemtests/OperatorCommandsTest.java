@@ -7,7 +7,6 @@ import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.LogArchive;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
@@ -70,11 +69,21 @@ class OperatorCommandsTest {
         .contains("\"order_id\":\"=A3\"");
     assertThat(runCommand("audit --account 6", 0).output()).hasLineCount(1);
 
-    Path segment = listSegments("data/sequencer-1").getFirst();
+    Path segment = listFiles("data/sequencer-1", "*.segment").getFirst();
     Files.writeString(
         segment, Files.readString(segment, ISO_8859_1).replace("alice", "carol"), ISO_8859_1);
-    assertThat(runCommand("audit --sequencer sequencer-1", 1).errorOutput())
-        .contains("corrupt or missing");
+    assertThat(runCommand("audit --sequencer sequencer-1", 0).output()).contains("alice");
+    for (Path file : listFiles("data/sequencer-1", "*.record")) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[0]++;
+      Files.write(file, bytes);
+    }
+    CommandProcess.Result damaged = runCommand("audit --sequencer sequencer-1", 1);
+    assertThat(damaged.errorOutput())
+        .contains("the export is incomplete")
+        .doesNotContain("chain is intact");
+    assertThat(damaged.output()).doesNotContain("carol");
+    assertThat(runCommand("audit", 0).output()).contains("alice");
   }
 
   @Test
@@ -96,39 +105,8 @@ class OperatorCommandsTest {
     assertThat(runCommand("audit", 0).output()).doesNotContain("deposit", "cancel");
   }
 
-  @Test
-  void auditsTheWholeArchiveOrElseStartsAtASnapshot() throws Exception {
-    Path config = clusterPath.resolve("cluster.toml");
-    Files.writeString(
-        config,
-        Files.readString(config)
-            .replaceFirst("log_retention_mib = .*", "log_retention_mib = 0")
-            .replaceFirst(
-                "checkpoint_interval_requests = .*", "checkpoint_interval_requests = 10000"));
-    Files.createDirectory(clusterPath.resolve("archive"));
-    runCommand("up --no-restart --warm-up 0", 0);
-    for (int run = 0; run < 20 && listSegments("archive/sequencer-1").isEmpty(); run++) {
-      runCommand("bench --rate 40000 --seconds 4 --warmup 0 --traffic long-ids", 0);
-    }
-    // The generated load need not use this account after the snapshot.
-    runCommand("submit deposit --account 7 --amount 1", 0);
-    runCommand("down", 0);
-    List<Path> dataFiles = FileTrees.listTree(clusterPath.resolve("data"));
-
-    CommandProcess.Result whole = runCommand("audit --sequencer sequencer-1 --account 7", 0);
-    FileTrees.deleteTree(clusterPath.resolve("archive"));
-    CommandProcess.Result recent = runCommand("audit --sequencer sequencer-1 --account 7", 0);
-
-    assertThat(whole.errorOutput()).contains("numbers 1 to", "digests match");
-    assertThat(recent.errorOutput()).contains("digests match").doesNotContain("numbers 1 to");
-    assertThat(whole.output()).endsWith(recent.output().substring(recent.output().indexOf("\n0,")));
-    assertThat(FileTrees.listTree(clusterPath.resolve("data"))).isEqualTo(dataFiles);
-  }
-
-  private List<Path> listSegments(String directory) throws IOException {
-    return FileTrees.listTree(clusterPath.resolve(directory)).stream()
-        .filter(LogArchive::isSegment)
-        .toList();
+  private List<Path> listFiles(String directory, String glob) throws IOException {
+    return FileTrees.listFiles(clusterPath.resolve(directory), glob);
   }
 
   private String submitOrder(String id, int quantity) throws Exception {

@@ -79,7 +79,8 @@ final class ConfigFormatter {
             limits.minFreeDiskMib(),
             limits.indexMemoryMib(),
             limits.checkpointIntervalRequests(),
-            limits.ringMib(), limits.auditRecordMib());
+            limits.ringMib(),
+            limits.auditRecordMib());
   }
 
   private static String formatSchedule(@Nullable EndOfDaySchedule schedule) {

@@ -96,7 +96,8 @@ final class ConfigParser {
         "min_free_disk_mib",
         "index_memory_mib",
         "checkpoint_interval_requests",
-        "ring_mib", "audit_record_mib");
+        "ring_mib",
+        "audit_record_mib");
     ResourceLimits defaults = ResourceLimits.DEFAULT;
     try {
       return new ResourceLimits(
@@ -105,7 +106,8 @@ final class ConfigParser {
           table.getLong("min_free_disk_mib", defaults.minFreeDiskMib()),
           table.getLong("index_memory_mib", defaults.indexMemoryMib()),
           table.getLong("checkpoint_interval_requests", defaults.checkpointIntervalRequests()),
-          table.getLong("ring_mib", defaults.ringMib()), table.getLong("audit_record_mib", defaults.auditRecordMib()));
+          table.getLong("ring_mib", defaults.ringMib()),
+          table.getLong("audit_record_mib", defaults.auditRecordMib()));
     } catch (IllegalArgumentException e) {
       throw table.createError(e);
     }

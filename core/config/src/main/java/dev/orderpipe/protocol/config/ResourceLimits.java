@@ -19,7 +19,8 @@ public record ResourceLimits(
     long minFreeDiskMib,
     long indexMemoryMib,
     long checkpointIntervalRequests,
-    long ringMib, long auditRecordMib) {
+    long ringMib,
+    long auditRecordMib) {
   public static final ResourceLimits DEFAULT =
       new ResourceLimits(50_000_000, 1024, 1024, 4096, 4_000_000, 64, 0);
 
@@ -31,6 +32,7 @@ public record ResourceLimits(
     checkRange("min_free_disk_mib", minFreeDiskMib, 0, MAX_MIB);
     checkRange("index_memory_mib", indexMemoryMib, 64, 1 << 20);
     checkRange("checkpoint_interval_requests", checkpointIntervalRequests, 1000, 4_000_000);
-    checkRange("ring_mib", ringMib, 16, 1024);checkRange("audit_record_mib", auditRecordMib, 0, MAX_MIB);
+    checkRange("ring_mib", ringMib, 16, 1024);
+    checkRange("audit_record_mib", auditRecordMib, 0, MAX_MIB);
   }
 }

@@ -4,7 +4,10 @@ import dev.orderpipe.consensus.store.codec.FrameHeaderDecoder;
 import dev.orderpipe.io.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +25,8 @@ public final class LogAudit {
    */
   public record Summary(long firstIndex, long lastIndex, long missingCount, int unconfirmedCount) {}
 
+  private record Segment(Disk disk, long number, long commitIndex) {}
+
   private final Deque<Entry> unconfirmedEntries = new ArrayDeque<>();
   private final Consumer<Entry> handler;
   private long firstIndex;
@@ -35,13 +40,38 @@ public final class LogAudit {
 
   /** Passes each intact committed entry to {@code handler}, in index order. */
   public static Summary readEntries(Disk disk, Consumer<Entry> handler) throws IOException {
+    return readEntries(List.of(disk), handler);
+  }
+
+  /**
+   * Reads the segments of several disks as one log. They may overlap, and their numbers may repeat.
+   */
+  public static Summary readEntries(List<Disk> disks, Consumer<Entry> handler) throws IOException {
     LogAudit audit = new LogAudit(handler);
-    for (long segmentNumber : SegmentNames.listNumbers(disk)) {
-      try (SegmentReader reader = new SegmentReader(disk, segmentNumber)) {
+    for (Segment segment : listSegments(disks)) {
+      try (SegmentReader reader = new SegmentReader(segment.disk(), segment.number())) {
         audit.readSegment(reader);
       }
     }
     return audit.createSummary();
+  }
+
+  private static List<Segment> listSegments(List<Disk> disks) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (Disk disk : disks) {
+      long commitIndex = 0;
+      for (long number : SegmentNames.listNumbers(disk)) {
+        try (SegmentReader reader = new SegmentReader(disk, number)) {
+          FrameHeaderDecoder first = reader.findHeader(0);
+          if (first != null) {
+            commitIndex = Math.max(commitIndex, first.commitIndex());
+            segments.add(new Segment(disk, number, commitIndex));
+          }
+        }
+      }
+    }
+    segments.sort(Comparator.comparingLong(Segment::commitIndex));
+    return segments;
   }
 
   private Summary createSummary() {

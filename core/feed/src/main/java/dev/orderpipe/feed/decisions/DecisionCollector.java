@@ -1,17 +1,17 @@
 package dev.orderpipe.feed.decisions;
 
-import dev.orderpipe.io.Agent;
-import java.util.Arrays;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.Clock;
 import dev.orderpipe.feed.message.DecisionsDecoder;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
-import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the reply replicas' decisions at a sequencer, and confirms them in batch order by the
@@ -29,7 +29,8 @@ public final class DecisionCollector implements Agent, MessageHandler {
 
   public DecisionCollector(Transport transport, Clock clock) {
     this.clock = clock;
-    Arrays.setAll(sources, slot -> new DecisionSource(transport.getOutbox(NodeId.of(Role.REPLY, slot))));
+    Arrays.setAll(
+        sources, slot -> new DecisionSource(transport.getOutbox(NodeId.of(Role.REPLY, slot))));
   }
 
   /** Returns the batch that is confirmed next. */
@@ -50,10 +51,13 @@ public final class DecisionCollector implements Agent, MessageHandler {
       int replicas = 0;
       for (int second = first + 1; second < sources.length; second++) {
         if (queue.hasSameBatch(sources[second].getQueue())) {
-          replicas |= sources[first].getConfirmingReplicas(getNextIndex()) | sources[second].getConfirmingReplicas(getNextIndex());
+          replicas |=
+              sources[first].getConfirmingReplicas(getNextIndex())
+                  | sources[second].getConfirmingReplicas(getNextIndex());
         }
       }
-      if (Integer.bitCount(replicas & GROUP_MASK) >= NodeId.MAJORITY && Integer.bitCount(replicas >> NodeId.GROUP_SIZE) >= NodeId.MAJORITY) {
+      if (Integer.bitCount(replicas & GROUP_MASK) >= NodeId.MAJORITY
+          && Integer.bitCount(replicas >> NodeId.GROUP_SIZE) >= NodeId.MAJORITY) {
         return queue;
       }
     }
@@ -68,12 +72,14 @@ public final class DecisionCollector implements Agent, MessageHandler {
 
   /** Returns the oldest batch that two responsive replicas can send, or Long.MAX_VALUE. */
   public long getFirstAvailableIndex(long nowNs) {
-    return NodeId.getMajorityMark(getFirstIndex(0, nowNs), getFirstIndex(1, nowNs), getFirstIndex(2, nowNs));
+    return NodeId.getMajorityMark(
+        getFirstIndex(0, nowNs), getFirstIndex(1, nowNs), getFirstIndex(2, nowNs));
   }
 
   /** Returns the batch through which two responsive replicas have applied, or -1. */
   public long getAppliedIndex(long nowNs) {
-    return NodeId.getMajorityMark(getLastIndex(0, nowNs), getLastIndex(1, nowNs), getLastIndex(2, nowNs));
+    return NodeId.getMajorityMark(
+        getLastIndex(0, nowNs), getLastIndex(1, nowNs), getLastIndex(2, nowNs));
   }
 
   /** With {@code urgent}, the replicas send each round's decisions at once. */
@@ -85,7 +91,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
-    if (type == MessageType.DECISIONS && length >= DecisionsDecoder.BLOCK_LENGTH && node != null ) {
+    if (type == MessageType.DECISIONS && length >= DecisionsDecoder.BLOCK_LENGTH && node != null) {
       message.wrap(buffer, offset, DecisionsDecoder.BLOCK_LENGTH, DecisionsDecoder.SCHEMA_VERSION);
       sources[node.slot()].onDecisions(message, offset + length, clock.getMonotonicNs());
     }

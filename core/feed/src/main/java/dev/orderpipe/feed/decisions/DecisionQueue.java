@@ -1,9 +1,9 @@
 package dev.orderpipe.feed.decisions;
 
-import java.util.Arrays;
+import dev.orderpipe.feed.message.ChunkHeaderDecoder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.ByteQueues;
-import dev.orderpipe.feed.message.ChunkHeaderDecoder;
+import java.util.Arrays;
 
 /** The unconfirmed decisions of consecutive batches from one reply replica. */
 public final class DecisionQueue {
@@ -83,7 +83,8 @@ public final class DecisionQueue {
     int batchOffset = endOffset - incompleteBytes;
     buffer.putInt(batchOffset, incompleteBytes - HEADER_BYTES);
     buffer.putLong(batchOffset + Integer.BYTES, chunk.digest());
-    buffer.putBytes(endOffset - chunk.decisionBytes(), chunk.buffer(), chunk.limit(), chunk.decisionBytes());
+    buffer.putBytes(
+        endOffset - chunk.decisionBytes(), chunk.buffer(), chunk.limit(), chunk.decisionBytes());
     nextKey = ChunkKeys.getNextKey(nextKey, chunk);
     if (chunk.endsBatch() != 0) {
       incompleteBytes = 0;
@@ -92,7 +93,15 @@ public final class DecisionQueue {
 
   /** Returns whether both queues start with a batch, with equal digests and decisions. */
   boolean hasSameBatch(DecisionQueue other) {
-    return hasBatch() && other.hasBatch() && Arrays.equals(buffer.byteArray(), startOffset, getBatchEnd(), other.buffer.byteArray(), other.startOffset, other.getBatchEnd());
+    return hasBatch()
+        && other.hasBatch()
+        && Arrays.equals(
+            buffer.byteArray(),
+            startOffset,
+            getBatchEnd(),
+            other.buffer.byteArray(),
+            other.startOffset,
+            other.getBatchEnd());
   }
 
   private boolean hasBatch() {

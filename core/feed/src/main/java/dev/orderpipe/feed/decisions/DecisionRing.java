@@ -1,11 +1,11 @@
 package dev.orderpipe.feed.decisions;
 
-import java.util.ArrayDeque;
-import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.feed.format.DecisionCodec;
 import dev.orderpipe.feed.message.ChunkHeaderDecoder;
 import dev.orderpipe.feed.message.ChunkHeaderEncoder;
-import dev.orderpipe.feed.format.DecisionCodec;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
+import java.util.ArrayDeque;
 
 /** The chunks of a reply replica's newest decisions, in at most 32 MiB that is taken as needed. */
 final class DecisionRing {
@@ -54,7 +54,9 @@ final class DecisionRing {
     if (chunkEnd + DecisionCodec.MAX_BYTES > getPage(lastPageNumber).length + MAX_CHUNK_BYTES) {
       endChunk(digest, /* endsBatch= */ false);
     }
-    chunkEnd = DecisionCodec.putDecision(getPage(lastPageNumber).buffer, chunkEnd, reasonCode, originalSequence);
+    chunkEnd =
+        DecisionCodec.putDecision(
+            getPage(lastPageNumber).buffer, chunkEnd, reasonCode, originalSequence);
   }
 
   void endBatch(long digest) {
@@ -63,14 +65,19 @@ final class DecisionRing {
 
   /** Drops the pages that hold only batches before {@code index}. */
   void dropBefore(long index) {
-    while (firstPageNumber < lastPageNumber && getPage(firstPageNumber + 1).firstKey <= ChunkKeys.getFirstKey(index)) {
+    while (firstPageNumber < lastPageNumber
+        && getPage(firstPageNumber + 1).firstKey <= ChunkKeys.getFirstKey(index)) {
       freePages.push(getPage(firstPageNumber++));
     }
   }
 
   private void endChunk(long digest, boolean endsBatch) {
     Page page = getPage(lastPageNumber);
-    header.wrap(page.buffer, page.length).digest(digest).decisionBytes(chunkEnd - page.length - HEADER_BYTES).endsBatch(Flags.encode(endsBatch));
+    header
+        .wrap(page.buffer, page.length)
+        .digest(digest)
+        .decisionBytes(chunkEnd - page.length - HEADER_BYTES)
+        .endsBatch(Flags.encode(endsBatch));
     page.length = chunkEnd;
     endKey = endsBatch ? ChunkKeys.getFirstKey(ChunkKeys.getIndex(endKey) + 1) : endKey + 1;
     if (page.length + MAX_CHUNK_BYTES > PAGE_BYTES) {
@@ -141,7 +148,8 @@ final class DecisionRing {
       if (offset == getPage(pageNumber).length) {
         moveToPage(pageNumber + 1);
       }
-      chunk.wrap(getPage(pageNumber).buffer, offset, HEADER_BYTES, ChunkHeaderDecoder.SCHEMA_VERSION);
+      chunk.wrap(
+          getPage(pageNumber).buffer, offset, HEADER_BYTES, ChunkHeaderDecoder.SCHEMA_VERSION);
       return true;
     }
 

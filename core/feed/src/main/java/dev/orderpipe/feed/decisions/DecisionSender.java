@@ -1,22 +1,22 @@
 package dev.orderpipe.feed.decisions;
 
-import dev.orderpipe.io.Agent;
-import java.util.Arrays;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.feed.message.DecisionRequestDecoder;
 import dev.orderpipe.feed.message.DecisionsEncoder;
-import java.util.function.IntToLongFunction;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.ReplyDecoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
-import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.Outbox;
-import dev.orderpipe.protocol.record.ReplyDecoder;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.Sender;
-import java.util.concurrent.TimeUnit;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 
 /**
  * Sends the decisions of one loaded state of a reply replica to the sequencers that request them.
@@ -64,19 +64,25 @@ public final class DecisionSender implements Agent, MessageHandler {
    * @param upstreamMarks returns, for the order replicas 0 to 2 and the risk replicas 3 to 5, the
    *     batch through which each is known to have computed what this replica consumed
    */
-  public DecisionSender(Transport transport, long stateNonce, long appliedIndex, IntToLongFunction upstreamMarks) {
+  public DecisionSender(
+      Transport transport, long stateNonce, long appliedIndex, IntToLongFunction upstreamMarks) {
     this.stateNonce = stateNonce;
     this.upstreamMarks = upstreamMarks;
     ring = new DecisionRing(appliedIndex + 1);
     maxMessageBytes = transport.getMaxMessageLength();
-    Arrays.setAll(receivers, slot -> new Receiver(transport.getOutbox(NodeId.of(Role.SEQUENCER, slot))));
+    Arrays.setAll(
+        receivers, slot -> new Receiver(transport.getOutbox(NodeId.of(Role.SEQUENCER, slot))));
   }
 
   /** Takes the reply stage's {@code output} for the next batch, and its digest. */
   public void addBatch(BatchWriter output, long digest) {
     replies.wrap(output.getBuffer(), 0, output.getLength());
     while (replies.next()) {
-      reply.wrap(replies.getBuffer(), replies.getBodyOffset(), ReplyDecoder.BLOCK_LENGTH, ReplyDecoder.SCHEMA_VERSION);
+      reply.wrap(
+          replies.getBuffer(),
+          replies.getBodyOffset(),
+          ReplyDecoder.BLOCK_LENGTH,
+          ReplyDecoder.SCHEMA_VERSION);
       ring.appendDecision(digest, reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence());
     }
     ring.endBatch(digest);
@@ -93,7 +99,9 @@ public final class DecisionSender implements Agent, MessageHandler {
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
-    if (type != MessageType.DECISION_REQUEST || length != DecisionRequestDecoder.BLOCK_LENGTH || node == null ) {
+    if (type != MessageType.DECISION_REQUEST
+        || length != DecisionRequestDecoder.BLOCK_LENGTH
+        || node == null) {
       return;
     }
     request.wrap(buffer, offset, length, DecisionRequestDecoder.SCHEMA_VERSION);
@@ -145,8 +153,11 @@ public final class DecisionSender implements Agent, MessageHandler {
     if (canSendChunk(receiver)) {
       return receiver.sentNs + (receiver.isUrgent ? 0 : DEFERRAL_NS);
     }
-    boolean hasNewMarks = markSum != receiver.sentMarkSum && receiver.creditBytes >= DecisionRing.MAX_CHUNK_BYTES;
-    return receiver.isAnswerDue || hasNewMarks ? receiver.sentNs + (receiver.isUrgent ? URGENT_MARKS_DEFERRAL_NS : DEFERRAL_NS) : Long.MAX_VALUE;
+    boolean hasNewMarks =
+        markSum != receiver.sentMarkSum && receiver.creditBytes >= DecisionRing.MAX_CHUNK_BYTES;
+    return receiver.isAnswerDue || hasNewMarks
+        ? receiver.sentNs + (receiver.isUrgent ? URGENT_MARKS_DEFERRAL_NS : DEFERRAL_NS)
+        : Long.MAX_VALUE;
   }
 
   private static boolean canSendChunk(Receiver receiver) {
@@ -155,9 +166,15 @@ public final class DecisionSender implements Agent, MessageHandler {
 
   private void sendMessage(Receiver receiver) {
     Outbox outbox = receiver.outbox;
-    int maxChunkBytes = canSendChunk(receiver) ? Math.min(receiver.creditBytes, maxMessageBytes - HEADER_BYTES) : 0;
+    int maxChunkBytes =
+        canSendChunk(receiver) ? Math.min(receiver.creditBytes, maxMessageBytes - HEADER_BYTES) : 0;
     int offset = outbox.claim(MessageType.DECISIONS, HEADER_BYTES + maxChunkBytes);
-    header.wrap(outbox.getBuffer(), offset).stateNonce(stateNonce).firstIndex(ring.getFirstIndex()).appliedIndex(ring.getLastIndex()).chunkKey(receiver.cursor.getKey());
+    header
+        .wrap(outbox.getBuffer(), offset)
+        .stateNonce(stateNonce)
+        .firstIndex(ring.getFirstIndex())
+        .appliedIndex(ring.getLastIndex())
+        .chunkKey(receiver.cursor.getKey());
     for (int i = 0; i < marks.length; i++) {
       header.marks(i, marks[i]);
     }

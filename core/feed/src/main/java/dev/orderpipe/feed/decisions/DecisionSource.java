@@ -1,12 +1,12 @@
 package dev.orderpipe.feed.decisions;
 
-import java.util.Arrays;
 import dev.orderpipe.feed.message.ChunkHeaderDecoder;
 import dev.orderpipe.feed.message.DecisionRequestEncoder;
 import dev.orderpipe.feed.message.DecisionsDecoder;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** A sequencer's stream of decisions from one reply replica, with its flow control and repair. */
@@ -108,7 +108,12 @@ final class DecisionSource {
   void sendRequest(boolean urgent, long nowNs) {
     creditBytes = computeCredit();
     int offset = outbox.claim(MessageType.DECISION_REQUEST, DecisionRequestEncoder.BLOCK_LENGTH);
-    request.wrap(outbox.getBuffer(), offset).chunkKey(queue.getNextKey()).creditBytes(creditBytes).resend(Flags.encode(hasGap)).urgent(Flags.encode(urgent));
+    request
+        .wrap(outbox.getBuffer(), offset)
+        .chunkKey(queue.getNextKey())
+        .creditBytes(creditBytes)
+        .resend(Flags.encode(hasGap))
+        .urgent(Flags.encode(urgent));
     requestNs = nowNs;
     isUrgent = urgent;
     hasGap = false;

@@ -1,18 +1,18 @@
 package dev.orderpipe.feed.exchange;
 
-import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.io.BulkMessage;
-import java.nio.ByteBuffer;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Network;
+import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.Key;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.io.Network;
+import java.nio.ByteBuffer;
 
 /**
- * Authenticated request-response exchanges between a client and a node's TCP port. A message is
- * the service's format byte, a nonce, the body and a tag. The response repeats the request's nonce.
- * A request can be replayed, so handlers only read. Thread-safe.
+ * Authenticated request-response exchanges between a client and a node's TCP port. A message is the
+ * service's format byte, a nonce, the body and a tag. The response repeats the request's nonce. A
+ * request can be replayed, so handlers only read. Thread-safe.
  *
  * @param format differs from the first byte of every exchange between nodes
  */
@@ -24,7 +24,9 @@ public record ClientExchange(byte format, Key key, long clusterId, int partition
   }
 
   /** Replaces the content of {@code response} by the body of the node's answer. Blocking. */
-  public void exchange(Environment environment, InetSocketAddress target, byte[] body, BulkMessage response) throws IOException {
+  public void exchange(
+      Environment environment, InetSocketAddress target, byte[] body, BulkMessage response)
+      throws IOException {
     long nonce = environment.getRandom().nextLong();
     BulkMessage request = new BulkMessage();
     beginMessage(request, nonce);
@@ -59,7 +61,8 @@ public record ClientExchange(byte format, Key key, long clusterId, int partition
   /** Reduces {@code message} to its body, and returns its nonce. */
   private long openMessage(BulkMessage message, String direction) throws IOException {
     int signedLength = message.getLength() - Authenticator.TAG_BYTES;
-    if (signedLength < BODY_OFFSET || !createAuthenticator(direction).verify(message.getArray(), 0, signedLength)) {
+    if (signedLength < BODY_OFFSET
+        || !createAuthenticator(direction).verify(message.getArray(), 0, signedLength)) {
       throw new IOException("the " + direction + " has a wrong key, cluster ID or partition");
     }
     message.trim(BODY_OFFSET, Authenticator.TAG_BYTES);

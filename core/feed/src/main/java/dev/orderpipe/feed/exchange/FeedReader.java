@@ -1,19 +1,18 @@
 package dev.orderpipe.feed.exchange;
 
-
-import java.util.ArrayList;
-import dev.orderpipe.feed.format.BlockCursor;
-import java.util.Collections;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.feed.message.FetchStatus;
-import java.io.IOException;
-import dev.orderpipe.io.Invariants;
-import java.util.List;
-import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
 import dev.orderpipe.feed.PositionGoneException;
 import dev.orderpipe.feed.exchange.FeedClient.Answer;
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.message.FetchStatus;
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every record of a partition in sequence order. It stays with one sequencer for as long as
@@ -53,8 +52,8 @@ public final class FeedReader {
   }
 
   /**
-   * Passes the next records to {@code handler}, after waiting up to {@code maxWaitMs} for the first.
-   * A record for which {@code handler} throws is passed again by the next call.
+   * Passes the next records to {@code handler}, after waiting up to {@code maxWaitMs} for the
+   * first. A record for which {@code handler} throws is passed again by the next call.
    *
    * @throws PositionGoneException if all three sequencers lack the next record
    */
@@ -64,7 +63,11 @@ public final class FeedReader {
       return;
     }
     for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
-      Invariants.check(entry.getFirstSequence() <= nextSequence, "the feed has no gap", entry.getFirstSequence(), nextSequence);
+      Invariants.check(
+          entry.getFirstSequence() <= nextSequence,
+          "the feed has no gap",
+          entry.getFirstSequence(),
+          nextSequence);
       while (entry.nextRecord()) {
         if (entry.getRecord().getSequence() == nextSequence) {
           handler.onRecord(entry);
@@ -74,7 +77,9 @@ public final class FeedReader {
     }
   }
 
-  /** Moves to the oldest record that a majority's answers name; returns false without a majority. */
+  /**
+   * Moves to the oldest record that a majority's answers name; returns false without a majority.
+   */
   public boolean trySkipToRetainedRecord() {
     List<String> causes = new ArrayList<>();
     long oldestSequence = Long.MAX_VALUE;
@@ -105,7 +110,9 @@ public final class FeedReader {
         return answer.entries();
       }
       retainedSequences.add(answer.nextSequence());
-      causes.add(describeCause("lacks sequence numbers " + nextSequence + " to " + (answer.nextSequence() - 1)));
+      causes.add(
+          describeCause(
+              "lacks sequence numbers " + nextSequence + " to " + (answer.nextSequence() - 1)));
     }
     if (retainedSequences.size() == NodeId.GROUP_SIZE) {
       throw new PositionGoneException(nextSequence, Collections.min(retainedSequences));

@@ -1,11 +1,11 @@
 package dev.orderpipe.feed.format;
 
-import dev.orderpipe.protocol.Buffer;
+import com.github.luben.zstd.Zstd;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.protocol.Buffer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
-import com.github.luben.zstd.Zstd;
 
 /** A reusable cursor over the entries of consecutive blocks whose bodies are already verified. */
 public final class BlockCursor {
@@ -47,7 +47,13 @@ public final class BlockCursor {
       decompressed.clear();
       entryOffset = decompressed.claim(header.entryBytes());
       entries.wrap(decompressed.getArray());
-      Zstd.decompressByteArray(entries.byteArray(), entryOffset, header.entryBytes(), blocks, header.limit(), header.bodyBytes());
+      Zstd.decompressByteArray(
+          entries.byteArray(),
+          entryOffset,
+          header.entryBytes(),
+          blocks,
+          header.limit(),
+          header.bodyBytes());
     }
     entriesEnd = entryOffset + header.entryBytes();
     blockOffset = header.limit() + header.bodyBytes();

@@ -1,12 +1,12 @@
 package dev.orderpipe.feed.format;
 
-import dev.orderpipe.protocol.record.ConfigureDecoder;
-import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.BatchDigest;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.feed.message.DecidedEntryHeaderDecoder;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.ConfigureDecoder;
 
 /** A reusable view of a log entry with its confirmed decisions, and a cursor over its records. */
 public final class DecidedEntry {
@@ -51,14 +51,31 @@ public final class DecidedEntry {
   }
 
   /**
- * Returns whether the record that {@code batch} is on holds the secret key of the request index. Subscribers must not learn it, so the audit record has zeros in its place.
- */
-public static boolean holdsSecret(BatchReader batch) { return batch.getSessionId() == Sessions.SEQUENCER && batch.getType() == ConfigureDecoder.TEMPLATE_ID; }
+   * Returns whether the record that {@code batch} is on holds the secret key of the request index.
+   * Subscribers must not learn it, so the audit record has zeros in its place.
+   */
+  public static boolean holdsSecret(BatchReader batch) {
+    return batch.getSessionId() == Sessions.SEQUENCER
+        && batch.getType() == ConfigureDecoder.TEMPLATE_ID;
+  }
 
-/**
- * Returns whether the payload continues the log's hash chain after {@code previousDigest}, or cannot because its secret was erased. The cursor must be on the first record.
- */
-public boolean isSuccessorOf(long previousDigest) { return holdsSecret(records) ||  getDigest() == BatchDigest.chain(previousDigest, getIndex(), 0, header.view(), header.buffer(), header.limit(), header.payloadBytes());
+  /**
+   * Returns whether the payload continues the log's hash chain after {@code previousDigest}, or
+   * cannot because its secret was erased.
+   */
+  public boolean isSuccessorOf(long previousDigest) {
+    BatchReader batch =
+        new BatchReader().wrap(header.buffer(), header.limit(), header.payloadBytes());
+    return (batch.next() && holdsSecret(batch))
+        || getDigest()
+            == BatchDigest.chain(
+                previousDigest,
+                getIndex(),
+                0,
+                header.view(),
+                header.buffer(),
+                header.limit(),
+                header.payloadBytes());
   }
 
   public void appendTo(BulkMessage target) {

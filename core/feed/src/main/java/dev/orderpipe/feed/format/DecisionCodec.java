@@ -26,7 +26,9 @@ public final class DecisionCodec {
 
   public static int countDecisions(Buffer buffer, int offset, int length) {
     int count = 0;
-    for (int position = offset; position < offset + length; position += getLength(buffer, position)) {
+    for (int position = offset;
+        position < offset + length;
+        position += getLength(buffer, position)) {
       count++;
     }
     return count;

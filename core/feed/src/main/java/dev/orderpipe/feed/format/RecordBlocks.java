@@ -1,13 +1,13 @@
 package dev.orderpipe.feed.format;
 
-import java.util.zip.CRC32C;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.protocol.Flags;
-import java.io.IOException;
+import com.github.luben.zstd.Zstd;
 import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.feed.message.RecordBlockHeaderEncoder;
-import com.github.luben.zstd.Zstd;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
+import java.io.IOException;
+import java.util.zip.CRC32C;
 
 /** Encodes and verifies blocks of consecutive entries: the unit of record files and of the feed. */
 public final class RecordBlocks {
@@ -18,14 +18,26 @@ public final class RecordBlocks {
 
   private RecordBlocks() {}
 
-  /** Appends to {@code target} a block that holds {@code entries}, of which there is at least one. */
+  /**
+   * Appends to {@code target} a block that holds {@code entries}, of which there is at least one.
+   */
   public static void appendCompressedBlock(BulkMessage entries, BulkMessage target) {
     int maxBodyBytes = (int) Zstd.compressBound(entries.getLength());
     int offset = target.claim(HEADER_BYTES + maxBodyBytes);
-    int bodyBytes = (int) Zstd.compressByteArray(target.getArray(), offset + HEADER_BYTES, maxBodyBytes, entries.getArray(), entries.getOffset(), entries.getLength(), COMPRESSION_LEVEL);
+    int bodyBytes =
+        (int)
+            Zstd.compressByteArray(
+                target.getArray(),
+                offset + HEADER_BYTES,
+                maxBodyBytes,
+                entries.getArray(),
+                entries.getOffset(),
+                entries.getLength(),
+                COMPRESSION_LEVEL);
     target.trim(0, maxBodyBytes - bodyBytes);
     RecordBlockHeaderEncoder header = wrapEncoder(target.getArray(), offset);
-    describeEntries(header, new Buffer(entries.getArray()), entries.getOffset(), entries.getLength());
+    describeEntries(
+        header, new Buffer(entries.getArray()), entries.getOffset(), entries.getLength());
     finishHeader(header.compressed(Flags.encode(true)), bodyBytes);
   }
 
@@ -39,7 +51,12 @@ public final class RecordBlocks {
   /** Returns the end of a complete file: a header without a body, which names the last entry. */
   public static byte[] createFooter(long lastSequence, long lastIndex, long lastDigest) {
     byte[] footer = new byte[HEADER_BYTES];
-    finishHeader(wrapEncoder(footer, 0).lastSequence(lastSequence).lastIndex(lastIndex).lastDigest(lastDigest), 0);
+    finishHeader(
+        wrapEncoder(footer, 0)
+            .lastSequence(lastSequence)
+            .lastIndex(lastIndex)
+            .lastDigest(lastDigest),
+        0);
     return footer;
   }
 
@@ -49,7 +66,9 @@ public final class RecordBlocks {
    * @throws CorruptBlockException if it does not match its checksum
    */
   public static RecordBlockHeaderDecoder decodeHeader(byte[] bytes, int offset) throws IOException {
-    RecordBlockHeaderDecoder header = new RecordBlockHeaderDecoder().wrap(new Buffer(bytes), offset, HEADER_BYTES, RecordBlockHeaderDecoder.SCHEMA_VERSION);
+    RecordBlockHeaderDecoder header =
+        new RecordBlockHeaderDecoder()
+            .wrap(new Buffer(bytes), offset, HEADER_BYTES, RecordBlockHeaderDecoder.SCHEMA_VERSION);
     if (header.headerChecksum() != computeHeaderChecksum(bytes, offset)) {
       throw new CorruptBlockException("a block header does not match its checksum");
     }
@@ -61,8 +80,12 @@ public final class RecordBlocks {
 
   /** Verifies the body that follows {@code header} in its buffer. */
   public static void verifyBody(RecordBlockHeaderDecoder header) throws CorruptBlockException {
-    if (header.bodyChecksum() != computeChecksum(header.buffer().byteArray(), header.limit(), header.bodyBytes())) {
-      throw new CorruptBlockException("the block at sequence number " + header.firstSequence() + " does not match its checksum");
+    if (header.bodyChecksum()
+        != computeChecksum(header.buffer().byteArray(), header.limit(), header.bodyBytes())) {
+      throw new CorruptBlockException(
+          "the block at sequence number "
+              + header.firstSequence()
+              + " does not match its checksum");
     }
   }
 
@@ -70,18 +93,29 @@ public final class RecordBlocks {
     return new RecordBlockHeaderEncoder().wrap(new Buffer(bytes), offset);
   }
 
-  private static void describeEntries(RecordBlockHeaderEncoder header, Buffer entries, int offset, int length) {
+  private static void describeEntries(
+      RecordBlockHeaderEncoder header, Buffer entries, int offset, int length) {
     DecidedEntry entry = new DecidedEntry().wrap(entries, offset);
-    header.entryBytes(length).tradingDay(entry.getTradingDay()).timestampMicros(entry.getRecord().getTimestampMicros()).firstSequence(entry.getFirstSequence());
+    header
+        .entryBytes(length)
+        .tradingDay(entry.getTradingDay())
+        .timestampMicros(entry.getRecord().getTimestampMicros())
+        .firstSequence(entry.getFirstSequence());
     for (int position = offset; position < offset + length; position += entry.getLength()) {
       entry.wrap(entries, position);
     }
-    header.lastSequence(entry.getLastSequence()).lastIndex(entry.getIndex()).lastDigest(entry.getDigest());
+    header
+        .lastSequence(entry.getLastSequence())
+        .lastIndex(entry.getIndex())
+        .lastDigest(entry.getDigest());
   }
 
   private static void finishHeader(RecordBlockHeaderEncoder header, int bodyBytes) {
     byte[] bytes = header.buffer().byteArray();
-    header.formatVersion(FORMAT_VERSION).bodyBytes(bodyBytes).bodyChecksum(computeChecksum(bytes, header.limit(), bodyBytes));
+    header
+        .formatVersion(FORMAT_VERSION)
+        .bodyBytes(bodyBytes)
+        .bodyChecksum(computeChecksum(bytes, header.limit(), bodyBytes));
     header.headerChecksum(computeHeaderChecksum(bytes, header.offset()));
   }
 

@@ -128,9 +128,12 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  @Override public long getTotalBytes() throws IOException { return fileStore.getTotalSpace(); }
+  @Override
+  public long getTotalBytes() throws IOException {
+    return fileStore.getTotalSpace();
+  }
 
-@Override
+  @Override
   public long getFreeBytes() throws IOException {
     return fileStore.getUsableSpace();
   }

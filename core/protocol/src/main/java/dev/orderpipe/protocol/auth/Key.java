@@ -46,9 +46,11 @@ public final class Key {
   }
 
   /** Derives from the operator key the key that only reads the feed of decisions. */
-public Key deriveFeedKey() { return deriveKey("feed"); }
+  public Key deriveFeedKey() {
+    return deriveKey("feed");
+  }
 
-/** Derives a key that is independent of those with another {@code purpose}. */
+  /** Derives a key that is independent of those with another {@code purpose}. */
   public Key deriveKey(String purpose) {
     return new Key(createMac().doFinal(purpose.getBytes(US_ASCII)));
   }

@@ -24,8 +24,8 @@ public final class KeyFiles {
   }
 
   /**
-   * Generates the keys of the nodes, the operators and gateways 1 to {@code gatewayCount}, readable
-   * only by their owner. Fails if the directory exists.
+   * Generates the keys of the nodes, the feed, the operators and gateways 1 to {@code
+   * gatewayCount}, readable only by their owner. Fails if the directory exists.
    */
   public void generateKeys(int gatewayCount) throws IOException {
     Key nodeKey = Key.generate(new SecureRandom());
@@ -34,6 +34,7 @@ public final class KeyFiles {
     for (int principal = Principals.OPERATOR; principal <= gatewayCount; principal++) {
       writeKey(getClientKeyFile(principal), nodeKey.deriveClientKey(principal));
     }
+    writeKey(getFeedKeyFile(), readFeedKey());
     Directories.syncPath(directory);
     Directories.syncPath(clusterDirectory);
   }
@@ -45,6 +46,26 @@ public final class KeyFiles {
   /** Reads the key of a gateway, or of {@link Principals#OPERATOR}. */
   public Key readClientKey(int principal) throws IOException {
     return readKey(getClientKeyFile(principal));
+  }
+
+  /** Reads the key of the feed, or else derives it from the operator key. */
+  public Key readFeedKey() throws IOException {
+    return Files.exists(getFeedKeyFile()) || !Files.exists(getClientKeyFile(Principals.OPERATOR))
+        ? readKey(getFeedKeyFile())
+        : readClientKey(Principals.OPERATOR).deriveFeedKey();
+  }
+
+  /** Adds the feed's key to the keys that an earlier release generated, if they are writable. */
+  public void addMissingFeedKey() throws IOException {
+    if (!Files.exists(getFeedKeyFile())
+        && Files.exists(getClientKeyFile(Principals.OPERATOR))
+        && Files.isWritable(directory)) {
+      writeKey(getFeedKeyFile(), readFeedKey());
+    }
+  }
+
+  public Path getFeedKeyFile() {
+    return directory.resolve("feed.key");
   }
 
   public Path getNodeKeyFile() {

@@ -1,12 +1,12 @@
 package dev.orderpipe.recorder.store;
 
-import dev.orderpipe.io.Disk;
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
-import dev.orderpipe.feed.format.RecordBlocks;
 
 /**
  * Compresses entries into blocks, and appends those to the files of a store. A file ends at its
@@ -80,10 +80,14 @@ public final class RecordAppender {
 
   /** The store lacks {@code file} if a reader found it corrupt, or if it was discarded. */
   private boolean canContinue(RecordFile file, RecordBlockHeaderDecoder header) {
-    return file.length() < maxFileBytes && header.firstSequence() == file.lastSequence() + 1 && store.containsFile(file);
+    return file.length() < maxFileBytes
+        && header.firstSequence() == file.lastSequence() + 1
+        && store.containsFile(file);
   }
 
-private OpenFile createFile(RecordBlockHeaderDecoder first) throws IOException {
-String name = RecordFile.formatName(first.firstSequence());
-return new OpenFile(RecordFile.createEmpty(name, first), store.getDisk().open(name, Disk.Mode.WRITE)); }
+  private OpenFile createFile(RecordBlockHeaderDecoder first) throws IOException {
+    String name = RecordFile.formatName(first.firstSequence());
+    return new OpenFile(
+        RecordFile.createEmpty(name, first), store.getDisk().open(name, Disk.Mode.WRITE));
+  }
 }

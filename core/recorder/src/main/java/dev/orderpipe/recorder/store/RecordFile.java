@@ -1,7 +1,7 @@
 package dev.orderpipe.recorder.store;
 
-import java.util.Locale;
 import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
+import java.util.Locale;
 
 /**
  * A file of the audit record: blocks of consecutive entries, and a footer once it is complete.
@@ -10,7 +10,15 @@ import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
  * @param startMicros the first entry's time
  * @param length the end of the last intact block
  */
-public record RecordFile(String name, long firstSequence, int tradingDay, long startMicros, long lastSequence, long lastIndex, long lastDigest, long length) {
+public record RecordFile(
+    String name,
+    long firstSequence,
+    int tradingDay,
+    long startMicros,
+    long lastSequence,
+    long lastIndex,
+    long lastDigest,
+    long length) {
   public static final String PREFIX = "audit-";
   public static final String SUFFIX = ".record";
 
@@ -24,11 +32,27 @@ public record RecordFile(String name, long firstSequence, int tradingDay, long s
 
   /** Returns a file that has no block yet, and will start with {@code first}. */
   static RecordFile createEmpty(String name, RecordBlockHeaderDecoder first) {
-    return new RecordFile(name, first.firstSequence(), first.tradingDay(), first.timestampMicros(), first.firstSequence() - 1, 0, 0, 0);
+    return new RecordFile(
+        name,
+        first.firstSequence(),
+        first.tradingDay(),
+        first.timestampMicros(),
+        first.firstSequence() - 1,
+        0,
+        0,
+        0);
   }
 
   /** Returns this file with {@code last} as its last block, which ends at {@code newLength}. */
   RecordFile withEnd(RecordBlockHeaderDecoder last, long newLength) {
-    return new RecordFile(name, firstSequence, tradingDay, startMicros, last.lastSequence(), last.lastIndex(), last.lastDigest(), newLength);
+    return new RecordFile(
+        name,
+        firstSequence,
+        tradingDay,
+        startMicros,
+        last.lastSequence(),
+        last.lastIndex(),
+        last.lastDigest(),
+        newLength);
   }
 }

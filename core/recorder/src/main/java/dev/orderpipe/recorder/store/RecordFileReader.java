@@ -1,15 +1,15 @@
 package dev.orderpipe.recorder.store;
 
-import dev.orderpipe.io.BulkMessage;
-import java.io.Closeable;
 import dev.orderpipe.feed.format.CorruptBlockException;
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
+import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
-import dev.orderpipe.feed.format.RecordBlocks;
 
 /** A cursor over the blocks of a record file. Blocking; it changes nothing. */
 public final class RecordFileReader implements Closeable {
@@ -46,8 +46,12 @@ public final class RecordFileReader implements Closeable {
     RecordFile result = null;
     position = 0;
     try {
-      for (var header = readBlock(block); header.bodyBytes() > 0 && header.lastIndex() <= maxIndex; header = readBlock(block)) {
-        result = (result == null ? RecordFile.createEmpty(name, header) : result).withEnd(header, position);
+      for (var header = readBlock(block);
+          header.bodyBytes() > 0 && header.lastIndex() <= maxIndex;
+          header = readBlock(block)) {
+        result =
+            (result == null ? RecordFile.createEmpty(name, header) : result)
+                .withEnd(header, position);
         block.clear();
       }
       return result;
@@ -65,10 +69,14 @@ public final class RecordFileReader implements Closeable {
     return readHeader(position);
   }
 
-  /** Moves to the block with {@code sequence}, searching from the block at {@code startPosition}. */
+  /**
+   * Moves to the block with {@code sequence}, searching from the block at {@code startPosition}.
+   */
   public void seek(long sequence, long startPosition) throws IOException {
     position = startPosition;
-    for (var header = readHeader(position); header.lastSequence() < sequence; header = readHeader(position)) {
+    for (var header = readHeader(position);
+        header.lastSequence() < sequence;
+        header = readHeader(position)) {
       position += RecordBlocks.HEADER_BYTES + header.bodyBytes();
     }
   }
@@ -76,7 +84,8 @@ public final class RecordFileReader implements Closeable {
   /**
    * Appends the next block to {@code target}, and returns its header.
    *
-   * @throws CorruptBlockException if it is not intact; {@code target} may then end with a part of it
+   * @throws CorruptBlockException if it is not intact; {@code target} may then end with a part of
+   *     it
    */
   public RecordBlockHeaderDecoder readBlock(BulkMessage target) throws IOException {
     int length = RecordBlocks.HEADER_BYTES + readHeader(position).bodyBytes();

@@ -3,7 +3,8 @@ package dev.orderpipe.recorder.store;
 /**
  * The disk space of one sequencer's audit record.
  *
- * @param retentionBytes days before the previous one are kept while the record is at most this large
+ * @param retentionBytes days before the previous one are kept while the record is at most this
+ *     large
  * @param maxBytes beyond this size the oldest files are discarded, whatever their day
  */
 public record RecordLimits(long retentionBytes, long maxBytes) {

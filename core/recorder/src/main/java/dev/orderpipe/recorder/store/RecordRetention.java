@@ -1,11 +1,11 @@
 package dev.orderpipe.recorder.store;
 
+import dev.orderpipe.io.Metrics;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.orderpipe.io.Metrics;
-import java.util.concurrent.TimeUnit;
 
 /** Discards a record's oldest files, and publishes what the rest covers. Blocking. */
 public final class RecordRetention {
@@ -41,7 +41,10 @@ public final class RecordRetention {
     store.deleteFile(files.getFirst());
     discardedSequence = files.getFirst().lastSequence();
     if (!isExpired) {
-      LOG.warn("The audit record reached its limit of {} bytes; discarded sequence numbers through {}", limits.maxBytes(), discardedSequence);
+      LOG.warn(
+          "The audit record reached its limit of {} bytes; discarded sequence numbers through {}",
+          limits.maxBytes(),
+          discardedSequence);
     }
     return true;
   }
@@ -49,7 +52,10 @@ public final class RecordRetention {
   /** Returns whether entries before the oldest file are required, and would not be discarded. */
   public boolean needsOlderEntries(int tradingDay) {
     List<RecordFile> files = store.listFiles();
-    return discardedSequence == 0 && !files.isEmpty() && !precedesRequiredDays(files.getFirst(), tradingDay) && sumLengths(files) < WARNING_FRACTION * limits.maxBytes();
+    return discardedSequence == 0
+        && !files.isEmpty()
+        && !precedesRequiredDays(files.getFirst(), tradingDay)
+        && sumLengths(files) < WARNING_FRACTION * limits.maxBytes();
   }
 
   public void publishCoverage(int tradingDay) {
@@ -58,7 +64,8 @@ public final class RecordRetention {
       return;
     }
     int gapless = files.size() - 1;
-    while (gapless > 0 && files.get(gapless - 1).lastSequence() + 1 >= files.get(gapless).firstSequence()) {
+    while (gapless > 0
+        && files.get(gapless - 1).lastSequence() + 1 >= files.get(gapless).firstSequence()) {
       gapless--;
     }
     RecordFile first = files.get(gapless);
@@ -66,7 +73,9 @@ public final class RecordRetention {
     metrics.register("audit_first_sequence").set(first.firstSequence());
     metrics.register("audit_last_sequence").set(files.getLast().lastSequence());
     metrics.register("audit_complete").set(isComplete ? 1 : 0);
-    metrics.register("audit_start_timestamp_seconds").set(TimeUnit.MICROSECONDS.toSeconds(first.startMicros()));
+    metrics
+        .register("audit_start_timestamp_seconds")
+        .set(TimeUnit.MICROSECONDS.toSeconds(first.startMicros()));
 
     int required = files.size() - 1;
     while (required > 0 && !precedesRequiredDays(files.get(required), tradingDay)) {
@@ -80,7 +89,10 @@ public final class RecordRetention {
     boolean wasNearLimit = isNearLimit;
     isNearLimit = requiredBytes > WARNING_FRACTION * limits.maxBytes();
     if (isNearLimit && !wasNearLimit) {
-      LOG.warn("The audit record of the current and the previous day takes {} of at most {} bytes", requiredBytes, limits.maxBytes());
+      LOG.warn(
+          "The audit record of the current and the previous day takes {} of at most {} bytes",
+          requiredBytes,
+          limits.maxBytes());
     }
   }
 

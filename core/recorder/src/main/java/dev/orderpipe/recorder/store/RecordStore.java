@@ -1,20 +1,20 @@
 package dev.orderpipe.recorder.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.orderpipe.feed.format.RecordBlocks;
 
 /**
  * The files of one sequencer's audit record. A sequence number belongs to the last file that starts
@@ -26,8 +26,10 @@ public final class RecordStore {
   /** Sequence numbers that the record lacks; both bounds are inclusive. */
   public record Gap(long firstSequence, long lastSequence) {}
 
-  private final ConcurrentNavigableMap<Long, RecordFile> filesBySequence = new ConcurrentSkipListMap<>();
-  private final AtomicLong lastSequence = new AtomicLong();private final Disk disk;
+  private final ConcurrentNavigableMap<Long, RecordFile> filesBySequence =
+      new ConcurrentSkipListMap<>();
+  private final AtomicLong lastSequence = new AtomicLong();
+  private final Disk disk;
 
   private RecordStore(Disk disk) {
     this.disk = disk;
@@ -52,9 +54,11 @@ public final class RecordStore {
   }
 
   /** Returns the newest sequence number that any file has held. */
-public long getLastSequence() { return lastSequence.get(); }
+  public long getLastSequence() {
+    return lastSequence.get();
+  }
 
-/** Returns the files, oldest first. */
+  /** Returns the files, oldest first. */
   public List<RecordFile> listFiles() {
     return List.copyOf(filesBySequence.values());
   }
@@ -77,14 +81,18 @@ public long getLastSequence() { return lastSequence.get(); }
   /** Returns what is missing through {@link #getLastSequence}, newest first. */
   public List<Gap> listGaps() {
     List<Gap> gaps = new ArrayList<>();
-    long endSequence = getLastSequence();long nextSequence = 1;
+    long endSequence = getLastSequence();
+    long nextSequence = 1;
     for (RecordFile file : filesBySequence.values()) {
       if (file.firstSequence() > nextSequence) {
         gaps.addFirst(new Gap(nextSequence, file.firstSequence() - 1));
       }
       nextSequence = file.lastSequence() + 1;
     }
-    if (nextSequence <= endSequence) { gaps.addFirst(new Gap(nextSequence, endSequence)); }return gaps;
+    if (nextSequence <= endSequence) {
+      gaps.addFirst(new Gap(nextSequence, endSequence));
+    }
+    return gaps;
   }
 
   /** Turns the part of {@code file} from its first corrupt block on into a gap. */
@@ -102,7 +110,8 @@ public long getLastSequence() { return lastSequence.get(); }
   }
 
   void putFile(RecordFile file) {
-    filesBySequence.put(file.firstSequence(), file);lastSequence.accumulateAndGet(file.lastSequence(), Math::max);
+    filesBySequence.put(file.firstSequence(), file);
+    lastSequence.accumulateAndGet(file.lastSequence(), Math::max);
   }
 
   boolean containsFile(RecordFile file) {
@@ -119,7 +128,9 @@ public long getLastSequence() { return lastSequence.get(); }
     file.truncate(description.length());
     file.sync();
     disk.syncDirectory();
-    byte[] footer = RecordBlocks.createFooter(description.lastSequence(), description.lastIndex(), description.lastDigest());
+    byte[] footer =
+        RecordBlocks.createFooter(
+            description.lastSequence(), description.lastIndex(), description.lastDigest());
     file.write(description.length(), footer, 0, footer.length);
   }
 

@@ -1,7 +1,7 @@
 package dev.orderpipe.replica.stage;
 
-import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
 
 /** Sees everything that a {@link BatchApplier} applies. For checkers outside the product. */
 public interface ApplyObserver {
@@ -14,7 +14,7 @@ public interface ApplyObserver {
   default void onRecordApplied(BatchReader input, long stageDigest) {}
 
   /** Follows {@link #onBatchApplied}. */
-default void onOutputWritten(BatchWriter output) {}
+  default void onOutputWritten(BatchWriter output) {}
 
-default void onBatchApplied(long index, long inputDigest, long outputDigest) {}
+  default void onBatchApplied(long index, long inputDigest, long outputDigest) {}
 }

@@ -75,7 +75,8 @@ public final class BatchApplier {
             output.getBuffer(),
             0,
             output.getLength());
-    observer.onBatchApplied(index, inputDigest, outputDigest);observer.onOutputWritten(output);
+    observer.onBatchApplied(index, inputDigest, outputDigest);
+    observer.onOutputWritten(output);
     return true;
   }
 

@@ -1,7 +1,5 @@
 package dev.orderpipe.protocol.transport;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
@@ -16,6 +14,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -36,7 +36,7 @@ public final class BulkTransport {
   private final AtomicLong counter = new AtomicLong();
   private final BulkCompression compression = new BulkCompression();
   private final Map<Byte, Network.BulkHandler> clientServices = new ConcurrentHashMap<>();
-private final Network network;
+  private final Network network;
   private final Metrics metrics;
   private final InetSocketAddress localAddress;
   private final Identity identity;
@@ -62,8 +62,12 @@ private final Network network;
             && NodeId.ALL.get(identity.endpoint()).role() == Role.SEQUENCER;
     return network.listen(
         localAddress,
-        (request, response) -> { Network.BulkHandler service = request.length == 0 ? null : clientServices.get(request[0]);
-if (service != null) { service.handle(request, response); return; }
+        (request, response) -> {
+          Network.BulkHandler service = request.length == 0 ? null : clientServices.get(request[0]);
+          if (service != null) {
+            service.handle(request, response);
+            return;
+          }
           BulkMessage body = new BulkMessage();
           body.append(request);
           openMessage(body, REQUEST_PURPOSE);
@@ -92,8 +96,10 @@ if (service != null) { service.handle(request, response); return; }
     return response.toByteArray();
   }
 
-/** Passes the requests that start with {@code format} to a handler that authenticates them. */
-public void addClientService(byte format, Network.BulkHandler handler) { clientServices.put(format, handler); }
+  /** Passes the requests that start with {@code format} to a handler that authenticates them. */
+  public void addClientService(byte format, Network.BulkHandler handler) {
+    clientServices.put(format, handler);
+  }
 
   private void beginMessage(BulkMessage message, int destination) {
     int offset = message.claim(BODY_OFFSET);

@@ -66,6 +66,7 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.open(directory.getDirectory());
+    cluster.directory().getKeyFiles().addMissingFeedKey();
     List<NodeConfig> nodes = host.selectNodes(cluster.config());
     boolean isFirstStart =
         !nodes.isEmpty() && !Files.exists(cluster.getLogFile(nodes.getFirst().getFileName()));

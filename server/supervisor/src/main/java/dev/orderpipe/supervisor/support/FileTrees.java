@@ -3,6 +3,8 @@ package dev.orderpipe.supervisor.support;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +20,18 @@ public final class FileTrees {
     try (Stream<Path> paths = Files.walk(root)) {
       return paths.sorted().toList();
     }
+  }
+
+  /** Returns the entries whose names match {@code glob}, sorted; nothing without the directory. */
+  public static List<Path> listFiles(Path directory, String glob) throws IOException {
+    List<Path> files = new ArrayList<>();
+    if (Files.isDirectory(directory)) {
+      try (var entries = Files.newDirectoryStream(directory, glob)) {
+        entries.forEach(files::add);
+      }
+    }
+    Collections.sort(files);
+    return files;
   }
 
   public static void deleteTree(Path root) throws IOException {

@@ -50,9 +50,12 @@ public final class FaultyDisk implements Disk {
     delegate.pause(durationNs);
   }
 
-  @Override public long getTotalBytes() throws IOException { return delegate.getTotalBytes(); }
+  @Override
+  public long getTotalBytes() throws IOException {
+    return delegate.getTotalBytes();
+  }
 
-@Override
+  @Override
   public long getFreeBytes() throws IOException {
     return switches.isDiskFull() ? 0 : delegate.getFreeBytes();
   }

@@ -1,13 +1,13 @@
 package dev.orderpipe.simulator.check;
 
-import java.util.HashSet;
+import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import java.util.Set;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.feed.format.DecidedEntry;
-import org.agrona.collections.LongArrayList;
 import dev.orderpipe.protocol.record.ReplyDecoder;
+import java.util.HashSet;
+import java.util.Set;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Checks that the feed delivers the committed log, with the decisions that correct reply replicas
@@ -17,7 +17,8 @@ public final class FeedChecker {
   /** By sequence number - 1: the original's sequence number or 0, followed by the reason's byte. */
   private final LongArrayList decisions = new LongArrayList();
 
-  private final Set<NodeId> damagedNodes = new HashSet<>();private final LogChecker log;
+  private final Set<NodeId> damagedNodes = new HashSet<>();
+  private final LogChecker log;
   private final ConfirmationChecker confirmation;
 
   FeedChecker(LogChecker log, ConfirmationChecker confirmation) {
@@ -31,30 +32,47 @@ public final class FeedChecker {
     if (sequence != expectedSequence) {
       throw createFailure("sequence " + sequence + " instead of " + expectedSequence);
     }
-    if (sequence == entry.getFirstSequence() && !(entry.getDigest() == log.getDigest(entry.getIndex()) && entry.isSuccessorOf(log.getDigest(entry.getIndex() - 1)))) {
+    if (sequence == entry.getFirstSequence()
+        && !(entry.getDigest() == log.getDigest(entry.getIndex())
+            && entry.isSuccessorOf(log.getDigest(entry.getIndex() - 1)))) {
       throw createFailure("another entry " + entry.getIndex() + " than was committed");
     }
     if (sequence == entry.getLastSequence()) {
       confirmation.checkAnswer(sequence);
     }
-    if (decisions.getLong((int) sequence - 1) != packDecision(entry.getReasonCode(), entry.getOriginalSequence())) {
+    if (decisions.getLong((int) sequence - 1)
+        != packDecision(entry.getReasonCode(), entry.getOriginalSequence())) {
       throw createFailure("a wrong decision at sequence " + sequence);
     }
   }
 
   /** Reports that the disk of {@code node} was erased, reverted or corrupted. */
-public void recordDiskDamage(NodeId node) { damagedNodes.add(node); }
+  public void recordDiskDamage(NodeId node) {
+    damagedNodes.add(node);
+  }
 
-/** Two sequencers hold each part of the audit record, so it survives the loss of only one disk. */
-public boolean mayHaveLostRecords() { return NodeId.getGroup(Role.SEQUENCER).stream().filter(node -> damagedNodes.contains(node) || log.getGeneration(node) > 0).count() >= NodeId.MAJORITY; }
+  /**
+   * Two sequencers hold each part of the audit record, so it survives the loss of only one disk.
+   */
+  public boolean mayHaveLostRecords() {
+    return NodeId.getGroup(Role.SEQUENCER).stream()
+            .filter(node -> damagedNodes.contains(node) || log.getGeneration(node) > 0)
+            .count()
+        >= NodeId.MAJORITY;
+  }
 
-/** Takes the output of a reply replica whose state is not tainted. */
+  /** Takes the output of a reply replica whose state is not tainted. */
   void recordReplies(BatchReader replies) {
     ReplyDecoder reply = new ReplyDecoder();
     while (replies.next()) {
       if (replies.getSequence() == decisions.size() + 1) {
-        reply.wrap(replies.getBuffer(), replies.getBodyOffset(), ReplyDecoder.BLOCK_LENGTH, ReplyDecoder.SCHEMA_VERSION);
-        decisions.addLong(packDecision(reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence()));
+        reply.wrap(
+            replies.getBuffer(),
+            replies.getBodyOffset(),
+            ReplyDecoder.BLOCK_LENGTH,
+            ReplyDecoder.SCHEMA_VERSION);
+        decisions.addLong(
+            packDecision(reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence()));
       }
     }
   }

@@ -87,9 +87,11 @@ public final class LogChecker {
     return generations[node.index()];
   }
 
-  long getDigest(long index) { return digests.getLong((int) index); }
+  long getDigest(long index) {
+    return digests.getLong((int) index);
+  }
 
-void checkCommitted(NodeId node, long index, long digest) {
+  void checkCommitted(NodeId node, long index, long digest) {
     if (index >= digests.size()) {
       throw createFailure(node + " applied entry " + index + ", which is not committed");
     }

@@ -9,7 +9,8 @@ import java.util.Set;
 /** The checkers that look inside the nodes of one partition. They outlive its processes. */
 public final class PartitionCheckers {
   private final LogChecker log = new LogChecker();
-  private final ConfirmationChecker confirmation = new ConfirmationChecker();private final FeedChecker feed = new FeedChecker(log, confirmation);
+  private final ConfirmationChecker confirmation = new ConfirmationChecker();
+  private final FeedChecker feed = new FeedChecker(log, confirmation);
   private final Map<Role, DigestChecker> digestsByStage = new EnumMap<>(Role.class);
   private final Set<Long> corruptedSequences = new HashSet<>();
   private final Set<Long> taintedBatchDigests = new HashSet<>();
@@ -22,9 +23,11 @@ public final class PartitionCheckers {
     return confirmation;
   }
 
-  public FeedChecker getFeedChecker() { return feed; }
+  public FeedChecker getFeedChecker() {
+    return feed;
+  }
 
-public long getDigestComparisonCount() {
+  public long getDigestComparisonCount() {
     return digestsByStage.values().stream().mapToLong(DigestChecker::getComparisonCount).sum();
   }
 

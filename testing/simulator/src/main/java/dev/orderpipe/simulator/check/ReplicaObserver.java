@@ -1,9 +1,9 @@
 package dev.orderpipe.simulator.check;
 
-import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.replica.stage.StreamPosition;
 import org.agrona.collections.LongArrayList;
@@ -77,7 +77,14 @@ public final class ReplicaObserver implements ApplyObserver {
     batchDigests.clear();
   }
 
-@Override public void onOutputWritten(BatchWriter output) { if (replica.role() == Role.REPLY && !isTainted()) { checkers.getFeedChecker().recordReplies(new BatchReader().wrap(output.getBuffer(), 0, output.getLength())); } }
+  @Override
+  public void onOutputWritten(BatchWriter output) {
+    if (replica.role() == Role.REPLY && !isTainted()) {
+      checkers
+          .getFeedChecker()
+          .recordReplies(new BatchReader().wrap(output.getBuffer(), 0, output.getLength()));
+    }
+  }
 
   private void taintAfter(long recordSequence) {
     lastUntaintedSequence = Math.min(lastUntaintedSequence, recordSequence);

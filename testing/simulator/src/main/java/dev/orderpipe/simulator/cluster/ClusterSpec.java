@@ -70,7 +70,8 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             defaults.minFreeDiskMib(),
             defaults.indexMemoryMib(),
             defaults.checkpointIntervalRequests(),
-            defaults.ringMib(), defaults.auditRecordMib());
+            defaults.ringMib(),
+            defaults.auditRecordMib());
     int partitionCount = random.nextInt(10) == 0 ? 2 : 1;
     ClusterConfig config =
         createConfig(

@@ -1,20 +1,21 @@
 package dev.orderpipe.simulator.cluster;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.workload.load.LoadAgent;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Runs a cluster that has no faults any more, and checks that it recovers without an operator. */
 public final class ProgressChecker {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(10);private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(20);
 
   /** Exceeds the longest probation of a node that was ejected repeatedly. */
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofSeconds(90);
@@ -73,14 +74,23 @@ public final class ProgressChecker {
   }
 
   /** Waits until no sequencer's record has a gap, and old and new subscribers have read the log. */
-public void awaitCompleteRecords(List<SimulatedSubscriber> subscribers) {
-awaitCondition("every audit record is complete", () -> cluster.getNodes().stream().filter(node -> node.getRole() == Role.SEQUENCER).allMatch(this::hasCompleteRecord), RECORD_TIMEOUT);
-List<SimulatedSubscriber> all = new ArrayList<>(subscribers);
-all.addAll(SimulatedSubscriber.startSubscribers(cluster));
-awaitCondition("every subscriber has read the whole log", () -> all.stream().allMatch(SimulatedSubscriber::hasReadWholeLog), RECORD_TIMEOUT);
-}
+  public void awaitCompleteRecords(List<SimulatedSubscriber> subscribers) {
+    awaitCondition(
+        "every audit record is complete",
+        () ->
+            cluster.getNodes().stream()
+                .filter(node -> node.getRole() == Role.SEQUENCER)
+                .allMatch(this::hasCompleteRecord),
+        RECORD_TIMEOUT);
+    List<SimulatedSubscriber> all = new ArrayList<>(subscribers);
+    all.addAll(SimulatedSubscriber.startSubscribers(cluster));
+    awaitCondition(
+        "every subscriber has read the whole log",
+        () -> all.stream().allMatch(SimulatedSubscriber::hasReadWholeLog),
+        RECORD_TIMEOUT);
+  }
 
-public void awaitCondition(String description, BooleanSupplier condition, Duration timeout) {
+  public void awaitCondition(String description, BooleanSupplier condition, Duration timeout) {
     Simulation simulation = cluster.getSimulation();
     long deadlineNs = simulation.getNowNs() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
@@ -93,7 +103,14 @@ public void awaitCondition(String description, BooleanSupplier condition, Durati
     }
   }
 
-private boolean hasCompleteRecord(SimulatedNode sequencer) { return sequencer.getProcess().getMetrics().register("audit_complete").get() == 1 || cluster.getCheckers().get(sequencer.getConfig().partition()).getFeedChecker().mayHaveLostRecords(); }
+  private boolean hasCompleteRecord(SimulatedNode sequencer) {
+    return sequencer.getProcess().getMetrics().register("audit_complete").get() == 1
+        || cluster
+            .getCheckers()
+            .get(sequencer.getConfig().partition())
+            .getFeedChecker()
+            .mayHaveLostRecords();
+  }
 
   private static boolean isActive(SimulatedNode node, long sequence) {
     return !node.getObserver().isTainted()

@@ -1,26 +1,26 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.feed.PositionGoneException;
-import dev.orderpipe.io.Agent;
-import dev.orderpipe.simulator.check.CheckFailure;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.io.Environment;
-import dev.orderpipe.simulator.check.FeedChecker;
 import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.exchange.FeedReader;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.transport.TransportSettings;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulator.check.CheckFailure;
+import dev.orderpipe.simulator.check.FeedChecker;
+import dev.orderpipe.simulator.check.PartitionCheckers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
 import java.util.List;
-import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.simulator.check.PartitionCheckers;
-import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.simulatedio.SimulatedProcess;
 import java.util.concurrent.TimeUnit;
-import dev.orderpipe.protocol.transport.TransportSettings;
-import dev.orderpipe.io.Worker;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one partition's feed from its first record on, and passes each record to the checker. */
 public final class SimulatedSubscriber implements Agent, Worker.Job {
@@ -45,7 +45,10 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
 
   /** Starts one subscriber for each partition. */
   public static List<SimulatedSubscriber> startSubscribers(SimulatedCluster cluster) {
-    List<SimulatedSubscriber> subscribers = IntStream.range(0, cluster.getCheckers().size()).mapToObj(partition -> new SimulatedSubscriber(cluster, partition)).toList();
+    List<SimulatedSubscriber> subscribers =
+        IntStream.range(0, cluster.getCheckers().size())
+            .mapToObj(partition -> new SimulatedSubscriber(cluster, partition))
+            .toList();
     subscribers.forEach(subscriber -> subscriber.process.start(subscriber));
     return subscribers;
   }
@@ -73,25 +76,42 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
   /** A simulated exchange takes place within one event, so the sequencer must not wait. */
   @Override
   public void run() throws IOException {
-    reader.pollRecords(/* maxWaitMs= */ 0, entry -> getCheckers().getFeedChecker().checkRecord(entry, ++lastSequence));
+    reader.pollRecords(
+        /* maxWaitMs= */ 0,
+        entry -> getCheckers().getFeedChecker().checkRecord(entry, ++lastSequence));
   }
 
   @Override
   public void complete(@Nullable IOException failure) {
-    if (failure instanceof PositionGoneException gone && getCheckers().getFeedChecker().mayHaveLostRecords()) { lastSequence = gone.getNextRetainedSequence() - 1; reader = createReader(); } else if (failure != null) {
+    if (failure instanceof PositionGoneException gone
+        && getCheckers().getFeedChecker().mayHaveLostRecords()) {
+      lastSequence = gone.getNextRetainedSequence() - 1;
+      reader = createReader();
+    } else if (failure != null) {
       throw new CheckFailure(FeedChecker.class, failure.toString());
     }
     if (reader.getOutageCause() != null) {
       reader = createReader();
     }
-    nextPollNs = lastSequence > pollStartSequence + 100 ? 0 : process.getClock().getMonotonicNs() + POLL_INTERVAL_NS;
+    nextPollNs =
+        lastSequence > pollStartSequence + 100
+            ? 0
+            : process.getClock().getMonotonicNs() + POLL_INTERVAL_NS;
   }
 
   /** Resumes after the last record, as a subscriber that restarts with the current addresses. */
   private FeedReader createReader() {
-    List<InetSocketAddress> addresses = Role.ALL.stream().flatMap(role -> cluster.getGroup(partition, role).stream()).map(node -> node.getConfig().address()).toList();
+    List<InetSocketAddress> addresses =
+        Role.ALL.stream()
+            .flatMap(role -> cluster.getGroup(partition, role).stream())
+            .map(node -> node.getConfig().address())
+            .toList();
     ClusterConfig config = cluster.getConfig();
-    FeedClient client = new FeedClient(process, new TransportSettings(config.clusterId(), partition, addresses, config.datagramBytes()), cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
+    FeedClient client =
+        new FeedClient(
+            process,
+            new TransportSettings(config.clusterId(), partition, addresses, config.datagramBytes()),
+            cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
     return new FeedReader(client, lastSequence + 1, process.getRandom().nextInt(NodeId.GROUP_SIZE));
   }
 

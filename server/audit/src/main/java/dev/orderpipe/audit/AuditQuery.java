@@ -1,0 +1,37 @@
+package dev.orderpipe.audit;
+
+import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.subscriber.FeedEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an audit exports. A null value does not restrict it.
+ *
+ * @param id also selects the cancels and fills that name it
+ * @param sequencerName the only sequencer whose files are read
+ */
+public record AuditQuery(
+    AuditRange range,
+    @Nullable Integer partition,
+    @Nullable Long account,
+    @Nullable String id,
+    @Nullable String sequencerName) {
+  boolean includesPartition(int candidate, int partitionCount) {
+    return (partition == null || partition == candidate)
+        && (account == null || Partitions.getPartition(account, partitionCount) == candidate);
+  }
+
+  boolean includesSequencer(NodeConfig node) {
+    return sequencerName == null
+        || sequencerName.equals(node.name())
+        || sequencerName.equals(node.getFileName());
+  }
+
+  boolean includesEvent(FeedEvent event) {
+    return (account == null || account.equals(AuditColumn.ACCOUNT.getValue(event)))
+        && (id == null
+            || id.equals(AuditColumn.ID.getValue(event))
+            || id.equals(AuditColumn.ORDER_ID.getValue(event)));
+  }
+}

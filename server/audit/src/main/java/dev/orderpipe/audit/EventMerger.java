@@ -1,0 +1,74 @@
+package dev.orderpipe.audit;
+
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.subscriber.EventDecoder;
+import dev.orderpipe.subscriber.FeedEvent;
+import dev.orderpipe.subscriber.FeedHandler;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the audit record with a replay of the log, and exports each selected event once. Where
+ * both have a record, their decisions must be equal.
+ */
+final class EventMerger implements LogReplay.RecordHandler {
+  private final RecordCursor cursor;
+  private final EventDecoder decoder;
+  private final Coverage coverage;
+  private final FeedHandler handler;
+  private @Nullable DecidedEntry recorded;
+  private long comparedCount;
+
+  EventMerger(RecordCursor cursor, EventDecoder decoder, Coverage coverage, FeedHandler handler)
+      throws IOException {
+    this.cursor = cursor;
+    this.decoder = decoder;
+    this.coverage = coverage;
+    this.handler = handler;
+    recorded = cursor.nextRecord();
+  }
+
+  /** Returns how many recorded decisions the replay has reproduced. */
+  long getComparedCount() {
+    return comparedCount;
+  }
+
+  @Override
+  public void onRecord(BatchReader record, byte reasonCode, long originalSequence)
+      throws IOException {
+    exportRecordedBefore(record.getSequence());
+    if (recorded == null || recorded.getRecord().getSequence() != record.getSequence()) {
+      exportRecord(record, Coverage.UNKNOWN_DAY, reasonCode, originalSequence);
+    } else if (recorded.getReasonCode() == reasonCode
+        && recorded.getOriginalSequence() == originalSequence) {
+      comparedCount++;
+    } else {
+      throw new IOException(
+          "the replay does not reproduce the recorded decision at sequence number "
+              + record.getSequence());
+    }
+  }
+
+  void exportRecordedBefore(long sequence) throws IOException {
+    while (recorded != null
+        && recorded.getRecord().getSequence() < sequence
+        && !coverage.isFinished()) {
+      DecidedEntry entry = recorded;
+      exportRecord(
+          entry.getRecord(),
+          entry.getTradingDay(),
+          entry.getReasonCode(),
+          entry.getOriginalSequence());
+      recorded = cursor.nextRecord();
+    }
+  }
+
+  private void exportRecord(
+      BatchReader record, int entryDay, byte reasonCode, long originalSequence) throws IOException {
+    FeedEvent event = decoder.decodeEvent(record, reasonCode, originalSequence);
+    if (coverage.addRecord(record, entryDay, event) && event != null) {
+      handler.onEvent(event);
+    }
+  }
+}

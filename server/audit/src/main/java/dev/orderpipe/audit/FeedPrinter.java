@@ -1,0 +1,87 @@
+package dev.orderpipe.audit;
+
+import dev.orderpipe.subscriber.FeedAccess;
+import dev.orderpipe.subscriber.FeedEvent;
+import dev.orderpipe.subscriber.FeedSubscriber;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Writes the feeds of some partitions as rows, with one thread for each partition. */
+public record FeedPrinter(
+    FeedAccess access, AuditRange range, RowWriter output, PrintWriter report) {
+  /** Shorter outages, such as a failover, are not reported. */
+  private static final Duration WARNING_DELAY = Duration.ofSeconds(2);
+
+  /** Returns at the end of the range. The first failure of any partition ends all. */
+  public void printEvents(List<Integer> partitions) throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      CompletionService<Integer> results = new ExecutorCompletionService<>(threads);
+      List<Future<Integer>> tasks =
+          partitions.stream()
+              .map(partition -> results.submit(() -> printPartition(partition)))
+              .toList();
+      try {
+        for (int count = 0; count < tasks.size(); count++) {
+          results.take().get();
+        }
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof IOException failure) {
+          throw failure;
+        }
+        throw new IllegalStateException("a feed's thread failed", e);
+      } finally {
+        tasks.forEach(task -> task.cancel(/* mayInterruptIfRunning= */ true));
+      }
+    }
+  }
+
+  private int printPartition(int partition) throws IOException {
+    try (FeedSubscriber feed =
+        range.fromSequence().isPresent()
+            ? FeedSubscriber.openAfter(
+                access, access.getPosition(partition, range.getFirstSequence() - 1))
+            : FeedSubscriber.openAtOldest(access, partition)) {
+      while (feed.getPosition().sequence() < range.getLastSequence()) {
+        pollUntilServed(feed);
+        synchronized (output) {
+          output.flush();
+        }
+      }
+    }
+    return partition;
+  }
+
+  private void pollUntilServed(FeedSubscriber feed) throws IOException {
+    long startNs = System.nanoTime();
+    boolean hasWarned = false;
+    for (feed.poll(this::printEvent);
+        feed.getOutageCause().isPresent();
+        feed.poll(this::printEvent)) {
+      if (!hasWarned && System.nanoTime() - startNs > WARNING_DELAY.toNanos()) {
+        hasWarned = true;
+        report.println(
+            "warning: waiting for partition "
+                + feed.getPosition().partition()
+                + " ("
+                + feed.getOutageCause().orElseThrow()
+                + ")");
+      }
+    }
+  }
+
+  private void printEvent(FeedEvent event) throws IOException {
+    if (event.getSequence() <= range.getLastSequence()) {
+      synchronized (output) {
+        output.writeRow(event);
+      }
+    }
+  }
+}

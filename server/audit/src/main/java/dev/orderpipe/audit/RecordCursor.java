@@ -1,0 +1,146 @@
+package dev.orderpipe.audit;
+
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.feed.format.CorruptBlockException;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.RecordFileReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over the records in several copies of a partition's audit record. It takes each block
+ * from a file in which that is intact, skips what all lack, and verifies the log's hash chain.
+ */
+final class RecordCursor implements Closeable {
+  /** A file, of which only the part from {@code firstSequence} on is still of use. */
+  private record Source(Disk disk, RecordFile file, long firstSequence) {}
+
+  private final PriorityQueue<Source> sources =
+      new PriorityQueue<>(Comparator.comparingLong(Source::firstSequence));
+  private final BulkMessage block = new BulkMessage();
+  private final BlockCursor entries = new BlockCursor();
+  private final Consumer<String> warnings;
+  private @Nullable Source source;
+  private @Nullable RecordFileReader reader;
+  private @Nullable DecidedEntry entry;
+
+  /** The sequence number after the last block that was read. */
+  private long nextSequence = 1;
+
+  private long previousIndex;
+  private long previousDigest;
+
+  RecordCursor(List<Disk> disks, Consumer<String> warnings) throws IOException {
+    this.warnings = warnings;
+    for (Disk disk : disks) {
+      for (String name : disk.listFiles()) {
+        addSource(disk, name);
+      }
+    }
+  }
+
+  /** Returns the index of the last entry. Must precede the first {@link #nextRecord}. */
+  long getLastIndex() {
+    return sources.stream().mapToLong(candidate -> candidate.file().lastIndex()).max().orElse(0);
+  }
+
+  /** Skips most of what precedes {@code range}. Must precede the first {@link #nextRecord}. */
+  void seek(AuditRange range) {
+    nextSequence = range.getFirstSequence();
+    for (Source candidate : sources) {
+      if (candidate.file().tradingDay() < range.tradingDay().orElse(0)) {
+        nextSequence = Math.max(nextSequence, candidate.firstSequence());
+      }
+    }
+  }
+
+  /** Returns an entry that is on the next record, or null at the end. */
+  @Nullable DecidedEntry nextRecord() throws IOException {
+    while (entry == null || !entry.nextRecord()) {
+      entry = entries.nextEntry();
+      if (entry == null) {
+        if (!tryReadBlock()) {
+          return null;
+        }
+      } else if (entry.getIndex() <= previousIndex) {
+        entry = null;
+      } else {
+        verifyChain(entry);
+      }
+    }
+    return entry;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+
+  private void addSource(Disk disk, String name) throws IOException {
+    try (RecordFileReader candidate = new RecordFileReader(disk, name)) {
+      RecordFile file = candidate.describeFile();
+      if (file != null) {
+        sources.add(new Source(disk, file, file.firstSequence()));
+      } else {
+        warnings.accept(name + " starts with no intact block");
+      }
+    } catch (NoSuchFileException _) {
+      warnings.accept(name + " was discarded during the audit");
+    }
+  }
+
+  private void verifyChain(DecidedEntry next) throws IOException {
+    if (next.getIndex() == previousIndex + 1 && !next.isSuccessorOf(previousDigest)) {
+      throw new IOException(
+          "the audit record's hash chain is broken at sequence number " + next.getFirstSequence());
+    }
+    previousIndex = next.getIndex();
+    previousDigest = next.getDigest();
+  }
+
+  private boolean tryReadBlock() throws IOException {
+    while (source == null || nextSequence > source.file().lastSequence() || !tryReadBlock(source)) {
+      close();
+      source = sources.poll();
+      if (source == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryReadBlock(Source current) throws IOException {
+    block.clear();
+    try {
+      if (reader == null) {
+        reader = new RecordFileReader(current.disk(), current.file().name());
+        reader.seek(Math.max(nextSequence, current.firstSequence()), 0);
+      }
+      long blockEnd = reader.peekHeader().lastSequence() + 1;
+      try {
+        reader.readBlock(block);
+      } catch (CorruptBlockException e) {
+        sources.add(new Source(current.disk(), current.file(), blockEnd));
+        throw e;
+      }
+      nextSequence = blockEnd;
+      entries.wrap(block);
+      return true;
+    } catch (CorruptBlockException | NoSuchFileException e) {
+      warnings.accept("cannot read one copy of " + current.file().name() + ": " + e.getMessage());
+      return false;
+    }
+  }
+}

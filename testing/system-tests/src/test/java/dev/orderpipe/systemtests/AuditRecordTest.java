@@ -1,0 +1,125 @@
+package dev.orderpipe.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The audit record and the feed, with a log that is trimmed as early as possible. */
+class AuditRecordTest {
+  private ClusterFixture fixture;
+  private Path clusterPath;
+
+  @BeforeEach
+  void initializeCluster(@TempDir Path directory) throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    clusterPath = fixture.openCluster().directory().path();
+    setLimit("log_retention_mib", 0);
+    setLimit("checkpoint_interval_requests", 10_000);
+  }
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @Test
+  void keepsTheDayAfterTheLogIsTrimmedAndRefillsALostDisk() throws Exception {
+    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
+    runLoadWhileExists("data/sequencer-1/log-000000000001.segment");
+
+    assertThat(runCommand("audit --account 7 --id FIRST", 0).output()).contains(",7,FIRST,");
+    assertThat(runCommand("follow --from 1 --to 50000", 0).output())
+        .contains("FIRST")
+        .isEqualTo(runCommand("audit --to 50000 --format jsonl", 0).output());
+
+    fixture.killNodes(List.of(fixture.openCluster().selectNode("sequencer-2")));
+    FileTrees.deleteTree(clusterPath.resolve("data/sequencer-2"));
+    runCommand("up --no-restart --warm-up 0", 0);
+    NodeConfig refilled = fixture.openCluster().selectNode("sequencer-2");
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> hasCompleteRecord(refilled)))
+        .isTrue();
+
+    Path export = Files.createFile(clusterPath.resolve("export.csv"));
+    Files.setPosixFilePermissions(export, PosixFilePermissions.fromString("rw-r--r--"));
+    fixture
+        .runCommand("audit", "--sequencer=sequencer-2", "--id=FIRST", "--output=" + export)
+        .assertExitCode(0);
+    assertThat(export).content().contains(",7,FIRST,");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(export)))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void failsForDiscardedRecordsUnlessTheArchiveHasThem() throws Exception {
+    setLimit("audit_record_mib", 1);
+    Files.createDirectory(clusterPath.resolve("archive"));
+    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
+    for (int number = 1; number <= NodeId.GROUP_SIZE; number++) {
+      runLoadWhileExists("data/sequencer-" + number + "/audit-000000000000001.record");
+    }
+    assertThat(runCommand("follow --from 1", 1).errorOutput()).contains("no longer retained");
+    runCommand("end-of-day", 0);
+    runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
+    runCommand("down", 0);
+    List<Path> dataFiles = FileTrees.listTree(clusterPath.resolve("data"));
+
+    assertThat(runCommand("audit --account 7", 0).output())
+        .containsSubsequence(",FIRST,", ",LAST,");
+    assertThat(FileTrees.listTree(clusterPath.resolve("data"))).isEqualTo(dataFiles);
+
+    for (Path file : dataFiles) {
+      if (file.toString().endsWith(".segment")) {
+        Files.delete(file);
+      }
+    }
+    assertThat(runCommand("audit --id FIRST", 0).output()).contains(",FIRST,");
+    FileTrees.deleteTree(clusterPath.resolve("archive"));
+    assertThat(runCommand("audit --id FIRST", 1).errorOutput())
+        .contains("lacks sequence numbers 1 to");
+    assertThat(runCommand("audit --trading-day 2", 0).output()).hasLineCount(2).contains(",LAST,");
+  }
+
+  private boolean hasCompleteRecord(NodeConfig node) throws IOException {
+    NodeReport report =
+        fixture.openCluster().queryStatus(List.of(node), true).getSummary(node).report();
+    return report != null && report.metrics().getOrDefault("audit_complete", 0L) == 1;
+  }
+
+  private void runLoadWhileExists(String file) throws Exception {
+    for (int run = 0; run < 20 && Files.exists(clusterPath.resolve(file)); run++) {
+      runCommand("bench --rate 40000 --seconds 4 --warmup 0 --traffic long-ids", 0);
+    }
+    assertThat(clusterPath.resolve(file)).doesNotExist();
+  }
+
+  private void setLimit(String key, long value) throws IOException {
+    Path config = clusterPath.resolve("cluster.toml");
+    Files.writeString(
+        config, Files.readString(config).replaceFirst(key + " = .*", key + " = " + value));
+  }
+
+  private CommandProcess.Result runCommand(String commandLine, int expectedExitCode)
+      throws Exception {
+    String[] words = commandLine.split(" ", -1);
+    return fixture
+        .runCommand(words[0], Arrays.copyOfRange(words, 1, words.length))
+        .assertExitCode(expectedExitCode);
+  }
+}

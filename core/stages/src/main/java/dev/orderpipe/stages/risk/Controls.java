@@ -15,6 +15,7 @@ final class Controls {
   static final int COLUMN_COUNT = 3;
 
   private final LongTable table;
+  private long engagedSwitchCount;
 
   Controls(TableSet tables) {
     table = tables.createTable(COLUMN_COUNT);
@@ -22,7 +23,25 @@ final class Controls {
 
   void setKillSwitch(KillScope scope, long target, boolean engaged) {
     long key = scope == KillScope.GATEWAY ? getGatewayKey(target) : getAccountOrFirmKey(target);
+    engagedSwitchCount += (engaged ? 1 : 0) - table.getValue(table.findRow(key), KILL_SWITCH);
     table.setValue(table.findOrInsertRow(key), KILL_SWITCH, engaged ? 1 : 0);
+  }
+
+  /** Must follow the loading of the table. */
+  void countEngagedSwitches() {
+    for (int row = table.findNextRow(0);
+        row != LongTable.ABSENT;
+        row = table.findNextRow(row + 1)) {
+      engagedSwitchCount += table.getValue(row, KILL_SWITCH);
+    }
+  }
+
+  long getEngagedSwitchCount() {
+    return engagedSwitchCount;
+  }
+
+  boolean isFirmKilled() {
+    return engagedSwitchCount > 0 && isKilled(table.findRow(FIRM_KEY));
   }
 
   /** Sets the limits of {@code account}, or the firm's for account 0. A limit of 0 is not set. */

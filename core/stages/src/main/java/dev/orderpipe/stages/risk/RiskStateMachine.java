@@ -55,6 +55,8 @@ public final class RiskStateMachine implements StateMachine {
   private final Controls controls;
   private final AtomicLong openOrderGauge;
   private final AtomicLong maxOpenOrderGauge;
+  private final AtomicLong killSwitchGauge;
+  private final AtomicLong firmKillSwitchGauge;
 
   private RiskStateMachine(Environment environment, FileStore store) {
     tables = new TableSet(environment, store);
@@ -62,6 +64,8 @@ public final class RiskStateMachine implements StateMachine {
     controls = new Controls(tables);
     openOrderGauge = environment.getMetrics().register("risk_open_orders");
     maxOpenOrderGauge = environment.getMetrics().register("risk_max_open_orders");
+    killSwitchGauge = environment.getMetrics().register("risk_kill_switches");
+    firmKillSwitchGauge = environment.getMetrics().register("risk_firm_kill_switch");
   }
 
   /** Implements {@link Stage.Loader}. */
@@ -69,6 +73,7 @@ public final class RiskStateMachine implements StateMachine {
       throws IOException {
     RiskStateMachine machine = new RiskStateMachine(environment, store);
     machine.tables.load(files);
+    machine.controls.countEngagedSwitches();
     return new Stage(machine, null);
   }
 
@@ -203,6 +208,8 @@ public final class RiskStateMachine implements StateMachine {
   public int doWork(long nowNs) {
     openOrderGauge.setRelease(ledger.getOpenOrderCount());
     maxOpenOrderGauge.setRelease(ledger.getMaxOpenOrders());
+    killSwitchGauge.setRelease(controls.getEngagedSwitchCount());
+    firmKillSwitchGauge.setRelease(controls.isFirmKilled() ? 1 : 0);
     return tables.doWork(nowNs);
   }
 

@@ -89,6 +89,9 @@
     <field name="nonce" id="12" type="int64"/>
     <field name="nextRequestNumber" id="13" type="int64"/>
     <field name="requestLimit" id="14" type="int64"/>
+    <!-- From the leader: the messages of the session's holder in this view, wrapping. -->
+    <field name="holderMessageCount" id="30" type="int32"/>
+    <field name="testCluster" id="31" type="int8"/>
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
     <field name="committedSequence" id="40" type="int64"/>
     <field name="committedRequestNumber" id="41" type="int64"/>

@@ -37,11 +37,14 @@ public final class Gateway implements Agent, AutoCloseable {
   private final SharedSocket socket;
   private final ClusterAccess access;
   private final Clock clock;
-  private final long startNs;
+
+  /** When connecting began, or last waited for an earlier holder of the gateway ID to time out. */
+  private long startNs;
 
   /** Why every request is refused from now on. */
   private @Nullable Reason closeReason;
 
+  private SessionRefusedException.@Nullable Kind refusal;
   private boolean polling;
   private long pollNs;
 
@@ -81,8 +84,12 @@ public final class Gateway implements Agent, AutoCloseable {
    *
    * @throws ConnectException if no sequencer has responded within 5 s. The gateway keeps trying
    *     until it is closed.
+   * @throws SessionRefusedException if the settings forbid the session. The gateway is then closed.
    */
   public boolean finishConnect() throws ConnectException {
+    if (refusal != null) {
+      throw new SessionRefusedException(refusal, access.principal());
+    }
     long elapsedNs = clock.getMonotonicNs() - startNs;
     if (Arrays.stream(partitions).anyMatch(PartitionClient::hasResponded)) {
       return isAvailable() || closeReason != null || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
@@ -228,6 +235,13 @@ public final class Gateway implements Agent, AutoCloseable {
 
   private void updateState(int partition) {
     availablePartitions.set(partition, partitions[partition].isAvailable());
+    OpenGuard guard = partitions[partition].getOpenGuard();
+    startNs = Math.max(startNs, guard.getLastObservationNs(startNs));
+    if (closeReason == null && guard.getRefusal() != null) {
+      refusal = guard.getRefusal();
+      closeReason =
+          refusal == SessionRefusedException.Kind.GATEWAY_IN_USE ? Reason.FENCED : Reason.CLOSED;
+    }
     if (closeReason == null && partitions[partition].isFenced()) {
       closeReason = Reason.FENCED;
     } else if (closeReason == null && partitions[partition].hasLostDecisions()) {

@@ -16,25 +16,35 @@ record GatewayContext(
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int RETRY_INTERVALS_PER_IDLE_PROBE = 4;
+  private static final int IDLE_PROBES_PER_HOLDER_TIMEOUT = 5;
   private static final long IDLE_PROBE_INTERVAL_PER_PARTITION_NS =
       TimeUnit.MILLISECONDS.toNanos(20);
 
-  /**
-   * The idle probe interval grows with the partition count, which bounds a gateway's probe rate,
-   * and with the gateway count, which limits a sequencer's. Its random part keeps the partitions
-   * from probing at the same time.
-   */
+  /** The random part of the probe interval keeps the partitions from probing at the same time. */
   SequencerGroup createSequencerGroup() {
-    int gatewayCount = access.config().gatewayCount();
-    long intervalNs =
-        Math.clamp(
-            access.config().getPartitionCount() * IDLE_PROBE_INTERVAL_PER_PARTITION_NS,
-            Math.max(
-                MIN_IDLE_PROBE_INTERVAL_NS,
-                RETRY_INTERVALS_PER_IDLE_PROBE * RetryBudget.computeIntervalNs(gatewayCount)),
-            MAX_IDLE_PROBE_INTERVAL_NS);
+    long intervalNs = getIdleProbeIntervalNs();
     return new SequencerGroup(
-        gatewayCount, intervalNs + environment.getRandom().nextLong(intervalNs / 8));
+        access.config().gatewayCount(),
+        intervalNs + environment.getRandom().nextLong(intervalNs / 8));
+  }
+
+  /** Returns the silence after which the process that holds a gateway ID counts as exited. */
+  long getHolderTimeoutNs() {
+    return IDLE_PROBES_PER_HOLDER_TIMEOUT * getIdleProbeIntervalNs();
+  }
+
+  /**
+   * Grows with the partition count, which bounds a gateway's probe rate, and with the gateway
+   * count, which limits a sequencer's.
+   */
+  private long getIdleProbeIntervalNs() {
+    return Math.clamp(
+        access.config().getPartitionCount() * IDLE_PROBE_INTERVAL_PER_PARTITION_NS,
+        Math.max(
+            MIN_IDLE_PROBE_INTERVAL_NS,
+            RETRY_INTERVALS_PER_IDLE_PROBE
+                * RetryBudget.computeIntervalNs(access.config().gatewayCount())),
+        MAX_IDLE_PROBE_INTERVAL_NS);
   }
 
   Session createSession() {

@@ -16,12 +16,17 @@ import java.time.Duration;
  *     refusals continue 5%.
  * @param maxCoalescingDelay the longest that a request waits to share a datagram with later ones.
  *     It waits only while earlier requests are unanswered.
+ * @param takeOver whether connecting fences a running process that holds the gateway ID. Otherwise
+ *     it fails with {@link SessionRefusedException}.
+ * @param testClusterOnly whether connecting fails in that way unless the log records a test cluster
  */
 public record GatewaySettings(
     Duration requestTimeout,
     int queueCapacity,
     Duration maxQueueDelay,
-    Duration maxCoalescingDelay) {
+    Duration maxCoalescingDelay,
+    boolean takeOver,
+    boolean testClusterOnly) {
   private static final Duration MAX_DURATION = Duration.ofDays(365);
 
   public static final GatewaySettings DEFAULT =
@@ -35,20 +40,79 @@ public record GatewaySettings(
     checkAtLeast("queueCapacity", queueCapacity, 1);
   }
 
+  /** Creates settings that take the gateway ID over, in any cluster. */
+  public GatewaySettings(
+      Duration requestTimeout,
+      int queueCapacity,
+      Duration maxQueueDelay,
+      Duration maxCoalescingDelay) {
+    this(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        /* takeOver= */ true,
+        /* testClusterOnly= */ false);
+  }
+
+  public GatewaySettings withTakeOver(boolean takeOver) {
+    return new GatewaySettings(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        takeOver,
+        testClusterOnly);
+  }
+
+  public GatewaySettings withTestClusterOnly(boolean testClusterOnly) {
+    return new GatewaySettings(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        takeOver,
+        testClusterOnly);
+  }
+
   public GatewaySettings withRequestTimeout(Duration requestTimeout) {
-    return new GatewaySettings(requestTimeout, queueCapacity, maxQueueDelay, maxCoalescingDelay);
+    return new GatewaySettings(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        takeOver,
+        testClusterOnly);
   }
 
   public GatewaySettings withQueueCapacity(int queueCapacity) {
-    return new GatewaySettings(requestTimeout, queueCapacity, maxQueueDelay, maxCoalescingDelay);
+    return new GatewaySettings(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        takeOver,
+        testClusterOnly);
   }
 
   public GatewaySettings withMaxQueueDelay(Duration maxQueueDelay) {
-    return new GatewaySettings(requestTimeout, queueCapacity, maxQueueDelay, maxCoalescingDelay);
+    return new GatewaySettings(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        takeOver,
+        testClusterOnly);
   }
 
   public GatewaySettings withMaxCoalescingDelay(Duration maxCoalescingDelay) {
-    return new GatewaySettings(requestTimeout, queueCapacity, maxQueueDelay, maxCoalescingDelay);
+    return new GatewaySettings(
+        requestTimeout,
+        queueCapacity,
+        maxQueueDelay,
+        maxCoalescingDelay,
+        takeOver,
+        testClusterOnly);
   }
 
   private static void checkDuration(String name, Duration value) {

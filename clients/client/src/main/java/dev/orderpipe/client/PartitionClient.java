@@ -34,6 +34,7 @@ final class PartitionClient implements MessageHandler {
   private final RequestWindow window;
   private final ReplyReceiver replies;
   private final RepairSelector repairs;
+  private final OpenGuard openGuard;
   private Session session;
   private RequestSender sender;
   private volatile @Nullable TradingCalendar calendar;
@@ -51,6 +52,7 @@ final class PartitionClient implements MessageHandler {
     window = new RequestWindow(context.pool(), reporter);
     replies = new ReplyReceiver(window, progress, control);
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
+    openGuard = new OpenGuard(context);
     this.partition = partition;
     session = context.createSession();
     sender = new RequestSender(context, backlog, window, progress);
@@ -151,6 +153,10 @@ final class PartitionClient implements MessageHandler {
     return replies.hasLostDecisions();
   }
 
+  OpenGuard getOpenGuard() {
+    return openGuard;
+  }
+
   boolean hasResponded() {
     return sequencers.hasResponded();
   }
@@ -190,13 +196,16 @@ final class PartitionClient implements MessageHandler {
   }
 
   private void onStatus(int memberSlot) {
-    boolean isFirstStatus = !sequencers.hasResponded();
+    boolean couldOpen = canOpenSession();
     boolean wasOpen = session.isOpen();
     sequencers.applyStatus(memberSlot, status);
     updateTradingDay();
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
-    if (isFirstStatus) {
+    if (session.isOpening()) {
+      openGuard.applyStatus(status, nowNs);
+    }
+    if (!couldOpen && canOpenSession()) {
       control.sendOpen(session);
       transport.flush();
     }
@@ -224,9 +233,15 @@ final class PartitionClient implements MessageHandler {
     }
     if (isOverdue && !window.isEmpty()) {
       repairWindow();
-    } else if (isOverdue && !session.isOpen() && sequencers.hasResponded()) {
+    } else if (isOverdue && canOpenSession()) {
       control.sendOpen(session);
     }
+  }
+
+  private boolean canOpenSession() {
+    return session.isOpening()
+        && sequencers.hasResponded()
+        && openGuard.permitsOpen(session.getNumber());
   }
 
   private void repairWindow() {

@@ -54,6 +54,10 @@ final class Session {
     return isOpen() && sessionId == id && sessionNumber == number;
   }
 
+  boolean isOpening() {
+    return state == State.OPENING;
+  }
+
   boolean isOpen() {
     return state == State.OPEN;
   }

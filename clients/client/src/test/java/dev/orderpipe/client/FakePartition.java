@@ -65,6 +65,7 @@ final class FakePartition {
 
   boolean available = true;
   boolean lowDisk;
+  boolean testCluster;
   int tradingDay = 1;
   int requestMessageCount;
   int probeCount;
@@ -76,6 +77,7 @@ final class FakePartition {
   private int sessionId;
   private long sessionNumber;
   private long sessionNonce;
+  private int holderMessageCount;
   private long sessionStartIndex;
   private InetSocketAddress sessionAddress;
 
@@ -163,6 +165,7 @@ final class FakePartition {
         SessionProbeDecoder probe =
             new SessionProbeDecoder().wrap(body, 0, body.capacity(), VERSION);
         probeCount++;
+        holderMessageCount += probe.nonce() == sessionNonce ? 1 : 0;
         boolean isKnown = probe.sessionId() != 0 || probe.nonce() == sessionNonce;
         claimStatus(node, client)
             .fromLeader(Flags.encode(node.slot() == view % NodeId.GROUP_SIZE || probe.relay() != 0))
@@ -256,6 +259,8 @@ final class FakePartition {
         .sessionId(toSessionId(client))
         .sessionNumber(sessionNumber)
         .nonce(sessionNonce)
+        .holderMessageCount(holderMessageCount)
+        .testCluster(Flags.encode(testCluster))
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
         .committedRequestNumber(getNextRequestNumber())
         .nextRequestNumber(getNextRequestNumber())

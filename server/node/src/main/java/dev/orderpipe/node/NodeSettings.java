@@ -54,7 +54,11 @@ public record NodeSettings(
             : TransferSettings.BETWEEN_MACHINES;
     PartitionSettings partitionSettings =
         new PartitionSettings(
-            partition, cluster.getPartitionCount(), cluster.accountCount(), limits.maxOpenOrders());
+            partition,
+            cluster.getPartitionCount(),
+            cluster.accountCount(),
+            limits.maxOpenOrders(),
+            cluster.testCluster());
     SequencerSettings sequencer =
         SequencerSettings.createDefault(
             partitionSettings,

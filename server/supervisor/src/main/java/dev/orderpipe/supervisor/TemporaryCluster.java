@@ -41,15 +41,16 @@ public final class TemporaryCluster implements AutoCloseable {
     this.mainClass = mainClass;
   }
 
-  /** Returns the default configuration on free loopback ports. */
+  /** Returns the default configuration of a test cluster on free loopback ports. */
   public static ClusterConfig createConfig(int partitionCount) {
     List<String> hosts = List.of(InetAddress.getLoopbackAddress().getHostAddress());
     int basePort = PortReservations.reservePorts(partitionCount * NodeId.COUNT);
     return ClusterConfig.createDefault(
-        new SecureRandom().nextLong(),
-        ClusterConfig.DEFAULT_ACCOUNT_COUNT,
-        ClusterConfig.DEFAULT_GATEWAY_COUNT,
-        Placement.placeNodes(hosts, basePort, partitionCount));
+            new SecureRandom().nextLong(),
+            ClusterConfig.DEFAULT_ACCOUNT_COUNT,
+            ClusterConfig.DEFAULT_GATEWAY_COUNT,
+            Placement.placeNodes(hosts, basePort, partitionCount))
+        .withTestCluster(true);
   }
 
   /** Starts all nodes, and waits until they are active. */

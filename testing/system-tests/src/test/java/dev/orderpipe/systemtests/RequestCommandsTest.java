@@ -3,6 +3,9 @@ package dev.orderpipe.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.supervisor.support.Signals;
 import java.io.IOException;
@@ -107,6 +110,58 @@ class RequestCommandsTest {
     Signals.sendSignal("CONT", older.getHandle().pid());
     older.awaitResult().assertExitCode(1);
     assertThat(readResults(getSlowResultFile(4)).getLast().reason()).isIn("fenced", "session_lost");
+  }
+
+  @Test
+  void replayFencesARunningGatewayOnlyWithTakeOver() throws Exception {
+    String requests = writeRequests(8, 2, 0).toString();
+    Path results = Files.writeString(directory.resolve("kept.csv"), "earlier results");
+    try (GatewayClient live = GatewayClient.connect(fixture.openCluster().directory().path(), 1)) {
+      CommandProcess.Result refusal = fixture.runCommand("replay", requests, "--output=" + results);
+
+      assertThat(refusal.assertExitCode(2).errorOutput())
+          .contains("gateway 1 is in use", "--take-over");
+      assertThat(results).hasContent("earlier results");
+      assertThat(live.submit(new Request().setAccountQuery(8)).join().getReason())
+          .isEqualTo(Reason.OK);
+
+      fixture
+          .runCommand("replay", requests, "--output=" + results, "--take-over")
+          .assertExitCode(0);
+
+      assertThat(live.submit(new Request().setAccountQuery(8)).join().getReason())
+          .isIn(Reason.FENCED, Reason.SESSION_LOST);
+    }
+  }
+
+  @Test
+  void benchSendsNothingUnlessTheLogRecordsATestCluster() throws Exception {
+    Path config = fixture.openCluster().directory().getConfigFile();
+    Files.writeString(config, "test = true\n" + Files.readString(config));
+
+    CommandProcess.Result result =
+        fixture.runCommand("bench", "--rate=10", "--seconds=1", "--take-over");
+
+    assertThat(result.assertExitCode(2).errorOutput()).contains("init --test");
+    assertAccount(60_000, "0.0000", "0.0000");
+  }
+
+  @Test
+  void replayRefusesNoRowAsOverloadedWhileOthersTimeOut() throws Exception {
+    Path results = directory.resolve("timeouts.csv");
+
+    fixture
+        .runCommand(
+            "replay",
+            writeRequests(9, 500, 50).toString(),
+            "--output=" + results,
+            "--timeout=0.0002")
+        .assertExitCode(1);
+
+    assertThat(readResults(results))
+        .map(ResultRow::reason)
+        .contains("timeout")
+        .doesNotContain("overloaded");
   }
 
   /** Returns once some requests of a replay that lasts 10 s have been applied. */

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param datagramBytes the largest UDP payload that nodes and clients send
  * @param compression whether nodes compress the bursts that they send to a group
  * @param endOfDay null if only an operator closes trading days
+ * @param testCluster whether generated load is permitted. Only the value that the log recorded at
+ *     the first start counts.
  */
 public record ClusterConfig(
     long clusterId,
@@ -31,7 +33,8 @@ public record ClusterConfig(
     ResourceLimits limits,
     @Nullable EndOfDaySchedule endOfDay,
     List<PartitionConfig> partitions,
-    RefillConfig refill) {
+    RefillConfig refill,
+    boolean testCluster) {
   public static final long DEFAULT_ACCOUNT_COUNT = 60_000;
   public static final int DEFAULT_GATEWAY_COUNT = 20;
   static final int MAX_PARTITION_COUNT = 1024;
@@ -63,7 +66,12 @@ public record ClusterConfig(
         ResourceLimits.DEFAULT,
         null,
         partitions,
-        RefillConfig.createDefault(partitions));
+        RefillConfig.createDefault(partitions),
+        /* testCluster= */ false);
+  }
+
+  public ClusterConfig withTestCluster(boolean testCluster) {
+    return createCopy(copy -> copy.testCluster = testCluster);
   }
 
   public ClusterConfig withCounts(long accountCount, int gatewayCount) {
@@ -174,10 +182,12 @@ public record ClusterConfig(
         copy.limits,
         endOfDay,
         copy.partitions,
-        copy.refill);
+        copy.refill,
+        copy.testCluster);
   }
 
   private final class MutableFields {
+    boolean testCluster = testCluster();
     long accountCount = accountCount();
     int gatewayCount = gatewayCount();
     int datagramBytes = datagramBytes();

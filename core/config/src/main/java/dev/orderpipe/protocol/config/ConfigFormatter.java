@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Produces the text of {@code cluster.toml}, with comments for the operator who edits it. */
 final class ConfigFormatter {
+  private static final String TEST_CLUSTER_LINES =
+      "\n# Permits bench. The log records it at the first start, for good.\ntest = true\n";
+
   private ConfigFormatter() {}
 
   static String formatConfig(ClusterConfig config) {
     return formatRoot(config)
+        + (config.testCluster() ? TEST_CLUSTER_LINES : "")
         + formatRefill(config.refill())
         + formatLimits(config.limits())
         + formatSchedule(config.endOfDay())

@@ -40,6 +40,7 @@ final class ConfigParser {
   private static ClusterConfig parseRoot(TableReader root) throws ConfigException {
     root.checkKeys(
         "cluster_id",
+        "test",
         "accounts",
         "gateways",
         "datagram_bytes",
@@ -69,7 +70,8 @@ final class ConfigParser {
         root.hasKey("limits") ? parseLimits(root.getTable("limits")) : ResourceLimits.DEFAULT,
         root.hasKey("end_of_day") ? parseSchedule(root.getTable("end_of_day")) : null,
         partitions,
-        parseRefill(root, RefillConfig.createDefault(partitions), hosts));
+        parseRefill(root, RefillConfig.createDefault(partitions), hosts),
+        root.getBoolean("test", false));
   }
 
   private static RefillConfig parseRefill(

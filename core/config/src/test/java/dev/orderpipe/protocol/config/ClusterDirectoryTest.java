@@ -53,7 +53,8 @@ class ClusterDirectoryTest {
                 Duration.ofSeconds(17),
                 9500,
                 5,
-                FailureDomains.of(hosts)));
+                FailureDomains.of(hosts)),
+            /* testCluster= */ true);
     directory.writeConfig(config);
     assertThat(directory.readConfig()).isEqualTo(config);
   }

@@ -14,6 +14,7 @@ final class ClientSession {
   private final RequestQueue queue;
   private final ClientRoute route = new ClientRoute();
   private long lastMessageNs;
+  private int messageCount;
   private long announcedLimit;
   private long reportedGapNumber;
   private long nextGapReportNs;
@@ -28,6 +29,11 @@ final class ClientSession {
 
   void recordMessage(long nowNs) {
     lastMessageNs = nowNs;
+    messageCount++;
+  }
+
+  int getMessageCount() {
+    return messageCount;
   }
 
   boolean isExpired(long nowNs) {

@@ -58,8 +58,9 @@ final class StatusSender {
     if (leaderSession != null && leaderSession.getNumber() == session.number()) {
       RequestQueue queue = leaderSession.getQueue();
       status.nextRequestNumber(queue.getNextRequestNumber()).requestLimit(queue.getRequestLimit());
+      status.holderMessageCount(leaderSession.getMessageCount());
     } else {
-      status.nextRequestNumber(0).requestLimit(0);
+      status.nextRequestNumber(0).requestLimit(0).holderMessageCount(0);
     }
     relay.sendToClient(route, MessageType.SESSION_STATUS, message, 0, message.capacity());
   }
@@ -71,6 +72,7 @@ final class StatusSender {
         .fromLeader(Flags.encode(log.isLeader()))
         .available(Flags.encode(available))
         .lowDisk(Flags.encode(lowDisk))
+        .testCluster(Flags.encode(committed.isTestCluster()))
         .tradingDay(committed.getTradingDay().number())
         .dayStartMicros(committed.getTradingDay().startMicros())
         .previousDayStartMicros(committed.getTradingDay().previousStartMicros());

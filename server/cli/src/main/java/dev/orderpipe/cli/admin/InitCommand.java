@@ -48,6 +48,12 @@ public final class InitCommand implements Callable<Integer> {
       description = "The largest UDP payload. By default 65000 on loopback, otherwise 1472.")
   private @Nullable Integer datagramBytes;
 
+  @Option(
+      names = "--test",
+      description =
+          "Permit 'bench', which deposits into every account. This cannot be changed later.")
+  private boolean testCluster;
+
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.create(directory.getDirectory(), createConfig());
@@ -68,7 +74,9 @@ public final class InitCommand implements Callable<Integer> {
   private ClusterConfig createConfig() throws IOException {
     try {
       ClusterConfig config =
-          placement.createConfig(new SecureRandom().nextLong(), accountCount, gatewayCount);
+          placement
+              .createConfig(new SecureRandom().nextLong(), accountCount, gatewayCount)
+              .withTestCluster(testCluster);
       return datagramBytes == null ? config : config.withDatagramBytes(datagramBytes);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);

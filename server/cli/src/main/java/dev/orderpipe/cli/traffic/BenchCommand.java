@@ -1,6 +1,7 @@
 package dev.orderpipe.cli.traffic;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.check.PromiseViolationException;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = {
       "Send generated load, measure its latency and check every answer.",
-      "It deposits into the accounts and takes over the gateway IDs, so use a test cluster."
+      "It deposits into the accounts, so it needs a cluster created with 'init --test'."
     },
     showDefaultValues = true,
     sortOptions = false)
@@ -37,6 +38,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
   @Mixin private LoadOptions options;
+  @Mixin private TakeOverOption takeOver;
 
   @Option(names = "--gateways", paramLabel = "FIRST-LAST", description = "Use only these gateways.")
   private @Nullable String gateways;
@@ -71,6 +73,7 @@ public final class BenchCommand implements Callable<Integer> {
     ProgressPrinter progress = new ProgressPrinter(output);
     try {
       LoadRun run = new LoadRun(directory.getDirectory(), plan, scope, progress);
+      run.setTakeOver(takeOver.isSet());
       LoadResult result =
           shareOptions == null
               ? run.execute()
@@ -79,6 +82,8 @@ public final class BenchCommand implements Callable<Integer> {
       output.println(settings + " " + progress.formatUsage() + " " + result.formatKeyValues());
       options.writeSeriesIfRequested(result.latency());
       return 0;
+    } catch (SessionRefusedException e) {
+      throw TakeOverOption.explainRefusal(e);
     } catch (PromiseViolationException e) {
       output.println("verdict:  FAIL: " + e.getMessage());
       output.println(settings + " verdict=fail");

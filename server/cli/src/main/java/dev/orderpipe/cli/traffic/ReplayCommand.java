@@ -1,6 +1,7 @@
 package dev.orderpipe.cli.traffic;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.history.AnswerCounts;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -34,12 +36,13 @@ import picocli.CommandLine.Spec;
       "%nColumns: time_us,gateway,type,account,id,symbol,side,quantity,price,amount,",
       "  order_id and, optionally, trading_day.",
       "Exit code: 0 if every row was decided, 1 if any was refused or unknown,",
-      "  2 for bad input, in which case nothing is sent."
+      "  2 for bad input or a gateway ID in use, in which case nothing is sent."
     })
 public final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
   @Mixin private TimeoutOption timeoutOption;
+  @Mixin private TakeOverOption takeOver;
 
   @Parameters(index = "1", paramLabel = "FILE", description = "The request file.")
   private Path requestFile;
@@ -58,19 +61,29 @@ public final class ReplayCommand implements Callable<Integer> {
               + " queueing them.")
   private boolean refuseOverload;
 
+  @Option(
+      names = "--ignore-columns",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Additional columns whose values do not change the meaning of a request.")
+  private List<String> ignoredColumns = List.of();
+
   @Override
   public Integer call() throws IOException {
-    ReplaySettings settings = new ReplaySettings(timeoutOption.getTimeout(), refuseOverload);
+    ReplaySettings settings =
+        new ReplaySettings(timeoutOption.getTimeout(), refuseOverload, takeOver.isSet());
     ReplayProgress progress = new ReplayProgress(spec.commandLine().getErr());
     try (RequestFile requests = readRequests(progress);
+        Replay replay = Replay.connect(directory.getDirectory(), requests, settings, progress);
         OutputStream results = new FileOutputStream(resultFile.toFile())) {
-      AnswerCounts counts =
-          new Replay(requests, settings, progress).execute(directory.getDirectory(), results);
+      AnswerCounts counts = replay.execute(results);
       printSummary(counts);
       return counts.getDecidedCount() == requests.getRowCount() ? 0 : CommandException.FAILURE;
     } catch (MalformedFileException e) {
       throw CommandException.forBadInput(
           requestFile + ", " + e.getMessage() + ". Nothing was sent.");
+    } catch (SessionRefusedException e) {
+      throw TakeOverOption.explainRefusal(e);
     } catch (FileNotFoundException e) {
       throw CommandException.forBadInput("cannot open " + e.getMessage());
     }
@@ -83,7 +96,7 @@ public final class ReplayCommand implements Callable<Integer> {
         throw CommandException.forBadInput(
             "--output " + resultFile + " would overwrite the request file");
       }
-      return RequestFile.read(input, gatewayCount, progress::onRowValidated);
+      return RequestFile.read(input, gatewayCount, ignoredColumns, progress::onRowValidated);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -18,8 +19,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One checked run of generated load against a real cluster, which may already have state. Senders
- * run on their own threads, so checking and reporting add nothing to the measured latency.
+ * One checked run of generated load against a real test cluster, which may already have state.
+ * Senders run on their own threads, so checking and reporting add nothing to the measured latency.
  */
 public final class LoadRun {
   /** How long after a request's timeout the run still tries to learn its decision. */
@@ -36,6 +37,7 @@ public final class LoadRun {
   private final List<GatewayLoop> loops = new ArrayList<>();
   private final List<LoadSender> senders = new CopyOnWriteArrayList<>();
   private @Nullable Instant commonStartTime;
+  private boolean takeOver;
 
   /** Creates a run that uses all gateways and accounts. */
   public LoadRun(ClusterDirectory directory, LoadPlan plan, LoadListener listener)
@@ -54,6 +56,11 @@ public final class LoadRun {
     stallLimit = plan.timeout().plus(RESOLUTION_TIMEOUT);
   }
 
+  /** Sets whether the run fences running processes that hold its gateway IDs. */
+  public void setTakeOver(boolean takeOver) {
+    this.takeOver = takeOver;
+  }
+
   /**
    * Sets up the accounts, sends the load, checks every answer and audits the final state.
    *
@@ -63,15 +70,8 @@ public final class LoadRun {
   public LoadResult execute() throws IOException {
     CheckedLoad load = new CheckedLoad(state, directory.readConfig(), latencies);
     try {
-      for (int index = 0; index < scope.threadCount(); index++) {
-        loops.add(
-            new GatewayLoop(directory, scope.getGatewayIds(index), plan.timeout(), plan.tick()));
-        loops.getLast().awaitConnection();
-        if (index == 0) {
-          // The other sessions open afterwards, because nothing would poll them meanwhile.
-          runSteps(load.createSetup(loops.getFirst().getGateways()));
-        }
-      }
+      connectGateways();
+      runSteps(load.createSetup(loops.getFirst().getGateways()));
       sendAndCheck(load);
       runSteps(load.createAudit(loops.getFirst().getGateways()));
       return load.finishRun();
@@ -104,6 +104,18 @@ public final class LoadRun {
   /** Includes the warm-up. Thread-safe. */
   public long getRefusedCount() {
     return senders.stream().mapToLong(LoadSender::getRefusedCount).sum();
+  }
+
+  private void connectGateways() throws IOException {
+    GatewaySettings settings =
+        GatewaySettings.DEFAULT
+            .withRequestTimeout(plan.timeout())
+            .withTakeOver(takeOver)
+            .withTestClusterOnly(true);
+    for (int index = 0; index < scope.threadCount(); index++) {
+      loops.add(new GatewayLoop(directory, scope.getGatewayIds(index), settings, plan.tick()));
+      loops.getLast().awaitConnection();
+    }
   }
 
   private void sendAndCheck(CheckedLoad load) throws IOException {

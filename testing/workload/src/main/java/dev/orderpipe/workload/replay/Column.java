@@ -19,12 +19,13 @@ enum Column {
   ORDER_ID,
   TRADING_DAY;
 
-  /** Ignores letter case and word separators, so that "Order ID" names {@link #ORDER_ID}. */
   static Optional<Column> findByHeader(String header) {
-    String name = removeSeparators(header);
-    return Arrays.stream(values())
-        .filter(column -> removeSeparators(column.name()).equalsIgnoreCase(name))
-        .findFirst();
+    return Arrays.stream(values()).filter(column -> isSameName(column.name(), header)).findFirst();
+  }
+
+  /** Ignores letter case and word separators, so that "Order ID" names {@link #ORDER_ID}. */
+  static boolean isSameName(String first, String second) {
+    return removeSeparators(first).equalsIgnoreCase(removeSeparators(second));
   }
 
   private static String removeSeparators(String name) {

@@ -11,17 +11,25 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A cursor over the non-empty rows of a request file, as a spreadsheet may have saved it. */
 final class CsvTable {
   private static final List<Column> REQUIRED_COLUMNS =
       List.of(Column.TIME_US, Column.GATEWAY, Column.TYPE, Column.ACCOUNT, Column.ID);
+  private static final List<String> INFORMATIONAL_COLUMNS =
+      List.of("note", "notes", "comment", "comments", "description");
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern EMPTY_ROW = Pattern.compile("(sep=)?[\\s,;\"]*");
 
   private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
+
+  /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
+  private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
+
   private final CsvReader rows;
   private final char delimiter;
   private final int columnCount;
@@ -29,7 +37,7 @@ final class CsvTable {
   private long lineNumber;
 
   /** Reads the header, which is the first non-empty row and determines the delimiter. */
-  CsvTable(InputStream input) throws IOException {
+  CsvTable(InputStream input, List<String> ignoredColumns) throws IOException {
     BufferedReader reader = decodeText(input);
     String header = readHeaderLine(reader);
 
@@ -46,7 +54,7 @@ final class CsvTable {
         new CsvReader(
             new BufferedReader(new StringReader(header)), lineNumber, delimiter, isPadded);
     names.readRow();
-    columnCount = mapColumns(names.getCells());
+    columnCount = mapColumns(names.getCells(), ignoredColumns);
     rows = new CsvReader(reader, lineNumber + 1, delimiter, isPadded);
     cells = rows.getCells();
   }
@@ -63,6 +71,7 @@ final class CsvTable {
       throw new MalformedFileException(
           lineNumber, "the row has " + cells.size() + " fields, but the header has " + columnCount);
     }
+    checkUnknownColumnsAreEmpty();
     return true;
   }
 
@@ -117,9 +126,16 @@ final class CsvTable {
   }
 
   /** Finds the known columns, and returns the number of all columns. */
-  private int mapColumns(List<String> names) throws MalformedFileException {
+  private int mapColumns(List<String> names, List<String> ignoredColumns)
+      throws MalformedFileException {
     for (int index = 0; index < names.size(); index++) {
-      Optional<Column> column = Column.findByHeader(names.get(index));
+      String name = names.get(index).strip();
+      Optional<Column> column = Column.findByHeader(name);
+      if (column.isEmpty()
+          && Stream.concat(INFORMATIONAL_COLUMNS.stream(), ignoredColumns.stream())
+              .noneMatch(ignored -> Column.isSameName(ignored, name))) {
+        unknownNamesByIndex.put(index, name);
+      }
       if (column.isPresent() && indexesByColumn.put(column.get(), index) != null) {
         throw createError(column.get(), "the header has this column twice");
       }
@@ -131,6 +147,19 @@ final class CsvTable {
       }
     }
     return names.size();
+  }
+
+  private void checkUnknownColumnsAreEmpty() throws MalformedFileException {
+    for (Map.Entry<Integer, String> unknown : unknownNamesByIndex.entrySet()) {
+      int index = unknown.getKey();
+      if (index < cells.size() && !cells.get(index).isBlank()) {
+        throw new MalformedFileException(
+            lineNumber,
+            ("column %d has the unknown name '%s' and the value '%s'. If that does not change the"
+                 + " request, remove the column or name it in --ignore-columns")
+                .formatted(index + 1, unknown.getValue(), cells.get(index)));
+      }
+    }
   }
 
   private boolean isBlankFrom(int firstIndex) {

@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.client.Request;
+import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -13,9 +14,10 @@ import dev.orderpipe.workload.send.GatewayLoop;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a {@link RequestFile} on one thread, and writes its results on the caller's. */
-public final class Replay {
+public final class Replay implements AutoCloseable {
   /** Follows a replay, on the thread that executes it. */
   public interface Listener {
     /** The replay goes on, and its rows are refused until the cluster responds. */
@@ -41,50 +43,77 @@ public final class Replay {
   private final History history;
   private final AnswerCounts counts = new AnswerCounts();
 
-  public Replay(RequestFile requests, ReplaySettings settings, Listener listener) {
+  /** Null if the file has no rows. */
+  private @Nullable GatewayLoop loop;
+
+  private boolean connected;
+
+  private Replay(RequestFile requests, ReplaySettings settings, Listener listener) {
     this.requests = requests;
     this.settings = settings;
     this.listener = listener;
     history = new History(requests.getRowCount(), MAX_WINDOW);
   }
 
+  /**
+   * Opens the sessions of the file's gateways.
+   *
+   * @throws SessionRefusedException if one of them is in use
+   */
+  public static Replay connect(
+      ClusterDirectory directory, RequestFile requests, ReplaySettings settings, Listener listener)
+      throws IOException {
+    Replay replay = new Replay(requests, settings, listener);
+    if (requests.getRowCount() > 0) {
+      replay.connectGateways(directory);
+    }
+    return replay;
+  }
+
   /** Returns when every row has its result. */
-  public AnswerCounts execute(ClusterDirectory directory, OutputStream output) throws IOException {
+  public AnswerCounts execute(OutputStream output) throws IOException {
     try (ResultWriter writer = new ResultWriter(output, requests.isSortedByTime())) {
-      if (requests.getRowCount() > 0) {
-        int partitionCount = directory.readConfig().getPartitionCount();
-        try (GatewayLoop loop =
-            new GatewayLoop(
-                directory,
-                requests.getGatewayIds(),
-                settings.toGatewaySettings(),
-                GatewayGroup.DEFAULT_TICK)) {
-          startSending(loop);
-          writeResults(loop, writer, partitionCount);
-        }
+      if (loop != null) {
+        startSending(loop);
+        writeResults(loop, writer, loop.getGateways().getPartitionCount());
       }
     }
     return counts;
   }
 
-  private void startSending(GatewayLoop loop) throws IOException {
-    SpoolReader rows = requests.openReader();
+  @Override
+  public void close() {
+    if (loop != null) {
+      loop.close();
+    }
+  }
+
+  private void connectGateways(ClusterDirectory directory) throws IOException {
+    loop =
+        new GatewayLoop(
+            directory,
+            requests.getGatewayIds(),
+            settings.toGatewaySettings(),
+            GatewayGroup.DEFAULT_TICK);
     try {
       loop.awaitConnection();
-      if (requests.getRowCount() >= MIN_WARM_UP_ROWS) {
-        warmUpFileHandling();
-        WarmUp.sendRequests(loop, WARM_UP_SECONDS);
-      }
+      connected = true;
+    } catch (SessionRefusedException e) {
+      close();
+      throw e;
     } catch (ConnectException e) {
       listener.onConnectFailure(e);
     }
+  }
+
+  private void startSending(GatewayLoop loop) throws IOException {
+    SpoolReader rows = requests.openReader();
+    if (connected && requests.getRowCount() >= MIN_WARM_UP_ROWS) {
+      warmUpFileHandling();
+      WarmUp.sendRequests(loop, WARM_UP_SECONDS);
+    }
     loop.startInBackground(
-        new ReplaySender(
-            rows,
-            history,
-            settings.getMaxPendingRows(),
-            loop.getGateways(),
-            loop.selectStartTimeNs()));
+        new ReplaySender(rows, history, settings, loop.getGateways(), loop.selectStartTimeNs()));
   }
 
   /** Decodes rows and formats results without sending anything, so that this code is compiled. */

@@ -19,7 +19,7 @@ final class ReplaySender implements RequestSource {
   private final Answer answer = new Answer();
   private final SpoolReader rows;
   private final History history;
-  private final int maxPendingRows;
+  private final ReplaySettings settings;
   private final GatewayGroup gateways;
   private final long startNs;
   private long nextDeadlineNs;
@@ -27,10 +27,14 @@ final class ReplaySender implements RequestSource {
   private long answeredCount;
 
   ReplaySender(
-      SpoolReader rows, History history, int maxPendingRows, GatewayGroup gateways, long startNs) {
+      SpoolReader rows,
+      History history,
+      ReplaySettings settings,
+      GatewayGroup gateways,
+      long startNs) {
     this.rows = rows;
     this.history = history;
-    this.maxPendingRows = maxPendingRows;
+    this.settings = settings;
     this.gateways = gateways;
     this.startNs = startNs;
     readNextRow();
@@ -39,11 +43,16 @@ final class ReplaySender implements RequestSource {
   @Override
   public boolean submitDueRequests(long nowNs) {
     long limit = nextNumber + MAX_REQUESTS_PER_CALL;
-    for (long end = history.reserveNumbers(Math.min(limit, answeredCount + maxPendingRows));
+    for (long end =
+            history.reserveNumbers(Math.min(limit, answeredCount + settings.getMaxPendingRows()));
         nextNumber < end && nextDeadlineNs <= nowNs;
         nextNumber++) {
       Gateway gateway = Objects.requireNonNull(gateways.findGateway(row.gatewayId));
       Reason refusal = gateway.submit(row.toRequest(request), nextNumber);
+      if (refusal == Reason.OVERLOADED && !settings.refusesOverload()) {
+        // The row waits until the gateway's queue drains, or its partition becomes unavailable.
+        return false;
+      }
       if (refusal != null) {
         answer.setRefusal(refusal);
         recordAnswer(nextNumber, gateways.getTradingDay(gateway, row.account), nowNs);

@@ -4,14 +4,16 @@ import dev.orderpipe.client.GatewaySettings;
 import java.time.Duration;
 
 /**
- * How long the rows of a replay may wait.
+ * The options of a replay.
  *
  * @param timeout applies to each row from its submission to its gateway
  * @param refusesOverload whether rows beyond the cluster's capacity are refused instead of delayed
+ * @param takeOver whether running processes that hold the file's gateway IDs are fenced
  */
-public record ReplaySettings(Duration timeout, boolean refusesOverload) {
+public record ReplaySettings(Duration timeout, boolean refusesOverload, boolean takeOver) {
   GatewaySettings toGatewaySettings() {
-    GatewaySettings settings = GatewaySettings.DEFAULT.withRequestTimeout(timeout);
+    GatewaySettings settings =
+        GatewaySettings.DEFAULT.withRequestTimeout(timeout).withTakeOver(takeOver);
     return refusesOverload ? settings : settings.withMaxQueueDelay(timeout);
   }
 

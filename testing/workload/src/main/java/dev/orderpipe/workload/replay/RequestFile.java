@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -23,12 +24,14 @@ public final class RequestFile implements Closeable {
   /**
    * Reads {@code input} to its end.
    *
+   * @param ignoredColumns the names of additional columns that may have values
    * @param progress periodically receives the number of rows read so far
    * @throws MalformedFileException at the first row that breaks a rule
    */
-  public static RequestFile read(InputStream input, int gatewayCount, LongConsumer progress)
+  public static RequestFile read(
+      InputStream input, int gatewayCount, List<String> ignoredColumns, LongConsumer progress)
       throws IOException {
-    RowParser parser = new RowParser(new CsvTable(input), gatewayCount);
+    RowParser parser = new RowParser(new CsvTable(input, ignoredColumns), gatewayCount);
     RequestFile file = new RequestFile();
     try {
       file.spoolRows(parser, progress);

@@ -70,6 +70,10 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     return index < 0 ? null : gateways.get(index);
   }
 
+  public int getPartitionCount() {
+    return tradingDays.length;
+  }
+
   public List<Gateway> getAll() {
     return List.copyOf(gateways);
   }
@@ -103,7 +107,10 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   public void restartGateway(int gatewayId) throws IOException {
     int index = indexesById[gatewayId];
     gateways.get(index).close();
-    gateways.set(index, new Gateway(environment, accesses.get(index), settings, this::passResult));
+    gateways.set(
+        index,
+        new Gateway(
+            environment, accesses.get(index), settings.withTakeOver(true), this::passResult));
     environment.wakeUp();
   }
 

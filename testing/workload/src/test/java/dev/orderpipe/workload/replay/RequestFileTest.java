@@ -60,6 +60,11 @@ class RequestFileTest {
         Named.of("spaced headers", CLEAN.replace("order_id", " Order ID ")),
         Named.of("column order", CLEAN.replaceAll("(?m)^([^,\n]*),(.*)$", "$2,$1")),
         Named.of("extra column", CLEAN.replace("\n", ",note\n")),
+        Named.of("ignored column", CLEAN.replace("\n", ",Trading Desk\n")),
+        Named.of("empty unknown column", CLEAN.replace("order_id", "order_id,multiplier,")),
+        Named.of(
+            "exponents",
+            CLEAN.replace("5000.00", "5.00000E+03").replace("10,412.5", "1e1,4.125E2")),
         Named.of("empty rows", ",,,\n" + CLEAN.replace("\n", "\n\n,, ,\n")),
         Named.of("short rows", CLEAN.replaceAll(",+\n", "\n")),
         Named.of("trailing zeros", CLEAN.replace("10,412.5", "10.0,412.500000")),
@@ -112,6 +117,7 @@ class RequestFileTest {
           0,1,deposit,1,é,,,,,1,                        | id: must be 1 to 64 printable
           0,1,deposit,1,a,,,,,0,                        | amount: must be positive
           0,1,deposit,1,a,,,,,1.00001,                  | amount: 1.00001 has more than 4 decimals
+          0,1,deposit,1,a,,,,,1.23457E+11,              | amount: must be written with all its
           0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
           0,1,order,1,a,abc,buy,1,1,,                   | symbol: must be 1 to 8
           0,1,order,1,a,A,hold,1,1,,                    | side: must be buy or sell
@@ -133,6 +139,8 @@ class RequestFileTest {
       delimiter = '|',
       value = {
         "'' | the file is empty",
+        "'time_us,gateway,type,account,id,multiplier\n0,1,order,1,a,100' | name 'multiplier'",
+        "'time_us,gateway,type,account,id,\n0,1,order,1,a,100' | column 6 has the unknown name",
         "0,1,deposit,17,D-1,,,,,5000.00, | time_us: missing",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
@@ -150,7 +158,8 @@ class RequestFileTest {
 
   private static List<RequestRow> readRows(byte[] bytes) throws IOException {
     List<RequestRow> rows = new ArrayList<>();
-    try (RequestFile file = RequestFile.read(new ByteArrayInputStream(bytes), 20, _ -> {})) {
+    try (RequestFile file =
+        RequestFile.read(new ByteArrayInputStream(bytes), 20, List.of("trading_desk"), _ -> {})) {
       SpoolReader reader = file.openReader();
       while (reader.hasNext()) {
         rows.add(new RequestRow());

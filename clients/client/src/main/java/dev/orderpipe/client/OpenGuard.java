@@ -1,0 +1,91 @@
+package dev.orderpipe.client;
+
+import dev.orderpipe.client.SessionRefusedException.Kind;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the leader's statuses whether the settings permit opening a session. A process that
+ * was killed leaves its session open, so the holder counts as running only if it sends a message.
+ */
+final class OpenGuard {
+  /** A pause of this process or of the leader does not count as silence of the holder. */
+  private static final long MAX_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long NONE = -1;
+
+  private final boolean takeOver;
+  private final boolean testClusterOnly;
+  private final long holderTimeoutNs;
+  private @Nullable Kind refusal;
+  private long vacantSessionNumber = NONE;
+
+  // The holder under observation. Its message count is comparable only within one view.
+  private long view = NONE;
+  private long sessionNumber = NONE;
+  private int firstMessageCount;
+  private long silenceNs;
+  private long lastSampleNs;
+
+  OpenGuard(GatewayContext context) {
+    takeOver = context.settings().takeOver() || context.access().principal() == Principals.OPERATOR;
+    testClusterOnly = context.settings().testClusterOnly();
+    holderTimeoutNs = context.getHolderTimeoutNs();
+  }
+
+  /** Takes a status that arrived while the session was not open. */
+  void applyStatus(SessionStatusDecoder status, long nowNs) {
+    if (status.fromLeader() == 0
+        || status.view() < view
+        || status.sessionNumber() < sessionNumber) {
+      return;
+    }
+    if (testClusterOnly && status.testCluster() == 0) {
+      // An available partition has committed its first records.
+      refusal = status.available() != 0 ? Kind.NOT_A_TEST_CLUSTER : refusal;
+    } else if (takeOver || status.nonce() == 0) {
+      vacantSessionNumber = status.sessionNumber();
+    } else {
+      observeHolder(status, nowNs);
+    }
+  }
+
+  /** Returns whether the session with {@code expectedNumber} may be replaced. */
+  boolean permitsOpen(long expectedNumber) {
+    return refusal == null
+        && (takeOver
+            ? !testClusterOnly || vacantSessionNumber != NONE
+            : expectedNumber == vacantSessionNumber);
+  }
+
+  /** Returns when a holder was last found silent but not yet timed out, or {@code defaultNs}. */
+  long getLastObservationNs(long defaultNs) {
+    return view == NONE ? defaultNs : lastSampleNs;
+  }
+
+  @Nullable Kind getRefusal() {
+    return refusal;
+  }
+
+  private void observeHolder(SessionStatusDecoder status, long nowNs) {
+    if (status.sessionNumber() == vacantSessionNumber) {
+      return;
+    }
+    if (status.view() != view || status.sessionNumber() != sessionNumber) {
+      view = status.view();
+      sessionNumber = status.sessionNumber();
+      firstMessageCount = status.holderMessageCount();
+      silenceNs = 0;
+    } else if (status.holderMessageCount() - firstMessageCount > 0) {
+      refusal = Kind.GATEWAY_IN_USE;
+    } else {
+      silenceNs += Math.min(nowNs - lastSampleNs, MAX_SAMPLE_INTERVAL_NS);
+    }
+    lastSampleNs = nowNs;
+    if (silenceNs >= holderTimeoutNs) {
+      vacantSessionNumber = sessionNumber;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.orderpipe.client;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.client.SessionRefusedException.Kind;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The settings under which a gateway opens no session. All times are simulated. */
+class OpenGuardTest {
+  private static final GatewaySettings NO_TAKE_OVER = GatewaySettings.DEFAULT.withTakeOver(false);
+
+  private final Simulation simulation = new Simulation(1);
+  private final FakePartition partition = GatewayFixture.startPartition(simulation, 0);
+  private final ClusterAccess access = FakePartition.createAccess(1, partition);
+  private final GatewayFixture holder =
+      new GatewayFixture(simulation, access, GatewaySettings.DEFAULT);
+
+  OpenGuardTest() throws IOException {}
+
+  @Test
+  void leavesAnIdleRunningGatewayConnected() throws IOException {
+    assertRefused(startTool(NO_TAKE_OVER), Kind.GATEWAY_IN_USE);
+  }
+
+  @Test
+  void fencesNobodyOutsideATestCluster() throws IOException {
+    assertRefused(
+        startTool(GatewaySettings.DEFAULT.withTestClusterOnly(true)), Kind.NOT_A_TEST_CLUSTER);
+  }
+
+  @Test
+  void takesOverInATestCluster() throws IOException {
+    partition.testCluster = true;
+
+    assertThat(startTool(GatewaySettings.DEFAULT.withTestClusterOnly(true)).isAvailable()).isTrue();
+  }
+
+  @Test
+  void replacesAClosedSessionAtOnce() throws IOException {
+    holder.gateway.close();
+    simulation.runFor(ofMillis(10));
+
+    assertThat(startTool(NO_TAKE_OVER).isAvailable()).isTrue();
+  }
+
+  @Test
+  void replacesTheSessionOfAKilledProcessAfterItsTimeout() throws IOException {
+    holder.process.crash();
+    Gateway tool = startTool(NO_TAKE_OVER);
+    simulation.runFor(ofMillis(1900));
+    assertThat(tool.finishConnect()).isFalse();
+
+    simulation.runFor(ofMillis(200));
+
+    assertThat(tool.isAvailable()).isTrue();
+  }
+
+  private Gateway startTool(GatewaySettings settings) throws IOException {
+    SimulatedProcess process = simulation.createProcess("tool");
+    Gateway tool = new Gateway(process, access, settings, (_, _) -> {});
+    process.start(tool);
+    simulation.runFor(ofMillis(50));
+    return tool;
+  }
+
+  private void assertRefused(Gateway tool, Kind expectedKind) {
+    simulation.runFor(ofSeconds(5));
+    assertThatThrownBy(tool::finishConnect)
+        .isInstanceOfSatisfying(
+            SessionRefusedException.class, e -> assertThat(e.getKind()).isEqualTo(expectedKind));
+    holder.submitDeposits(1);
+    simulation.runFor(ofMillis(50));
+    assertThat(holder.countResults(Reason.OK)).isOne();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.orderpipe.workload.replay;
+
+import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.Money;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Converts the cells of a {@link CsvTable}'s current row to values. */
+final class CellParser {
+  private static final Pattern ZERO_DECIMALS = Pattern.compile("\\.0{1,2}$");
+  private static final Pattern DIGIT_GROUP = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+  private static final Pattern SCIENTIFIC =
+      Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
+
+  /** A spreadsheet shortens a long number to six digits, of which the last may be 0. */
+  private static final int MIN_ROUNDED_PRECISION = 5;
+
+  private final CsvTable table;
+
+  CellParser(CsvTable table) {
+    this.table = table;
+  }
+
+  boolean isBlank(Column column) {
+    return getText(column).isEmpty();
+  }
+
+  String getText(Column column) {
+    return table.getCell(column).replace('\u00a0', ' ').strip();
+  }
+
+  /** Spaces are printable, so they are part of an ID. */
+  String parseId(Column column) throws MalformedFileException {
+    String id = table.getCell(column);
+    if (!FieldRules.isValidId(id)) {
+      throw createError(column, FieldRules.ID_RULE);
+    }
+    return id;
+  }
+
+  long parseInteger(Column column, long min, long max) throws MalformedFileException {
+    String text = getPlainNumber(column);
+    long value;
+    try {
+      value =
+          Long.parseLong(text.contains(".") ? ZERO_DECIMALS.matcher(text).replaceFirst("") : text);
+    } catch (NumberFormatException _) {
+      throw createError(column, "a 64-bit integer without digit grouping");
+    }
+    if (value < min || value > max) {
+      throw createError(column, "between " + min + " and " + max);
+    }
+    return value;
+  }
+
+  long parseMoney(Column column) throws MalformedFileException {
+    if (table.allowsDecimalComma() && DIGIT_GROUP.matcher(getText(column)).matches()) {
+      throw table.createError(
+          column,
+          "'"
+              + getText(column)
+              + "' is ambiguous in a file with semicolons; write four decimals, or no thousands"
+              + " separator");
+    }
+    String text = getPlainNumber(column);
+    long value;
+    try {
+      value = text.isEmpty() ? 0 : Money.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw table.createError(column, String.valueOf(e.getMessage()));
+    }
+    if (value <= 0) {
+      throw createError(column, "positive");
+    }
+    return value;
+  }
+
+  <E extends Enum<E>> E parseKeyword(Column column, List<E> keywords, String rule)
+      throws MalformedFileException {
+    String text = getText(column).replace('-', '_').replace(' ', '_');
+    for (E keyword : keywords) {
+      if (keyword.name().equalsIgnoreCase(text)) {
+        return keyword;
+      }
+    }
+    throw createError(column, rule);
+  }
+
+  MalformedFileException createError(Column column, String rule) {
+    return table.createError(
+        column,
+        table.hasColumn(column)
+            ? "must be " + rule + ", but is '" + table.getCell(column) + "'"
+            : "the row needs this column, but the header lacks it");
+  }
+
+  /** Returns the cell with a decimal point instead of a comma, and without an exponent. */
+  private String getPlainNumber(Column column) throws MalformedFileException {
+    String text = getText(column);
+    if (table.allowsDecimalComma() && !text.contains(".")) {
+      text = text.replace(',', '.');
+    }
+    if ((text.indexOf('E') < 0 && text.indexOf('e') < 0) || !SCIENTIFIC.matcher(text).matches()) {
+      return text;
+    }
+    BigDecimal written = new BigDecimal(text);
+    BigDecimal value = written.stripTrailingZeros();
+    if (written.scale() < 0 && value.precision() >= MIN_ROUNDED_PRECISION) {
+      throw createError(column, "written with all its digits, which a spreadsheet may round off");
+    }
+    return value.toPlainString();
+  }
+}

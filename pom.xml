@@ -24,6 +24,7 @@
     <module>core/storage</module>
     <module>core/replica</module>
     <module>core/stages</module>
+    <module>server/tuning</module>
     <module>server/node</module>
     <module>server/supervisor</module>
     <module>server/monitor</module>
@@ -75,6 +76,11 @@
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-tuning</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

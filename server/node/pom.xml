@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-tuning</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-recorder</artifactId>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * its process has ended, so the timeout for silence can be long enough for a busy machine.
  */
 final class ConnectionProbe implements Worker.Job, AutoCloseable {
-  private static final long MIN_LATENESS_NS = 4_000_000;
+  private static final double MIN_LATENESS_PER_HEARTBEAT = 0.8;
   private static final long DELAY_AFTER_FAILURE_NS = 1_000_000;
   private static final long MIN_DELAY_AFTER_SUCCESS_NS = 20_000_000;
   private static final long MAX_DELAY_AFTER_SUCCESS_NS = 500_000_000;
@@ -43,7 +43,8 @@ final class ConnectionProbe implements Worker.Job, AutoCloseable {
     long nowNs = context.clock().getNowNs();
     boolean lateLeader =
         context.view().getLeaderSlot() == peer.getSlot()
-            && detector.getLatenessNs(nowNs) >= context.settings().timerScale() * MIN_LATENESS_NS;
+            && detector.getLatenessNs(nowNs)
+                >= MIN_LATENESS_PER_HEARTBEAT * context.settings().heartbeatInterval().toNanos();
     if ((lateLeader || !warmedUp) && nowNs >= nextStartNs && context.members().isResponsive(peer)) {
       startNs = nowNs;
       nextStartNs = Long.MAX_VALUE;

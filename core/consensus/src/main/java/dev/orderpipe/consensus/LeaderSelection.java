@@ -25,12 +25,12 @@ final class LeaderSelection {
   private final boolean[] excludedSlots = new boolean[NodeId.GROUP_SIZE];
   private final ViewState view;
   private final Members members;
-  private final boolean slowMachine;
+  private final boolean defersHandover;
 
   LeaderSelection(MemberContext context) {
     view = context.view();
     members = context.members();
-    slowMachine = context.settings().timerScale() > 1;
+    defersHandover = context.settings().defersHandover();
   }
 
   void setExcluded(int slot, boolean excluded) {
@@ -67,7 +67,7 @@ final class LeaderSelection {
    * Returns whether the next leader would delay requests longer than a lossy or lagging one does.
    */
   boolean isSuccessorTooSlow() {
-    return slowMachine && getLeader(selectNextView()).isWarmingUp();
+    return defersHandover && getLeader(selectNextView()).isWarmingUp();
   }
 
   private boolean canLead(MemberStatus candidate, MemberStatus follower) {

@@ -4,6 +4,7 @@ import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 import static dev.orderpipe.protocol.Ranges.checkRange;
 
 import dev.orderpipe.consensus.store.StoreSettings;
+import java.time.Duration;
 
 /**
  * The settings of one member.
@@ -12,19 +13,33 @@ import dev.orderpipe.consensus.store.StoreSettings;
  *     uncommitted. A higher value gives smaller batches and more datagrams. It gained nothing on a
  *     shared disk (journal/log-storage.md); try it on disks that sync in parallel.
  * @param repairBytes the size of the response to one repair request
- * @param timerScale multiplies the interval of the heartbeats under load. Above 1, the machine is
- *     too slow for a member that is warming up to take over from a working leader.
+ * @param heartbeatInterval applies under load
+ * @param defersHandover whether the machine is too slow for a member that is warming up to take
+ *     over from a working leader
  */
-public record LogSettings(StoreSettings store, int pipelineDepth, int repairBytes, int timerScale) {
+public record LogSettings(
+    StoreSettings store,
+    int pipelineDepth,
+    int repairBytes,
+    Duration heartbeatInterval,
+    boolean defersHandover) {
   public LogSettings {
     checkRange("pipelineDepth", pipelineDepth, 1, store.maxWritesInFlight());
     checkAtLeast("repairBytes", repairBytes, 1);
     checkRange(
-        "timerScale", timerScale, 1, ProtocolClock.IDLE_TICK_NS / ProtocolClock.BUSY_TICK_NS);
+        "heartbeatInterval in nanoseconds",
+        heartbeatInterval.toNanos(),
+        ProtocolClock.BUSY_TICK_NS,
+        ProtocolClock.IDLE_TICK_NS);
   }
 
   public LogSettings(StoreSettings store, int pipelineDepth, int repairBytes) {
-    this(store, pipelineDepth, repairBytes, /* timerScale= */ 1);
+    this(
+        store,
+        pipelineDepth,
+        repairBytes,
+        Duration.ofNanos(ProtocolClock.BUSY_TICK_NS),
+        /* defersHandover= */ false);
   }
 
   public static LogSettings createDefault(int maxPayloadBytes) {
@@ -37,11 +52,16 @@ public record LogSettings(StoreSettings store, int pipelineDepth, int repairByte
   }
 
   public LogSettings withRetentionBytes(long bytes) {
-    return new LogSettings(store.withRetentionBytes(bytes), pipelineDepth, repairBytes, timerScale);
+    return new LogSettings(
+        store.withRetentionBytes(bytes),
+        pipelineDepth,
+        repairBytes,
+        heartbeatInterval,
+        defersHandover);
   }
 
-  public LogSettings withTimerScale(int timerScale) {
-    return new LogSettings(store, pipelineDepth, repairBytes, timerScale);
+  public LogSettings withTimers(Duration heartbeatInterval, boolean defersHandover) {
+    return new LogSettings(store, pipelineDepth, repairBytes, heartbeatInterval, defersHandover);
   }
 
   /** Returns the part of the cache that a leader leaves free, for followers that lag behind it. */

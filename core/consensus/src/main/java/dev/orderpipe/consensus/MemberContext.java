@@ -26,7 +26,7 @@ record MemberContext(
       Transport transport,
       LogStore store) {
     ProtocolClock clock =
-        new ProtocolClock(environment.getClock().getMonotonicNs(), settings.timerScale());
+        new ProtocolClock(environment.getClock().getMonotonicNs(), settings.heartbeatInterval());
     return new MemberContext(
         settings,
         environment,

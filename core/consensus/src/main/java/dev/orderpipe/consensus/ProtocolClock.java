@@ -1,6 +1,7 @@
 package dev.orderpipe.consensus;
 
 import dev.orderpipe.io.Clock;
+import java.time.Duration;
 
 /**
  * The time base of all timeouts, and the member's only timer. The clock stops while the polling
@@ -22,8 +23,8 @@ final class ProtocolClock {
   private long countedLatenessNs = MIN_COUNTED_LATENESS_NS;
   private long busyUntilNs = BUSY_DURATION_NS;
 
-  ProtocolClock(long monotonicNs, int timerScale) {
-    busyTickNs = timerScale * BUSY_TICK_NS;
+  ProtocolClock(long monotonicNs, Duration busyTick) {
+    busyTickNs = Math.toIntExact(busyTick.toNanos());
     this.monotonicNs = monotonicNs;
     tickDeadlineNs = monotonicNs;
   }

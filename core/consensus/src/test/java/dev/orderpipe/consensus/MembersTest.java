@@ -10,6 +10,7 @@ import dev.orderpipe.consensus.store.VoteStore;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,8 @@ class MembersTest {
   private static final int PEER = 1;
 
   private final Simulation simulation = new Simulation(1);
-  private final ProtocolClock clock = new ProtocolClock(0, /* timerScale= */ 1);
+  private final ProtocolClock clock =
+      new ProtocolClock(0, Duration.ofNanos(ProtocolClock.BUSY_TICK_NS));
   private VoteStore votes;
   private Members members;
 

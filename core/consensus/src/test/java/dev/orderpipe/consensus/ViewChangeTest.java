@@ -117,10 +117,13 @@ class ViewChangeTest extends GroupScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "4, true"})
-  void restartedMemberAcceptsHandoverOnlyOnFastMachine(int timerScale, boolean keepsLeader)
+  @CsvSource({"5, false", "20, true"})
+  void restartedMemberAcceptsHandoverOnlyOnFastMachine(int heartbeatMs, boolean keepsLeader)
       throws IOException {
-    startGroup(TestGroup.NO_SNAPSHOTS, group.settings.withTimerScale(timerScale));
+    startGroup(
+        TestGroup.NO_SNAPSHOTS,
+        group.settings.withTimers(
+            Duration.ofMillis(heartbeatMs), /* defersHandover= */ keepsLeader));
     second.crash();
     second.start();
     assertGroupCommits();

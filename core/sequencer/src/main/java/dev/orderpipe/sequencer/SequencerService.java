@@ -89,11 +89,7 @@ public final class SequencerService implements NodeService, LogListener {
     window = new FlowWindow(settings.getWindowSize());
     pacer =
         new RoundPacer(
-            settings.nodesPerCore(),
-            settings.timerScale(),
-            settings.getWindowSize(),
-            environment.getClock(),
-            metrics);
+            settings.pacing(), settings.getWindowSize(), environment.getClock(), metrics);
     emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits = new CommitHandler(committed, log, emitter, monitor, clients, metrics);
@@ -106,7 +102,7 @@ public final class SequencerService implements NodeService, LogListener {
             monitor,
             new LossProber(
                 self,
-                settings.timerScale(),
+                settings.heartbeatsPerLossProbe(),
                 monitor,
                 node -> committed.getMembership().getCause(node),
                 new LossProbes(transport),

@@ -6,6 +6,7 @@ import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import dev.orderpipe.sequencer.stream.RoundPacing;
 import dev.orderpipe.sequencer.stream.WindowSize;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * The settings of one sequencer member.
  *
  * @param maxPayloadBytes the largest batch; see {@link Limits#getMaxPayloadBytes}
- * @param nodesPerCore this machine's node count divided by its cores, which scales the round
- *     interval
- * @param timerScale multiplies the longest round interval and the interval of loss probes
  * @param link the bounds of every link of the partition, into which the flow window must fit
  * @param checkpointIntervalRequests the most records between two checkpoints
  * @param checkpointInterval the longest time between two checkpoints, unless nothing was logged
@@ -26,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record SequencerSettings(
     PartitionSettings partition,
     int maxPayloadBytes,
-    double nodesPerCore,
-    int timerScale,
+    RoundPacing pacing,
+    int heartbeatsPerLossProbe,
     LinkSettings link,
     long checkpointIntervalRequests,
     Duration checkpointInterval,
@@ -42,7 +40,7 @@ public record SequencerSettings(
   public SequencerSettings {
     checkAtLeast(
         "maxPayloadBytes", maxPayloadBytes, Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES));
-    checkAtLeast("timerScale", timerScale, 1);
+    checkAtLeast("heartbeatsPerLossProbe", heartbeatsPerLossProbe, 1);
     checkAtLeast("checkpointIntervalRequests", checkpointIntervalRequests, 1);
     checkAtLeast("checkpointInterval in milliseconds", checkpointInterval.toMillis(), 1);
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
@@ -51,8 +49,8 @@ public record SequencerSettings(
   public static SequencerSettings createDefault(
       PartitionSettings partition,
       int maxPayloadBytes,
-      double nodesPerCore,
-      int timerScale,
+      RoundPacing pacing,
+      int heartbeatsPerLossProbe,
       LinkSettings link,
       long checkpointIntervalRequests,
       long minFreeDiskBytes,
@@ -60,8 +58,8 @@ public record SequencerSettings(
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
-        nodesPerCore,
-        timerScale,
+        pacing,
+        heartbeatsPerLossProbe,
         link,
         checkpointIntervalRequests,
         DEFAULT_CHECKPOINT_INTERVAL,
@@ -73,8 +71,8 @@ public record SequencerSettings(
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
-        nodesPerCore,
-        timerScale,
+        pacing,
+        heartbeatsPerLossProbe,
         link,
         checkpointIntervalRequests,
         interval,

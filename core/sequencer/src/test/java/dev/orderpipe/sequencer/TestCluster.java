@@ -12,6 +12,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.sequencer.stream.RoundPacing;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -31,8 +32,8 @@ final class TestCluster {
       SequencerSettings.createDefault(
           new PartitionSettings(0, 1, 10, 10),
           Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
-          /* nodesPerCore= */ 1,
-          /* timerScale= */ 1,
+          new RoundPacing(0.25, Duration.ZERO, Duration.ofMillis(10)),
+          /* heartbeatsPerLossProbe= */ 1,
           LINK,
           1_000_000,
           1 << 30,

@@ -117,6 +117,7 @@ public final class StatusJson {
     json.writeNumberField("pid", report.pid());
     json.writeNumberField("applied", status.appliedSequence());
     writeDigests(status.digests());
+    json.writeStringField("profile", report.getProfileName());
     json.writeNumberField("view", status.view());
     json.writeNumberField("epoch", status.epoch());
     json.writeStringField("detail", status.detail());

@@ -39,7 +39,7 @@ public final class StatusTable {
     List<NodeSummary> nodes = selectNodes(status, listAll);
     if (!nodes.isEmpty()) {
       List<List<String>> rows = new ArrayList<>();
-      rows.add(List.of("NODE", "STATE", "ADDRESS", "PID", "APPLIED", "DETAIL"));
+      rows.add(List.of("NODE", "STATE", "ADDRESS", "PID", "PROFILE", "APPLIED", "DETAIL"));
       nodes.forEach(node -> rows.add(createRow(node)));
       printRows(rows, output);
     }
@@ -123,6 +123,7 @@ public final class StatusTable {
         summary.getState().toString(),
         summary.node().formatAddress(),
         report == null ? "-" : Long.toString(report.pid()),
+        report == null ? "-" : report.getProfileName(),
         report == null ? "-" : Long.toString(report.status().appliedSequence()),
         formatDetail(summary));
   }

@@ -5,6 +5,7 @@ import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.node.slot.SlotOccupancy;
 import dev.orderpipe.node.status.StatusResponder;
+import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -66,6 +67,10 @@ public final class Node implements Agent {
             transport,
             disks.data(),
             disks.proof());
+    environment
+        .getMetrics()
+        .register(SummaryMetrics.getProfileMetric(settings.profile().name()))
+        .set(1);
     NodeService service =
         new ServiceFactory(
                 node.id(),
@@ -82,7 +87,7 @@ public final class Node implements Agent {
         service,
         new StatusResponder(service, transport, environment, identity.pid()),
         occupancy,
-        /* maxPollsPerCycle= */ settings.sequencer().timerScale());
+        /* maxPollsPerCycle= */ settings.profile().timers().pollsPerCycle());
   }
 
   @Override

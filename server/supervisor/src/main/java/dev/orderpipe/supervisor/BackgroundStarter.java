@@ -52,8 +52,7 @@ public final class BackgroundStarter {
       if (!isRunning(node)) {
         children.put(
             node,
-            ChildProcess.startNode(
-                cluster.directory(), node, LaunchMode.BACKGROUND, ChildNodeMain.class));
+            ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class));
       }
     }
     try {

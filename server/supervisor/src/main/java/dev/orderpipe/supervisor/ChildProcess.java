@@ -36,14 +36,14 @@ public record ChildProcess(String name, Process process, Path outputFile) {
   }
 
   static ChildProcess startNode(
-      ClusterDirectory directory, NodeConfig node, LaunchMode mode, Class<?> mainClass)
-      throws IOException {
+      Cluster cluster, NodeConfig node, LaunchMode mode, Class<?> mainClass) throws IOException {
+    ClusterDirectory directory = cluster.directory();
     List<String> arguments = ChildNodeMain.createArguments(directory, node, mode);
-    boolean hasRemotePeers = !node.address().getAddress().isLoopbackAddress();
+
     return start(
         directory,
         node.getFileName(),
-        JavaCommands.createNodeCommand(mainClass, arguments, hasRemotePeers));
+        JavaCommands.createNodeCommand(mainClass, arguments, cluster.config(), node));
   }
 
   boolean wasFenced() {

@@ -2,6 +2,9 @@ package dev.orderpipe.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.StringJoiner;
 
 /** Builds the command lines that run {@code orderpipe} with this process's JVM and class path. */
 public final class JavaCommands {
@@ -16,9 +20,6 @@ public final class JavaCommands {
 
   /** The launcher sets it, because asking the JVM for its options would load slow modules. */
   public static final String CLASS_ARCHIVE_PROPERTY = "orderpipe.classArchive";
-
-  private static final int MAX_SMALL_MACHINE_CORES = 2;
-  private static final int MAX_MEDIUM_MACHINE_CORES = 4;
 
   private JavaCommands() {}
 
@@ -28,37 +29,33 @@ public final class JavaCommands {
   }
 
   static ProcessBuilder createNodeCommand(
-      Class<?> mainClass, List<String> arguments, boolean hasRemotePeers) throws IOException {
-    return createCommand(readNodeOptions(hasRemotePeers), mainClass.getName(), arguments);
+      Class<?> mainClass, List<String> arguments, ClusterConfig config, NodeConfig node)
+      throws IOException {
+    return createCommand(readNodeOptions(config, node), mainClass.getName(), arguments);
   }
 
   /** Returns the JVM options of a node on this machine, separated by white space. */
-  static String readNodeOptions(boolean hasRemotePeers) throws IOException {
-    String extraOptions = System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "");
-    boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
-    return readOptions("node")
-        + (isSmallMachine() ? readOptions("small-node") : "")
-        + (hasOneCore ? readOptions("one-core-node") : "")
-        + (hasRemotePeers ? readMediumMachineOptions() : "")
-        + extraOptions;
-  }
-
-  static boolean isSmallMachine() {
-    return Runtime.getRuntime().availableProcessors() <= MAX_SMALL_MACHINE_CORES;
+  static String readNodeOptions(ClusterConfig config, NodeConfig node) throws IOException {
+    StringJoiner options = new StringJoiner("\n");
+    for (String name : HostInspector.THIS_HOST.selectProfile(config, node).jvmOptionFiles()) {
+      options.add(readOptions(name));
+      if (name.equals("medium-node")) {
+        options.add(findDirectivesOption());
+      }
+    }
+    config.tuning().jvmOptions().forEach(options::add);
+    return options.add(System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "")).toString();
   }
 
   /** The directives are beside the class archive. An option cannot contain white space. */
-  private static String readMediumMachineOptions() throws IOException {
+  private static String findDirectivesOption() {
     String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
-    if (classArchive == null
-        || isSmallMachine()
-        || Runtime.getRuntime().availableProcessors() > MAX_MEDIUM_MACHINE_CORES) {
+    if (classArchive == null) {
       return "";
     }
     Path directives = Path.of(classArchive).resolveSibling("compiler-directives.json");
     boolean isUsable = Files.exists(directives) && directives.toString().matches("\\S+");
-    return readOptions("medium-node")
-        + (isUsable ? "-XX:CompilerDirectivesFile=" + directives + "\n" : "");
+    return isUsable ? "-XX:CompilerDirectivesFile=" + directives : "";
   }
 
   private static ProcessBuilder createCommand(

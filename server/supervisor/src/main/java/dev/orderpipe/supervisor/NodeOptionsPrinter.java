@@ -1,15 +1,20 @@
 package dev.orderpipe.supervisor;
 
-import java.io.IOException;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.support.Failures;
+import java.nio.file.Path;
 
-/**
- * Prints a node's JVM options for the launcher script. They depend on the number of usable cores,
- * for which {@code nproc} would ignore a container's quota.
- */
+/** Prints the JVM options for {@code orderpipe node DIR NAME}, given its two arguments. */
 final class NodeOptionsPrinter {
   private NodeOptionsPrinter() {}
 
-  public static void main(String[] arguments) throws IOException {
-    System.out.println(JavaCommands.readNodeOptions(/* hasRemotePeers= */ true));
+  public static void main(String[] arguments) throws Exception {
+    try {
+      Cluster cluster = Cluster.open(new ClusterDirectory(Path.of(arguments[0])));
+      System.out.println(
+          JavaCommands.readNodeOptions(cluster.config(), cluster.selectNode(arguments[1])));
+    } catch (Exception e) {
+      System.exit(Failures.reportFailure(e, System.err::println));
+    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.MemoryBudget;
 import dev.orderpipe.node.Node;
@@ -9,11 +8,12 @@ import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.node.slot.FencedException;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
+import dev.orderpipe.tuning.HostInspector;
+import dev.orderpipe.tuning.TuningProfile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,10 +30,12 @@ public final class NodeRunner {
 
   private final Cluster cluster;
   private final NodeConfig node;
+  private final TuningProfile profile;
 
   public NodeRunner(Cluster cluster, NodeConfig node) {
     this.cluster = cluster;
     this.node = node;
+    profile = HostInspector.THIS_HOST.selectProfile(cluster.config(), node);
   }
 
   /** Returns only by an exception. */
@@ -54,11 +56,10 @@ public final class NodeRunner {
     try (Closeable _ = acquirePidFile(mode)) {
       Ports.checkBindable(node.name(), node.address());
       try (NodeStorage storage = cluster.openStorage(node);
-          SystemEnvironment environment =
-              new SystemEnvironment(PollingSettings.createForMachine(countLocalNodes()))) {
+          SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
         startLogging(mode);
-        if (!JavaCommands.isSmallMachine()) {
+        if (HostInspector.THIS_HOST.coreCount() > 2) {
           StoreWarmUpThread.start(
               node.id().role(),
               cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
@@ -86,23 +87,11 @@ public final class NodeRunner {
         : disks;
   }
 
-  /** A moved node may start before the rest of its chain is assigned to this machine. */
-  private long countLocalNodes() {
-    long count =
-        cluster.config().getNodes().stream()
-            .filter(other -> other.getHost().equals(node.getHost()))
-            .count();
-    return node.generation() > 0 ? Math.max(count, Role.ALL.size()) : count;
-  }
-
   private Node openNode(
       NodeIdentity identity, Environment environment, NodeDisks disks, NodeOpener opener)
       throws IOException {
     NodeSettings settings =
-        NodeSettings.createDefault(
-                cluster.config(),
-                node.partition(),
-                (double) countLocalNodes() / Runtime.getRuntime().availableProcessors())
+        NodeSettings.createDefault(cluster.config(), node.partition(), profile)
             .withMemoryBudget(
                 new MemoryBudget(
                     MemoryProbe.readNodeMemory(),
@@ -137,6 +126,7 @@ public final class NodeRunner {
         node.name(),
         node.formatAddress(),
         ProcessHandle.current().pid());
+    LOG.info("{} selects {}", HostInspector.THIS_HOST, profile);
   }
 
   /** The kernel closes the parent's end of the pipe however the parent ends. */

@@ -36,9 +36,7 @@ final class SupervisedNode {
       LOG.warn(
           "Starting a node: {}",
           exited == null ? node.name() + " is not running" : exited.describeExit());
-      child =
-          ChildProcess.startNode(
-              cluster.directory(), node, LaunchMode.BACKGROUND, ChildNodeMain.class);
+      child = ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class);
     } catch (IOException e) {
       LOG.error("Cannot start {}: {}", node.name(), e.toString());
     }

@@ -47,7 +47,9 @@ public final class Supervisor {
         FileDisk disk = new FileDisk(cluster.directory().getDataRoot().resolve(getName()));
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       HostMemory memory =
-          MemoryProbe.predictNodeMemory(JavaCommands.readNodeOptions(/* hasRemotePeers= */ true));
+          MemoryProbe.predictNodeMemory(
+              JavaCommands.readNodeOptions(
+                  cluster.config(), cluster.config().getNodes().getFirst()));
       HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
       SupervisionLoop loop = new SupervisionLoop(cluster, agent);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.node.HostMemory;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,8 +21,10 @@ class NodeMemoryTest {
 
   @Test
   void exhaustedHeapEndsANodeWithoutTheExitCodeOfAFencedOne() throws Exception {
+    ClusterConfig config = TemporaryCluster.createConfig(1);
     ProcessBuilder builder =
-        JavaCommands.createNodeCommand(HeapExhauster.class, List.of(), /* hasRemotePeers= */ false);
+        JavaCommands.createNodeCommand(
+            HeapExhauster.class, List.of(), config, config.getNodes().getFirst());
     builder.command().addAll(builder.command().size() - 1, List.of("-Xms64m", "-Xmx64m"));
 
     Process process = builder.redirectErrorStream(true).start();

@@ -20,6 +20,7 @@ final class ConfigFormatter {
         + (config.testCluster() ? TEST_CLUSTER_LINES : "")
         + formatRefill(config.refill())
         + formatLimits(config.limits())
+        + config.tuning().formatTable()
         + formatSchedule(config.endOfDay())
         + formatHosts(config.getHosts())
         + config.partitions().stream().map(ConfigFormatter::formatPartition).collect(joining());

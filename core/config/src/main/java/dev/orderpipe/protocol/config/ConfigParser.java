@@ -50,6 +50,7 @@ final class ConfigParser {
         "max_nodes_per_spare",
         "supervisor_port",
         "limits",
+        "tuning",
         "hosts",
         "end_of_day",
         "partition");
@@ -68,6 +69,9 @@ final class ConfigParser {
         root.getInt("datagram_bytes", network.datagramBytes()),
         root.getBoolean("compression", network.compression()),
         root.hasKey("limits") ? parseLimits(root.getTable("limits")) : ResourceLimits.DEFAULT,
+        root.hasKey("tuning")
+            ? TuningConfig.parseTable(root.getTable("tuning"))
+            : TuningConfig.DEFAULT,
         root.hasKey("end_of_day") ? parseSchedule(root.getTable("end_of_day")) : null,
         partitions,
         parseRefill(root, RefillConfig.createDefault(partitions), hosts),

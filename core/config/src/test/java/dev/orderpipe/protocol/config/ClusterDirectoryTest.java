@@ -46,6 +46,8 @@ class ClusterDirectoryTest {
             8952,
             /* compression= */ false,
             new ResourceLimits(1, 2, 3, 400, 5000, 60, 7),
+            new TuningConfig(
+                TuningConfig.ProfileName.SHARED, Duration.ofNanos(50_000), List.of("-Da=\"b\"")),
             new EndOfDaySchedule(LocalTime.of(17, 30), ZoneId.of("Asia/Tokyo")),
             Placement.placeNodesOn(hosts.subList(0, 3), 9100, 2),
             new RefillConfig(

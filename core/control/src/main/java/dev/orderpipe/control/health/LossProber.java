@@ -33,13 +33,13 @@ public final class LossProber {
 
   public LossProber(
       NodeId self,
-      int timerScale,
+      int ticksPerRound,
       ClusterMonitor monitor,
       Function<NodeId, EjectionCause> ejectionCauses,
       LossProbes probes,
       Metrics metrics) {
     this.self = self;
-    ticksPerRound = timerScale;
+    this.ticksPerRound = ticksPerRound;
     this.monitor = monitor;
     this.ejectionCauses = ejectionCauses;
     this.probes = probes;

@@ -39,7 +39,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final AtomicLong blockingWaits = metrics.register("poller_blocking_waits_total");
   private final boolean usesNativeCalls;
   private final boolean isSpinning;
-  private final boolean hasFreeCores;
+  private final boolean spinsForDisk;
   private final long workerSpinNs;
   private final IdleSpinner spinner;
   private final Poller poller;
@@ -68,8 +68,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       throws IOException {
     usesNativeCalls = settings.usesNativeCalls() && Linux.isAvailable();
     isSpinning = settings.spinNs() > 0;
-    hasFreeCores = isSpinning && settings.hasFreeCores();
-    workerSpinNs = hasFreeCores ? settings.spinNs() : 0;
+    spinsForDisk = isSpinning && settings.spinsForDisk();
+    workerSpinNs = spinsForDisk ? settings.spinNs() : 0;
     spinner = new IdleSpinner(settings.spinNs());
     AtomicLong failedSends = metrics.register("socket_failed_sends_total");
     poller =
@@ -77,7 +77,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             ? new LinuxPoller(failedSends)
             : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
-    uringWriters = new UringWriterFactory(hasFreeCores);
+    uringWriters = new UringWriterFactory(spinsForDisk);
   }
 
   /**
@@ -234,7 +234,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (usesNativeCalls && isSpinning) {
       DiskAffinity.excludeOtherThreads();
     }
-    if (usesNativeCalls && hasFreeCores) {
+    if (usesNativeCalls && spinsForDisk) {
       DiskAffinity.excludeCurrentThread();
     }
     if (longCycles != null) {

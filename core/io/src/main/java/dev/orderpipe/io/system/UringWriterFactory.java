@@ -18,11 +18,11 @@ import org.slf4j.LoggerFactory;
 final class UringWriterFactory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UringWriterFactory.class);
 
-  private final boolean hasFreeCores;
+  private final boolean spinsForDisk;
   private @Nullable DiskProcessorSpinner spinner;
 
-  UringWriterFactory(boolean hasFreeCores) {
-    this.hasFreeCores = hasFreeCores;
+  UringWriterFactory(boolean spinsForDisk) {
+    this.spinsForDisk = spinsForDisk;
   }
 
   /** {@code fallback} makes the writes that io_uring cannot, which may be all of them. */
@@ -44,14 +44,14 @@ final class UringWriterFactory implements AutoCloseable {
   }
 
   private @Nullable DiskProcessorSpinner getOrStartSpinner() {
-    if (hasFreeCores && spinner == null) {
+    if (spinsForDisk && spinner == null) {
       spinner = new DiskProcessorSpinner();
     }
     return spinner;
   }
 
   private MemorySegment allocateBuffer(int length) {
-    if (!hasFreeCores || length > HUGE_PAGE_BYTES) {
+    if (!spinsForDisk || length > HUGE_PAGE_BYTES) {
       return Arena.ofAuto().allocate(length, Disk.BLOCK_SIZE);
     }
     // From a huge page, a write is one segment for the device.

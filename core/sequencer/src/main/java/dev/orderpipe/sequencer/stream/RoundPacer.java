@@ -13,16 +13,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * a core, fewer rounds shorten the delay. See journal/round-pacing.md.
  */
 public final class RoundPacer {
-  static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A sample counts as at most twice the average plus this, so that a stall has little effect. */
   private static final long MAX_SAMPLE_EXCESS_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int SMOOTHING_DIVISOR = 16;
-  private static final double MAX_INTERVAL_PER_DELAY = 4;
 
   private final Clock clock;
   private final double intervalPerDelay;
+  private final long firstIntervalNs;
   private final long maxIntervalNs;
   private final AtomicLong intervalNs;
 
@@ -35,11 +34,11 @@ public final class RoundPacer {
   private long lastIndex;
   private long lastRoundNs;
 
-  public RoundPacer(
-      double nodesPerCore, int timerScale, WindowSize window, Clock clock, Metrics metrics) {
+  public RoundPacer(RoundPacing pacing, WindowSize window, Clock clock, Metrics metrics) {
     this.clock = clock;
-    maxIntervalNs = timerScale * MAX_INTERVAL_NS;
-    intervalPerDelay = Math.min(nodesPerCore * nodesPerCore / 4, MAX_INTERVAL_PER_DELAY);
+    firstIntervalNs = pacing.firstInterval().toNanos();
+    maxIntervalNs = pacing.maxInterval().toNanos();
+    intervalPerDelay = pacing.intervalPerDelay();
     intervalNs = metrics.register("sequencer_round_interval_nanoseconds");
     stampTimesNs = new long[2 * window.batches()];
   }
@@ -49,9 +48,8 @@ public final class RoundPacer {
     lastIndex = index;
     Arrays.fill(stampTimesNs, clock.getMonotonicNs());
     // A failover saturates a slow machine before the first samples arrive.
-    long initialIntervalNs = maxIntervalNs - MAX_INTERVAL_NS;
-    Arrays.fill(delaysNs, (long) (initialIntervalNs / MAX_INTERVAL_PER_DELAY));
-    intervalNs.set(initialIntervalNs);
+    Arrays.fill(delaysNs, (long) (firstIntervalNs / Math.max(1, intervalPerDelay)));
+    intervalNs.set(firstIntervalNs);
   }
 
   /** Records a round that ends with the batch at {@code index}. */

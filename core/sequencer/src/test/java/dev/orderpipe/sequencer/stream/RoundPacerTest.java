@@ -13,11 +13,12 @@ import org.junit.jupiter.api.Test;
 /** At two nodes per core, the interval equals the delay. */
 class RoundPacerTest {
   private static final Duration DELAY = Duration.ofMillis(2);
+  private static final Duration MAX_INTERVAL = Duration.ofMillis(10);
   private static final int SETTLING_ROUND_COUNT = 300;
 
   private final Simulation simulation = new Simulation(1);
   private final Clock clock = simulation.createProcess("leader").getClock();
-  private RoundPacer pacer = createPacer(/* timerScale= */ 1);
+  private RoundPacer pacer = createPacer(Duration.ZERO, MAX_INTERVAL);
   private long lastIndex;
 
   @Test
@@ -46,7 +47,7 @@ class RoundPacerTest {
   @Test
   void boundsIntervalAndForgetsItInNextView() {
     runRounds(SETTLING_ROUND_COUNT, Duration.ofSeconds(1), 3);
-    assertThat(measureIntervalNs()).isEqualTo(RoundPacer.MAX_INTERVAL_NS);
+    assertThat(measureIntervalNs()).isEqualTo(MAX_INTERVAL.toNanos());
 
     pacer.restartAfter(lastIndex);
     assertThat(measureIntervalNs()).isZero();
@@ -54,16 +55,17 @@ class RoundPacerTest {
 
   @Test
   void slowMachineStartsViewWithLongIntervalAndHasHigherBound() {
-    pacer = createPacer(/* timerScale= */ 4);
+    pacer = createPacer(MAX_INTERVAL.multipliedBy(3), MAX_INTERVAL.multipliedBy(4));
     pacer.restartAfter(lastIndex);
-    assertThat(measureIntervalNs()).isEqualTo(3 * RoundPacer.MAX_INTERVAL_NS);
+    assertThat(measureIntervalNs()).isEqualTo(3 * MAX_INTERVAL.toNanos());
 
     runRounds(SETTLING_ROUND_COUNT, Duration.ofSeconds(1), 3);
-    assertThat(measureIntervalNs()).isEqualTo(4 * RoundPacer.MAX_INTERVAL_NS);
+    assertThat(measureIntervalNs()).isEqualTo(4 * MAX_INTERVAL.toNanos());
   }
 
-  private RoundPacer createPacer(int timerScale) {
-    return new RoundPacer(2, timerScale, new WindowSize(1, 4), clock, new Metrics());
+  private RoundPacer createPacer(Duration firstInterval, Duration maxInterval) {
+    return new RoundPacer(
+        new RoundPacing(1, firstInterval, maxInterval), new WindowSize(1, 4), clock, new Metrics());
   }
 
   /** {@code delay} after each round, {@code laggingCount} replicas report that they lack it. */

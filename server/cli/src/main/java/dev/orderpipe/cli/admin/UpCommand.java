@@ -9,6 +9,7 @@ import dev.orderpipe.supervisor.BackgroundStarter;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
@@ -78,7 +79,7 @@ public final class UpCommand implements Callable<Integer> {
     boolean warmsUp =
         isFirstStart
             && warmUpSeconds > 0
-            && Runtime.getRuntime().availableProcessors() >= MIN_WARM_UP_CORES;
+            && HostInspector.THIS_HOST.coreCount() >= MIN_WARM_UP_CORES;
     List<InetAddress> hosts = host.selectHosts(cluster.config());
     BackgroundStarter starter = BackgroundStarter.createChecked(cluster, hosts);
     if (warmsUp) {

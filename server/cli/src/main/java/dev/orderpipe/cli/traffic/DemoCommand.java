@@ -5,6 +5,7 @@ import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.TemporaryCluster;
 import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.workload.generator.Traffic;
@@ -34,7 +35,7 @@ public final class DemoCommand implements Callable<Integer> {
       names = "--rate",
       paramLabel = "N",
       description = "Requests per second. Default on this machine: ${DEFAULT-VALUE}.")
-  private int rate = selectRate(Runtime.getRuntime().availableProcessors());
+  private int rate = selectRate(HostInspector.THIS_HOST.coreCount());
 
   @Override
   public Integer call() throws IOException {

@@ -1,5 +1,6 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.protocol.config.TuningConfig;
 import java.util.List;
 
 /** The gauges that a status report includes even if no metrics were requested. */
@@ -24,7 +25,13 @@ public final class SummaryMetrics {
           AUDIT_START_SECONDS,
           AUDIT_COMPLETE,
           AUDIT_REQUIRED_BYTES,
-          AUDIT_MAX_BYTES);
+          AUDIT_MAX_BYTES,
+          getProfileMetric(TuningConfig.ProfileName.DEDICATED),
+          getProfileMetric(TuningConfig.ProfileName.SHARED));
 
   private SummaryMetrics() {}
+
+  public static String getProfileMetric(TuningConfig.ProfileName name) {
+    return "tuning_profile{name=\"" + name + "\"}";
+  }
 }

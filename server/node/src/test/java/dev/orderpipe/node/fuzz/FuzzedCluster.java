@@ -36,10 +36,14 @@ final class FuzzedCluster {
     PartitionConfig partition =
         new PartitionConfig(NodeId.ALL.stream().map(FuzzedCluster::getAddress).toList());
     config = ClusterConfig.createDefault(CLUSTER_ID, 10, 2, List.of(partition));
-    NodeSettings defaults = NodeSettings.createDefault(config, 0, /* nodesPerCore= */ 1);
+    NodeSettings defaults = NodeSettings.createDefault(config, 0);
     NodeSettings settings =
         new NodeSettings(
-            defaults.log(), defaults.sequencer(), defaults.replica(), new StorageSettings(4, 4, 0));
+            defaults.log(),
+            defaults.sequencer(),
+            defaults.replica(),
+            new StorageSettings(4, 4, 0),
+            defaults.profile());
     for (NodeId id : NodeId.ALL) {
       startNode(new NodeConfig(id.toString(), 0, id, getAddress(id)), settings);
     }

@@ -5,6 +5,7 @@ import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.config.Host;
@@ -14,7 +15,10 @@ import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.replica.ReplicaSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
 import dev.orderpipe.sequencer.SequencerSettings;
+import dev.orderpipe.sequencer.stream.RoundPacing;
 import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.tuning.HostInspector;
+import dev.orderpipe.tuning.TuningProfile;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -56,8 +60,19 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
     return new ClusterSpec(
         config,
         IntStream.range(0, config.getPartitionCount())
-            .mapToObj(partition -> NodeSettings.createDefault(config, partition, nodesPerCore))
+            .mapToObj(
+                partition ->
+                    NodeSettings.createDefault(config, partition, selectProfile(nodesPerCore)))
             .toList());
+  }
+
+  /** Returns the profile of three machines with four cores each, or unlimited ones for 0. */
+  private static TuningProfile selectProfile(int nodesPerCore) {
+    ClusterConfig config =
+        createConfig(1, 1, /* partitionCount= */ Math.max(1, nodesPerCore), NodeId.GROUP_SIZE);
+    int coreCount = nodesPerCore == 0 ? Integer.MAX_VALUE : Role.ALL.size();
+    return new HostInspector(coreCount, /* allowsSharedSpinning= */ false)
+        .selectProfile(config, config.getNodes().getFirst());
   }
 
   /** Draws sizes so small that a few thousand requests wrap every ring and reach every limit. */
@@ -82,7 +97,8 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             .withDatagramBytes(
                 Draws.drawElement(random, List.of(Limits.MIN_DATAGRAM_BYTES, 1472, 8972)))
             .withLimits(limits);
-    return createDefault(config, /* nodesPerCore= */ 1).withTinySettings(random);
+    boolean sharesCores = random.nextInt(4) == 0;
+    return createDefault(config, /* nodesPerCore= */ sharesCores ? 4 : 1).withTinySettings(random);
   }
 
   /** Draws the sizes of rings, logs and indexes. */
@@ -146,12 +162,16 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             .withRetentionBytes(Draws.drawLogUniform(random, 1 << 10, 16 << 20));
     return new NodeSettings(
         new LogSettings(
-            log.store(), random.nextInt(log.store().maxWritesInFlight()) + 1, log.repairBytes()),
+                log.store(), random.nextInt(log.store().maxWritesInFlight()) + 1, log.repairBytes())
+            .withTimers(defaults.log().heartbeatInterval(), defaults.log().defersHandover()),
         new SequencerSettings(
             sequencer.partition(),
             payloadBytes,
-            /* nodesPerCore= */ random.nextInt(5),
-            sequencer.timerScale(),
+            new RoundPacing(
+                selectProfile(random.nextInt(5)).batching().roundIntervalPerDelay(),
+                sequencer.pacing().firstInterval(),
+                sequencer.pacing().maxInterval()),
+            sequencer.heartbeatsPerLossProbe(),
             link,
             Draws.drawLogUniform(random, 50, 2000),
             Duration.ofMillis(Draws.drawLogUniform(random, 200, 10_000)),
@@ -164,8 +184,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             /* openOrderCapacity= */ 1_000_000,
             /* pipelinesBursts= */ true),
         new StorageSettings(
-            random.nextInt(5, 11),
-            random.nextInt(6, 12),
-            Draws.drawLogUniform(random, 1, 1 << 30)));
+            random.nextInt(5, 11), random.nextInt(6, 12), Draws.drawLogUniform(random, 1, 1 << 30)),
+        defaults.profile());
   }
 }

@@ -123,11 +123,12 @@ final class SampleCluster {
   }
 
   private static NodeSettings createSettings() {
-    NodeSettings defaults = NodeSettings.createDefault(CONFIG, 0, /* nodesPerCore= */ 1);
+    NodeSettings defaults = NodeSettings.createDefault(CONFIG, 0);
     return new NodeSettings(
         LogSettings.createSmall(defaults.log().store().maxPayloadBytes()),
         defaults.sequencer(),
         defaults.replica(),
-        new StorageSettings(4, 4, 0));
+        new StorageSettings(4, 4, 0),
+        defaults.profile());
   }
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.load;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.workload.generator.Range;
 import java.util.stream.IntStream;
 
@@ -33,7 +34,7 @@ public record LoadScope(Range gateways, Range accounts, int threadCount) {
    * Takes between an eighth and a quarter of the cores, because the nodes may share the machine.
    */
   public static int selectThreadCount(Range gateways, LoadPlan plan) {
-    int cores = Runtime.getRuntime().availableProcessors();
+    int cores = HostInspector.THIS_HOST.coreCount();
     int count = Math.clamp(Math.ceilDiv(plan.getPeakRate(), RATE_PER_THREAD), cores / 8, cores / 4);
     return Math.clamp(count, 1, gateways.getCount());
   }

@@ -2,10 +2,10 @@ package dev.orderpipe.workload.send;
 
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class GatewayLoop implements AutoCloseable {
       accesses.add(new ClusterAccess(config, id, directory.getKeyFiles().readClientKey(id)));
     }
     long localNodeCount = config.isSingleMachine() ? config.getNodes().size() : 0;
-    environment = new SystemEnvironment(PollingSettings.createForMachine(localNodeCount + 1));
+    environment = new SystemEnvironment(HostInspector.THIS_HOST.selectPolling(localNodeCount + 1));
     try {
       gateways = new GatewayGroup(environment, accesses, settings, tick);
     } catch (IOException e) {

@@ -1,0 +1,85 @@
+package dev.orderpipe.tuning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.Placement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HostInspectorTest {
+  private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 4, dedicated, 5",
+    "3, 2, shared, 5",
+    "3, 1, shared, 20",
+    "1, 2, shared, 5",
+    "1, 32, dedicated, 5"
+  })
+  void selectsProfileByCoresPerNode(
+      int hostCount, int coreCount, String expectedName, int expectedHeartbeatMs) {
+    TuningProfile profile = selectProfile(createConfig(hostCount), coreCount);
+
+    assertThat(profile.name()).hasToString(expectedName);
+    assertThat(profile.timers().logHeartbeatInterval()).hasMillis(expectedHeartbeatMs);
+  }
+
+  @Test
+  void followsTheConfiguration(@TempDir Path path) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(path);
+    directory.writeConfig(createConfig(3));
+    Path file = directory.getConfigFile();
+    Files.writeString(
+        file, Files.readString(file).replace("# profile", "spin_microseconds = 7\nprofile"));
+
+    TuningProfile profile = selectProfile(directory.readConfig(), 32);
+
+    assertThat(profile.name()).hasToString("shared");
+    assertThat(profile.polling().spinNs()).isEqualTo(7000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "32, false, 13, true",
+    "8, true, 13, true",
+    "8, false, 13, false",
+    "8, true, 25, false",
+    "2, true, 1, false"
+  })
+  void spinsOnlyWhereOtherThreadsKeepRunning(
+      int count, boolean allowsSharedSpinning, int threadCount, boolean expected) {
+    assertThat(
+            new HostInspector(count, allowsSharedSpinning).selectPolling(threadCount).spinNs() > 0)
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5.19.0-generic, false",
+    "6.8.0, false",
+    "6.19, true",
+    "7.0.1-rc2, true",
+    "unknown, false"
+  })
+  void comparesKernelVersionsNumerically(String version, boolean expected) {
+    assertThat(HostInspector.yieldsTimeSlice(version)).isEqualTo(expected);
+  }
+
+  private static ClusterConfig createConfig(int hostCount) {
+    return ClusterConfig.createDefault(
+        1, 1, 1, Placement.placeNodes(HOSTS.subList(0, hostCount), 9100, 1));
+  }
+
+  private static TuningProfile selectProfile(ClusterConfig config, int coreCount) {
+    return new HostInspector(coreCount, true).selectProfile(config, config.getNodes().getFirst());
+  }
+}

@@ -84,6 +84,12 @@
     <field name="tradingDay" id="7" type="int32"/>
     <field name="dayStartMicros" id="8" type="int64"/>
     <field name="previousDayStartMicros" id="9" type="int64"/>
+    <!-- epochDay is null until the day's start is confirmed, and clusterTimeMicros while no two
+         clocks agree. The day and the settings are those at committedSequence. -->
+    <field name="epochDay" id="50" type="int32" presence="optional"/>
+    <field name="clusterTimeMicros" id="51" type="int64" presence="optional"/>
+    <field name="accountCount" id="54" type="int64"/>
+    <field name="openOrderLimit" id="55" type="int64"/>
     <field name="sessionId" id="10" type="uint16"/>
     <field name="sessionNumber" id="11" type="int64"/>
     <field name="nonce" id="12" type="int64"/>
@@ -124,6 +130,8 @@
     <field name="receivedCounts" id="12" type="NodeCounters"/>
     <field name="lostCounts" id="13" type="NodeCounters"/>
     <field name="stateNonce" id="14" type="int32"/>
+    <!-- The open orders for which a risk replica has memory, or 0. -->
+    <field name="openOrderCapacity" id="50" type="int64"/>
   </sbe:message>
 
   <!-- Sequencer to every replica: the committed state at commitIndex; the highest commitIndex is
@@ -162,6 +170,7 @@
     <field name="checkpointIndex" id="5" type="int64"/>
     <field name="receivedCounts" id="6" type="NodeCounters"/>
     <field name="lostCounts" id="7" type="NodeCounters"/>
+    <field name="epochMicros" id="50" type="int64"/>
   </sbe:message>
 
   <!-- Leader to an ejected replica, every 20 ms while requests queue: slow your recovery down. -->

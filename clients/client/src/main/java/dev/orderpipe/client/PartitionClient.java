@@ -15,14 +15,13 @@ import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's session and queues for one partition. */
 final class PartitionClient implements MessageHandler {
   private final SessionStatusDecoder status = new SessionStatusDecoder();
 
+  private final CalendarTracker calendar = new CalendarTracker();
   private final SequencerGroup sequencers;
   private final ProgressTimer progress;
   private final GatewayContext context;
@@ -37,7 +36,7 @@ final class PartitionClient implements MessageHandler {
   private final OpenGuard openGuard;
   private Session session;
   private RequestSender sender;
-  private volatile @Nullable TradingCalendar calendar;
+
   private long nowNs;
 
   PartitionClient(GatewayContext context, DatagramSocket socket, int partition) {
@@ -162,7 +161,7 @@ final class PartitionClient implements MessageHandler {
   }
 
   @Nullable TradingCalendar getCalendar() {
-    return calendar;
+    return calendar.getCalendar();
   }
 
   int getTradingDay() {
@@ -186,13 +185,7 @@ final class PartitionClient implements MessageHandler {
 
   private void updateTradingDay() {
     reporter.advanceTradingDay(status.tradingDay());
-    if (status.tradingDay() > (calendar == null ? 0 : calendar.currentDay())) {
-      calendar =
-          new TradingCalendar(
-              status.tradingDay(),
-              Instant.EPOCH.plus(status.dayStartMicros(), ChronoUnit.MICROS),
-              Instant.EPOCH.plus(status.previousDayStartMicros(), ChronoUnit.MICROS));
-    }
+    calendar.applyStatus(status);
   }
 
   private void onStatus(int memberSlot) {

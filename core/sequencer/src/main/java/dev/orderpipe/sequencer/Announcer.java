@@ -61,6 +61,7 @@ final class Announcer {
         .recovering(Flags.encode(!caughtUp))
         .lowDisk(Flags.encode(lowDisk))
         .reachableNodes(monitor.getReachableNodes())
+        .epochMicros(monitor.getClusterClock().getLocalMicros())
         .commitIndex(log.getCommitIndex())
         .checkpointIndex(auditRecord.getStoredCheckpointIndex());
     for (NodeId node : NodeId.ALL) {

@@ -74,6 +74,7 @@ final class Heartbeat {
     monitor.updateAssessment();
     lossProber.probeSuspects();
     updateAvailability(caughtUp && monitor.isAvailable());
+    clients.setClusterTime(monitor.getClusterClock().getAgreedMicros());
     clients.setSignals(available, monitor.hasLowDisk());
     if (caughtUp && nowNs >= nextClusterStateNs) {
       announcer.sendClusterState(available);

@@ -4,14 +4,14 @@ import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.policy.CheckpointPolicy;
 import dev.orderpipe.control.policy.ConfigurePolicy;
-import dev.orderpipe.control.policy.EndOfDayPolicy;
 import dev.orderpipe.control.policy.MembershipPolicy;
+import dev.orderpipe.control.policy.OpenOrderLimitPolicy;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.policy.RewindPolicy;
+import dev.orderpipe.control.policy.TradingDayPolicy;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import dev.orderpipe.sequencer.session.SessionIntake;
 import dev.orderpipe.sequencer.stream.CongestionDetector;
 import dev.orderpipe.sequencer.stream.RoundPacer;
@@ -58,10 +58,9 @@ final class Leader {
             settings.checkpointInterval().toNanos(), settings.checkpointIntervalRequests(), nowNs));
     policies.add(new RewindPolicy(nowNs));
     policies.addAll(abdicatingPolicies);
-    EndOfDaySchedule schedule = settings.endOfDay();
-    if (schedule != null) {
-      policies.add(new EndOfDayPolicy(schedule, environment.getClock()::getEpochMicros));
-    }
+    policies.add(
+        new TradingDayPolicy(settings.endOfDay(), monitor.getClusterClock()::getAgreedMicros));
+    policies.add(new OpenOrderLimitPolicy());
   }
 
   /** Reacts to a new assessment of the monitor. */

@@ -181,7 +181,7 @@ public final class SequencerService implements NodeService, LogListener {
       heartbeat.markBusy();
     }
     auditRecord.onEntry(index, committed.getTradingDay().number());
-    if (index == 1) {
+    if (index == (committed.isTestCluster() ? 2 : 1)) {
       warnIfSettingsDiffer();
     }
   }
@@ -201,7 +201,7 @@ public final class SequencerService implements NodeService, LogListener {
 
   private void startLeader() {
     Stamper stamper =
-        new Stamper(log, committed, window, environment.getClock(), settings.maxPayloadBytes());
+        new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
     SessionIntake intake = clients.startIntake(stamper, settings.maxPayloadBytes());
     List<Policy> policies =
         List.of(
@@ -213,8 +213,7 @@ public final class SequencerService implements NodeService, LogListener {
   private void warnIfSettingsDiffer() {
     PartitionSettings logged = committed.getSettings();
     if (logged != null && !logged.equals(settings.partition())) {
-      LOG.warn(
-          "The configured {} has no effect: the log started with {}", settings.partition(), logged);
+      LOG.warn("The configured {} has no effect: the log holds {}", settings.partition(), logged);
     }
   }
 

@@ -1,12 +1,14 @@
 package dev.orderpipe.sequencer;
 
 import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.state.Membership;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.sequencer.stream.Emitter;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,11 +38,24 @@ record StatusReporter(
         describeActivity(),
         new NodeStatus.Assessment(
             committed.getTradingDay().number(),
-            /* tradingDate= */ null,
+            committed.getTradingDay().getDate(),
             monitor.hasLowDisk(),
             stallDetector.isStalled(),
             describeCause(),
-            /* warning= */ ""));
+            describeWarnings()));
+  }
+
+  private String describeWarnings() {
+    StringJoiner warnings = new StringJoiner("; ");
+    ClusterClock clock = monitor.getClusterClock();
+    addNodes(
+        warnings,
+        "clock off by over 1 s",
+        node -> node.role() == Role.SEQUENCER && clock.isOutvoted(node.slot()));
+    if (heartbeat.isAvailable() && clock.getAgreedMicros() == ClusterClock.NO_TIME) {
+      warnings.add("no two sequencers' clocks agree, so no day closes on schedule");
+    }
+    return warnings.toString();
   }
 
   private String describeCause() {

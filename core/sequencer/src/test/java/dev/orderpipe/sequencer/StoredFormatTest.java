@@ -31,9 +31,12 @@ class StoredFormatTest {
       cluster.restartMember(id);
     }
 
-    SequencerService service = cluster.getMember(cluster.waitForLeader()).service();
+    SequencerService service = cluster.getMember(NodeId.of(Role.SEQUENCER, 0)).service();
+    cluster.waitUntil(() -> service.getStatus().digests().containsKey(LAST_SEQUENCE));
 
     assertThat(service.getStatus().digests()).containsEntry(LAST_SEQUENCE, LAST_DIGEST);
+    cluster.waitForLeader();
+    cluster.waitUntil(() -> service.getStatus().assessment().tradingDate() != null);
   }
 
   private static void extractSample(String prefix, Disk disk) throws IOException {

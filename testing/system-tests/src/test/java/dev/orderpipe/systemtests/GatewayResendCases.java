@@ -183,7 +183,7 @@ abstract class GatewayResendCases extends GatewayCases {
   /** Returns when the gateway knows the new day. */
   private void closeTradingDay() throws Exception {
     String closedDay = treasury.getAccountField(11, "trading_day");
-    fixture.getCluster().runCommand("end-of-day").assertExitCode(0);
+    fixture.getCluster().runCommand("end-of-day", "--trading-day", closedDay).assertExitCode(0);
     while (treasury.getAccountField(11, "trading_day").equals(closedDay)) {
       Polling.sleep(POLL_INTERVAL);
     }

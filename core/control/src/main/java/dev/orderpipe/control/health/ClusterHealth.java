@@ -14,6 +14,11 @@ public interface ClusterHealth {
 
   StoredCheckpoint getStoredCheckpoint(NodeId node);
 
+  /** Returns the number of open orders that the node last reported memory for, or 0. */
+  default long getOpenOrderCapacity(NodeId node) {
+    return 0;
+  }
+
   /** Returns the checkpoint at {@code index} if two nodes of a group hold it with equal digests. */
   default @Nullable StoredCheckpoint findMajorityCheckpoint(Role role, long index) {
     for (NodeId node : NodeId.getGroup(role)) {

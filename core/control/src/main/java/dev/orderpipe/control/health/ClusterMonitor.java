@@ -29,6 +29,8 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
 
   private final NodeId self;
   private final ObserverClock clock;
+  private final ClusterClock clusterClock;
+  private final long[] openOrderCapacities = new long[NodeId.COUNT];
   private final TrackerTable trackers = new TrackerTable();
   private final LossMatrix losses = new LossMatrix();
   private final DigestTable digests = new DigestTable(this::applyVerdict);
@@ -43,6 +45,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     this.self = self;
     this.clock = new ObserverClock(clock);
     reachability = new Reachability(self);
+    clusterClock = new ClusterClock(self.slot(), clock);
     timeoutNs = metrics.register("sequencer_ejection_timeout_nanoseconds");
     divergenceCount = metrics.register("sequencer_diverged_replicas_total");
     timeoutNs.set(adaptiveTimeout.computeTimeoutNs());
@@ -63,6 +66,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   /** Discards the reports of a slot's replaced occupant. */
   public void resetNode(NodeId node) {
     trackers.resetNode(node);
+    openOrderCapacities[node.index()] = 0;
   }
 
   public void onReplicaReport(NodeId node, long bootId, ReplicaReportDecoder report) {
@@ -73,6 +77,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     NodeTracker tracker = trackers.getTracker(node);
     boolean inCurrentEpoch = report.epoch() == epoch;
     tracker.getDigestStatus().setStateNonce(report.stateNonce());
+    openOrderCapacities[node.index()] = report.openOrderCapacity();
     tracker.recordCheckpoint(
         report.checkpointIndex(), report.checkpointInputDigest(), report.checkpointOutputDigest());
     recordReport(
@@ -99,6 +104,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     recordReport(
         node, /* inCurrentEpoch= */ true, state, report.commitIndex(), report.lowDisk() != 0);
     reachability.setReachableNodes(node, report.reachableNodes());
+    clusterClock.recordSample(node.slot(), report.epochMicros());
     losses
         .getNodeCounters(node)
         .updateTotals(bootId, report::receivedCounts, report::lostCounts, nowNs);
@@ -153,6 +159,16 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
       }
     }
     losses.classifyNodes();
+    clusterClock.updateAgreement();
+  }
+
+  public ClusterClock getClusterClock() {
+    return clusterClock;
+  }
+
+  @Override
+  public long getOpenOrderCapacity(NodeId node) {
+    return openOrderCapacities[node.index()];
   }
 
   @Override

@@ -120,7 +120,7 @@ public final class SequencerState {
             "only the current day is dated",
             started.tradingDay(),
             tradingDay.number());
-        tradingDay = TradingDay.createConfirmed(started);
+        tradingDay = TradingDay.fromRecord(started);
       }
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
       case OpenOrderLimit limit -> openOrderLimit = limit;

@@ -14,20 +14,23 @@ import org.jspecify.annotations.Nullable;
  */
 public record TradingDay(
     int number, long startMicros, long previousStartMicros, int epochDay, boolean confirmed) {
-  /** The {@code epochDay} while no day has been confirmed. */
+  /** The {@code epochDay} until the first {@link DayStarted}. */
   public static final int NO_DATE = Integer.MIN_VALUE;
+
+  /** The start in a {@link DayStarted} that confirms nothing, because no two clocks agreed. */
+  public static final long UNKNOWN_START = 0;
 
   static TradingDay createFirst(long timestampMicros) {
     return new TradingDay(1, timestampMicros, 0, NO_DATE, /* confirmed= */ false);
   }
 
-  static TradingDay createConfirmed(DayStarted record) {
+  static TradingDay fromRecord(DayStarted record) {
     return new TradingDay(
         record.tradingDay(),
         record.startMicros(),
         record.previousStartMicros(),
         record.epochDay(),
-        /* confirmed= */ true);
+        record.startMicros() != UNKNOWN_START);
   }
 
   /** {@code hasDate} is false for a snapshot of version 1. */

@@ -1,6 +1,7 @@
 package dev.orderpipe.sequencer.session;
 
 import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
@@ -84,6 +85,11 @@ public final class ClientEndpoint {
     if (statusSender.updateSignals(available, lowDisk)) {
       notifyAllClients();
     }
+  }
+
+  /** {@code agreedMicros} is a result of {@link ClusterClock#getAgreedMicros}. */
+  public void setClusterTime(long agreedMicros) {
+    statusSender.setClusterTime(agreedMicros);
   }
 
   /** Makes the leader send an unsolicited status. */

@@ -1,9 +1,12 @@
 package dev.orderpipe.sequencer.session;
 
 import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterClock;
+import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.Session;
 import dev.orderpipe.control.state.SessionTable;
+import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
@@ -20,6 +23,7 @@ final class StatusSender {
   private final Relay relay;
   private boolean available;
   private boolean lowDisk;
+  private long clusterTimeMicros = ClusterClock.NO_TIME;
 
   StatusSender(ReplicatedLog log, SequencerState committed, Relay relay) {
     this.log = log;
@@ -33,6 +37,10 @@ final class StatusSender {
     this.available = available;
     this.lowDisk = lowDisk;
     return changed;
+  }
+
+  void setClusterTime(long agreedMicros) {
+    clusterTimeMicros = agreedMicros;
   }
 
   /** Returns a client's session ID, or {@code NO_SESSION} for an operator that has none yet. */
@@ -65,7 +73,18 @@ final class StatusSender {
     relay.sendToClient(route, MessageType.SESSION_STATUS, message, 0, message.capacity());
   }
 
+  private void encodeDay(TradingDay day) {
+    status
+        .tradingDay(day.number())
+        .dayStartMicros(day.confirmed() ? day.startMicros() : day.previousStartMicros())
+        .previousDayStartMicros(day.previousStartMicros())
+        .epochDay(day.confirmed() ? day.epochDay() : SessionStatusEncoder.epochDayNullValue())
+        .clusterTimeMicros(clusterTimeMicros);
+  }
+
   private void encodePartition() {
+    PartitionSettings settings = committed.getSettings();
+    encodeDay(committed.getTradingDay());
     status
         .view(log.getView())
         .leaderSlot((byte) log.getLeaderSlot())
@@ -73,8 +92,7 @@ final class StatusSender {
         .available(Flags.encode(available))
         .lowDisk(Flags.encode(lowDisk))
         .testCluster(Flags.encode(committed.isTestCluster()))
-        .tradingDay(committed.getTradingDay().number())
-        .dayStartMicros(committed.getTradingDay().startMicros())
-        .previousDayStartMicros(committed.getTradingDay().previousStartMicros());
+        .accountCount(settings == null ? 0 : settings.accountCount())
+        .openOrderLimit(committed.getOpenOrderLimit().maxOpenOrders());
   }
 }

@@ -1,18 +1,20 @@
 package dev.orderpipe.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.orderpipe.cli.support.DirectoryParameter;
-import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
-import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.client.operator.DayClosePlan;
+import dev.orderpipe.client.operator.DayCloser;
+import dev.orderpipe.client.operator.OperatorException;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,8 +31,7 @@ public final class EndOfDayCommand implements Callable<Integer> {
   @Option(
       names = "--trading-day",
       paramLabel = "N",
-      description =
-          "The day to close; by default the current one. With it, repeating the command is safe.")
+      description = "The day to close. Default: day 1, or a day that has been open for 12 hours.")
   private @Nullable Integer tradingDay;
 
   @Option(
@@ -41,47 +42,36 @@ public final class EndOfDayCommand implements Callable<Integer> {
   private String cause;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
-      int currentDay = findOldestOpenDay(client);
-      int day = tradingDay == null ? currentDay : tradingDay;
-      OptionRanges.checkRange("--trading-day", day, 1, currentDay);
-      List<Result> failures =
-          client.submitToAllPartitions(createRequest(day)).join().stream()
-              .filter(result -> !isClosed(result.getReason()))
-              .toList();
-      if (!failures.isEmpty()) {
-        throw CommandException.forFailure(
-            "closing trading day %d failed: %s. Retry with --trading-day %d"
-                .formatted(day, failures, day));
-      }
-      spec.commandLine().getOut().println("Trading day " + day + " is closed.");
+      printPlans(
+          new DayCloser(client).closeDay(tradingDay, System.getProperty("user.name"), cause));
       return 0;
-    }
-  }
-
-  private Request createRequest(int day) {
-    try {
-      return new Request().setEndOfDay(System.getProperty("user.name"), cause).setTradingDay(day);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
+    } catch (OperatorException e) {
+      throw CommandException.forFailure(requireNonNull(e.getMessage()));
     }
   }
 
-  /** Partitions differ after a partial failure; closing the oldest day aligns them again. */
-  private static int findOldestOpenDay(GatewayClient client) {
-    if (!client.isAvailable()) {
-      throw CommandException.forFailure(
-          "not every partition accepts requests; nothing was changed");
+  private void printPlans(List<DayClosePlan> plans) {
+    PrintWriter output = spec.commandLine().getOut();
+    if (Set.copyOf(plans).size() == 1) {
+      output.println(describePlan(plans.getFirst()));
+      return;
     }
-    return IntStream.range(0, client.getPartitionCount())
-        .map(client::getTradingDay)
-        .min()
-        .orElseThrow();
+    for (int partition = 0; partition < plans.size(); partition++) {
+      output.printf("Partition %d: %s%n", partition, describePlan(plans.get(partition)));
+    }
   }
 
-  private static boolean isClosed(Reason reason) {
-    return reason == Reason.OK || reason == Reason.DAY_CLOSED;
+  private String describePlan(DayClosePlan plan) {
+    String text = "Trading day " + plan.day() + " is closed.";
+    if (plan.action() == DayClosePlan.Action.CLOSE || tradingDay != null) {
+      return text;
+    }
+    return "%s It closed within the last hour, so day %d stays open; --trading-day %<d closes it."
+        .formatted(text, plan.day() + 1);
   }
 }

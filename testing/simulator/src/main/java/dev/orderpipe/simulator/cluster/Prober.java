@@ -5,6 +5,7 @@ import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.simulatedio.SimulatedProcess;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A client that queries accounts at a fixed rate, and passes the answers to checkers. */
 public final class Prober implements Agent {
@@ -45,6 +47,10 @@ public final class Prober implements Agent {
 
   public boolean isAvailable() {
     return gateway.isAvailable();
+  }
+
+  public @Nullable TradingCalendar getCalendar(int partition) {
+    return gateway.getCalendar(partition);
   }
 
   /** Makes one attempt, which may be refused or lost. */

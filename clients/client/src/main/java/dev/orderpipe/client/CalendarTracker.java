@@ -1,0 +1,58 @@
+package dev.orderpipe.client;
+
+import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the newest {@link TradingCalendar} of a partition, whichever member's status holds it. */
+final class CalendarTracker {
+  /** Bounds the allocation rate: under load a status arrives every few milliseconds. */
+  private static final long TIME_RESOLUTION_MICROS = 100_000;
+
+  private volatile @Nullable TradingCalendar calendar;
+  private long committedSequence;
+  private int confirmedDay;
+  private long startMicros;
+  private long timeMicros;
+
+  /** Returns null before the first status. Thread-safe. */
+  @Nullable TradingCalendar getCalendar() {
+    return calendar;
+  }
+
+  void applyStatus(SessionStatusDecoder status) {
+    TradingCalendar current = calendar;
+    boolean hasDate = status.epochDay() != SessionStatusDecoder.epochDayNullValue();
+    boolean hasTime =
+        status.clusterTimeMicros() != SessionStatusDecoder.clusterTimeMicrosNullValue();
+    if (status.committedSequence() < committedSequence) {
+      return;
+    }
+    committedSequence = status.committedSequence();
+    if (current == null
+        || status.tradingDay() > current.currentDay()
+        || (hasDate
+            && (status.tradingDay() > confirmedDay || status.dayStartMicros() != startMicros))
+        || (status.fromLeader() != 0
+            && status.tradingDay() == current.currentDay()
+            && status.clusterTimeMicros() / TIME_RESOLUTION_MICROS
+                != timeMicros / TIME_RESOLUTION_MICROS)) {
+      confirmedDay = hasDate ? status.tradingDay() : 0;
+      startMicros = status.dayStartMicros();
+      timeMicros = status.clusterTimeMicros();
+      calendar =
+          new TradingCalendar(
+              status.tradingDay(),
+              toInstant(startMicros),
+              toInstant(status.previousDayStartMicros()),
+              hasDate ? LocalDate.ofEpochDay(status.epochDay()) : null,
+              hasTime ? toInstant(timeMicros) : null);
+    }
+  }
+
+  private static Instant toInstant(long epochMicros) {
+    return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.orderpipe.control.health;
+
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.NodeId;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time on which two sequencers' clocks agree (P13). It advances with this process's monotonic
+ * clock, so it also outlasts a disagreement. Before the first agreement it is the local time.
+ */
+public final class ClusterClock implements Clock {
+  /** The result of {@link #getAgreedMicros} while no two clocks agree. */
+  public static final long NO_TIME = Long.MIN_VALUE;
+
+  /** Two clocks agree if they differ by at most this, the delay of a report included. */
+  public static final long TOLERANCE_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  private static final long MAX_LOCAL_ERROR_MICROS = TimeUnit.MILLISECONDS.toMicros(10);
+  private static final long MAX_SAMPLE_AGE_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  /**
+   * How long a step of the agreed time must last before it counts. Reports that were queued during
+   * a pause of this process look like a step, and sequencers may share a machine's clock.
+   */
+  private static final long STEP_DELAY_MICROS = TimeUnit.SECONDS.toMicros(3);
+
+  /** By slot: that member's wall clock minus the local monotonic clock. */
+  private final long[] offsetsMicros = {NO_TIME, NO_TIME, NO_TIME};
+
+  private final long[] sampleTimesMicros = new long[NodeId.GROUP_SIZE];
+  private final int ownSlot;
+  private final Clock localClock;
+
+  private long offsetMicros = NO_TIME;
+  private long stepOffsetMicros = NO_TIME;
+  private long stepStartMicros;
+  private boolean agreed;
+
+  public ClusterClock(int ownSlot, Clock localClock) {
+    this.ownSlot = ownSlot;
+    this.localClock = localClock;
+  }
+
+  /** Records the wall clock of the member in {@code slot}, which may be this one. */
+  public void recordSample(int slot, long epochMicros) {
+    sampleTimesMicros[slot] = getMonotonicMicros();
+    offsetsMicros[slot] = epochMicros - sampleTimesMicros[slot];
+  }
+
+  /** Compares the latest samples. */
+  public void updateAgreement() {
+    long nowMicros = getMonotonicMicros();
+    long candidate = findAgreedOffset(nowMicros);
+    if (!isClose(candidate, stepOffsetMicros)) {
+      stepStartMicros = nowMicros;
+    }
+    stepOffsetMicros = candidate;
+    long expected = offsetMicros == NO_TIME ? offsetsMicros[ownSlot] : offsetMicros;
+    agreed = isClose(candidate, expected) || nowMicros - stepStartMicros >= STEP_DELAY_MICROS;
+    if (agreed) {
+      offsetMicros = candidate;
+    }
+  }
+
+  /** Returns the offset of the latest time that two agreeing clocks have both reached. */
+  private long findAgreedOffset(long nowMicros) {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      if (nowMicros - sampleTimesMicros[slot] > MAX_SAMPLE_AGE_MICROS) {
+        offsetsMicros[slot] = NO_TIME;
+      }
+    }
+    long result = NO_TIME;
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      long first = offsetsMicros[slot];
+      long second = offsetsMicros[(slot + 1) % NodeId.GROUP_SIZE];
+      if (isClose(first, second)) {
+        result = Math.max(result, Math.min(first, second));
+      }
+    }
+    return result;
+  }
+
+  /** Returns the time, or {@link #NO_TIME} unless two clocks agree on it now. */
+  public long getAgreedMicros() {
+    return agreed ? getEpochMicros() : NO_TIME;
+  }
+
+  /** Returns whether the other two members' clocks outvote that of {@code slot}. */
+  public boolean isOutvoted(int slot) {
+    return agreed && offsetsMicros[slot] != NO_TIME && !isClose(offsetsMicros[slot], offsetMicros);
+  }
+
+  /** Returns this machine's own wall clock. */
+  public long getLocalMicros() {
+    return localClock.getEpochMicros();
+  }
+
+  /** Prefers the local clock while that agrees, because it has no error from network delay. */
+  @Override
+  public long getEpochMicros() {
+    long localMicros = getLocalMicros();
+    long clusterMicros = offsetMicros + getMonotonicMicros();
+    return offsetMicros == NO_TIME
+            || Math.abs(localMicros - clusterMicros) <= MAX_LOCAL_ERROR_MICROS
+        ? localMicros
+        : clusterMicros;
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return localClock.getMonotonicNs();
+  }
+
+  private long getMonotonicMicros() {
+    return TimeUnit.NANOSECONDS.toMicros(getMonotonicNs());
+  }
+
+  private static boolean isClose(long first, long second) {
+    return first != NO_TIME
+        && second != NO_TIME
+        && first - second <= TOLERANCE_MICROS
+        && first - second >= -TOLERANCE_MICROS;
+  }
+}

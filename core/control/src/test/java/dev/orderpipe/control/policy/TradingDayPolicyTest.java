@@ -1,0 +1,183 @@
+package dev.orderpipe.control.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.control.health.ClusterClock;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.control.state.TradingDay;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the policy on a {@link ClusterClock} with three wall clocks. Slot 0 is the leader. */
+class TradingDayPolicyTest implements Clock {
+  private static final EndOfDaySchedule SCHEDULE =
+      new EndOfDaySchedule(LocalTime.of(17, 0), ZoneId.of("America/New_York"));
+  private static final long TICK_MICROS = 10_000;
+
+  private final ClusterClock clock = new ClusterClock(0, this);
+  private final PolicyRunner runner =
+      new PolicyRunner(new TradingDayPolicy(SCHEDULE, clock::getAgreedMicros));
+  private final long[] errorsMicros = new long[3];
+  private int runningMemberCount = 3;
+  private long monotonicMicros;
+  private long trueMicros = parseMicros("2027-03-13T09:00:00-05:00");
+
+  @BeforeEach
+  void configureCluster() {
+    runner.log.setTimestampMicros(trueMicros);
+    runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 1, 1), 0, 0));
+  }
+
+  @Test
+  void closesAtLocalTimeAcrossDaylightSavingChange() {
+    assertThat(runAt("2027-03-13T16:59:55-05:00")).isEqualTo("1 2027-03-13");
+    assertThat(runForSeconds(2)).isEqualTo("2 2027-03-14");
+    assertThat(runAt("2027-03-14T16:59:55-04:00")).isEqualTo("2 2027-03-14");
+    assertThat(runForSeconds(2)).isEqualTo("3 2027-03-15");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"09:00:00, 2027-03-20", "16:59:55, 2027-03-21"})
+  void closesOneDayAfterLongDowntime(String time, String expectedDate) {
+    runForSeconds(1);
+    runAt("2027-03-20T" + time + "-04:00");
+    assertThat(runForSeconds(5)).isEqualTo("2 " + expectedDate);
+  }
+
+  @Test
+  void closesOnceWhenAllClocksStepBack() {
+    runForSeconds(1);
+    assertThat(runAt("2027-03-13T17:00:00-05:00")).isEqualTo("2 2027-03-14");
+    assertThat(runAt("2027-03-13T16:59:00-05:00")).isEqualTo("2 2027-03-14");
+    assertThat(runAt("2027-03-13T17:00:01-05:00")).isEqualTo("2 2027-03-14");
+  }
+
+  @Test
+  void closeByCommandReplacesTheScheduledClose() {
+    runAt("2027-03-13T16:55:00-05:00");
+    runner.log.appendRecord(new EndOfDay(1));
+    runForSeconds(1);
+
+    assertThat(runAt("2027-03-13T17:00:00-05:00")).isEqualTo("2 2027-03-14");
+    assertThat(runAt("2027-03-14T17:00:00-04:00")).isEqualTo("3 2027-03-15");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "1, 3", "0, 2", "1, 2"})
+  void oneWrongClockChangesNothing(int slot, int memberCount) {
+    runForSeconds(1);
+    TradingDay expected = getDay();
+    runningMemberCount = memberCount;
+    for (int hours : new int[] {24, -24, 0}) {
+      errorsMicros[slot] = TimeUnit.HOURS.toMicros(hours);
+      runForSeconds(10);
+      assertThat(getDay()).isEqualTo(expected);
+      assertThat(clock.getEpochMicros()).isEqualTo(trueMicros);
+    }
+  }
+
+  @Test
+  void ignoresABriefStepOfAllClocks() {
+    runForSeconds(5);
+    Arrays.fill(errorsMicros, TimeUnit.DAYS.toMicros(1));
+    runForSeconds(2);
+    Arrays.fill(errorsMicros, 0);
+
+    assertThat(runForSeconds(5)).isEqualTo("1 2027-03-13");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 5})
+  void datesACloseByCommandOnceTwoClocksAgree(int errorHours) {
+    runningMemberCount = 2;
+    errorsMicros[0] = TimeUnit.HOURS.toMicros(errorHours);
+    runAt("2027-03-13T16:00:00-05:00");
+    long closeMicros = trueMicros;
+    runner.log.appendRecord(new EndOfDay(1));
+    assertThat(runForSeconds(10)).isEqualTo("2 null");
+
+    runningMemberCount = 3;
+    assertThat(runForSeconds(4)).isEqualTo("2 2027-03-14");
+    assertThat(getDay().startMicros()).isBetween(closeMicros, closeMicros + TICK_MICROS);
+  }
+
+  @Test
+  void correctsAFutureStartInALogWithoutDates() {
+    runner.log.setTimestampMicros(parseMicros("2028-01-01T00:00:00Z"));
+    runner.log.appendRecord(new EndOfDay(1));
+    runner.log.appendRecord(new EndOfDay(2));
+
+    assertThat(runForSeconds(1)).isEqualTo("3 2027-03-13");
+    assertThat(getDay().startMicros()).isBetween(getDay().previousStartMicros(), trueMicros);
+  }
+
+  @Test
+  void resumesTheScheduleAfterAllClocksWereAhead() {
+    runForSeconds(1);
+    assertThat(runAt("2028-01-01T09:00:00-05:00")).isEqualTo("2 2028-01-01");
+
+    assertThat(runAt("2027-03-13T10:00:00-05:00")).isEqualTo("2 2027-03-14");
+    assertThat(getDay().startMicros()).isLessThan(trueMicros);
+    assertThat(runAt("2027-03-14T17:00:00-04:00")).isEqualTo("3 2027-03-15");
+  }
+
+  @Test
+  void restoresTheDayAfterAllClocksWereBehind() {
+    runForSeconds(1);
+    TradingDay expected = getDay();
+    runAt("2001-01-01T00:00:00Z");
+    runAt("2027-03-13T10:00:00-05:00");
+
+    assertThat(getDay()).isEqualTo(expected);
+  }
+
+  private String runAt(String time) {
+    trueMicros = parseMicros(time);
+    return runForSeconds(4);
+  }
+
+  /** Returns the number and the date of the day that is open afterwards. */
+  private String runForSeconds(int seconds) {
+    for (long elapsed = 0; elapsed < seconds * 1_000_000L; elapsed += TICK_MICROS) {
+      monotonicMicros += TICK_MICROS;
+      trueMicros += TICK_MICROS;
+      for (int slot = 0; slot < runningMemberCount; slot++) {
+        clock.recordSample(slot, trueMicros + errorsMicros[slot]);
+      }
+      clock.updateAgreement();
+      runner.log.setTimestampMicros(clock.getEpochMicros());
+      runner.runForMillis(TICK_MICROS / 1000);
+    }
+    return getDay().number() + " " + getDay().getDate();
+  }
+
+  private TradingDay getDay() {
+    return runner.log.getState().getTradingDay();
+  }
+
+  private static long parseMicros(String time) {
+    return Instant.parse(time).toEpochMilli() * 1000;
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return monotonicMicros * 1000;
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return trueMicros + errorsMicros[0];
+  }
+}

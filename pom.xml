@@ -29,6 +29,7 @@
     <module>server/supervisor</module>
     <module>server/monitor</module>
     <module>server/audit</module>
+    <module>server/backup</module>
     <module>server/cli</module>
     <module>clients/client</module>
     <module>clients/subscriber</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-audit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-chaos</artifactId>
     </dependency>
     <dependency>

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies what a record lacks from the records of the other two sequencers. Blocking. */
-final class GapFiller {
+/** Copies what a record lacks from the records of sequencers. Blocking. */
+public final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger(GapFiller.class);
   private static final long MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
 
   private final BulkMessage entries = new BulkMessage();
-  private final NodeId self;
+  private final List<NodeId> donors;
   private final RecordStore store;
   private final RecordAppender appender;
   private final FeedClient client;
@@ -33,11 +33,15 @@ final class GapFiller {
   private List<RecordStore.Gap> unfilledGaps = List.of();
   private long retryDelayNs;
   private long retryNs;
-  private int peerNumber;
+  private int donorIndex;
 
-  GapFiller(
-      NodeId self, RecordStore store, RecordLimits limits, FeedClient client, SlotChannel slots) {
-    this.self = self;
+  public GapFiller(
+      List<NodeId> donors,
+      RecordStore store,
+      RecordLimits limits,
+      FeedClient client,
+      SlotChannel slots) {
+    this.donors = donors;
     this.store = store;
     this.client = client;
     this.slots = slots;
@@ -45,19 +49,19 @@ final class GapFiller {
   }
 
   /** Copies one response for the first of {@code gaps} that a peer can shorten, if there is one. */
-  boolean fillGaps(List<RecordStore.Gap> gaps, long nowNs) throws IOException {
+  public boolean fillGaps(List<RecordStore.Gap> gaps, long nowNs) throws IOException {
     boolean isRetry = gaps.equals(unfilledGaps);
     if (isRetry && nowNs < retryNs) {
       return false;
     }
     for (RecordStore.Gap gap : gaps) {
-      for (int attempt = 0; attempt < NodeId.GROUP_SIZE - 1; attempt++) {
-        BlockCursor fetched = fetchEntries(self.getPeer(peerNumber), gap);
+      for (int attempt = 0; attempt < donors.size(); attempt++) {
+        BlockCursor fetched = fetchEntries(donors.get(donorIndex), gap);
         if (fetched != null) {
           appendEntries(fetched, gap);
           return true;
         }
-        peerNumber = 1 - peerNumber;
+        donorIndex = (donorIndex + 1) % donors.size();
       }
     }
     unfilledGaps = gaps;
@@ -66,6 +70,11 @@ final class GapFiller {
     retryNs = nowNs + retryDelayNs;
     appender.completeFile();
     return false;
+  }
+
+  /** Makes what was copied durable. */
+  public void completeFile() throws IOException {
+    appender.completeFile();
   }
 
   /** Returns the oldest entries within {@code gap} that {@code peer} has, or null. */

@@ -18,6 +18,7 @@ import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.sequencer.AuditRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +122,11 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     FeedClient client = new FeedClient(environment, context.transportSettings(), context.feedKey());
     GapFiller filler =
         new GapFiller(
-            context.self(), store, context.limits(), client, context.transport().getSlotChannel());
+            List.of(context.self().getPeer(0), context.self().getPeer(1)),
+            store,
+            context.limits(),
+            client,
+            context.transport().getSlotChannel());
     return new OpenRecord(
         new RecordWriter(environment, writerThread, ring, store, context.limits()),
         new RecordMaintenance(environment, store, context.limits(), filler, days));

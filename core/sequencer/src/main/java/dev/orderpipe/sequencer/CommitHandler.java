@@ -29,6 +29,7 @@ import java.util.SortedMap;
 /** Applies committed entries to the state, performs their side effects, and emits them. */
 final class CommitHandler {
   private final RecentDigests recentDigests = new RecentDigests();
+  private final RestorePointServer restorePoints = new RestorePointServer();
   private final SequencerState state;
   private final ReplicatedLog log;
   private final Emitter emitter;
@@ -65,6 +66,7 @@ final class CommitHandler {
 
   void restoreSnapshot(long index, long digest, byte[] snapshot) {
     state.restoreSnapshot(snapshot);
+    restorePoints.recordBase(index, snapshot, state.getStableCheckpoint());
     catchUpIndex = Long.MAX_VALUE;
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
     applyMembership();
@@ -75,6 +77,7 @@ final class CommitHandler {
   boolean applyEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     ControlRecord record = state.applyBatch(index, digest, payload, offset, length);
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
+    restorePoints.recordEntry(state.getLastSequence(), record);
     if (record != null) {
       applySideEffects(index, record);
       if (index > catchUpIndex) {
@@ -83,6 +86,10 @@ final class CommitHandler {
     }
     emitter.onEntry(index, view, digest, payload, offset, length);
     return record != null;
+  }
+
+  RestorePointServer getRestorePoints() {
+    return restorePoints;
   }
 
   SortedMap<Long, Long> getRecentDigests() {
@@ -95,8 +102,10 @@ final class CommitHandler {
       case SessionOpened opened -> clients.notifyClient(opened.sessionId());
       case MembershipChanged _ -> applyMembership();
       case Checkpoint _ -> {
+        byte[] snapshot = state.createSnapshot();
+        restorePoints.recordCheckpoint(snapshot);
         if (index > log.getDurableSnapshotIndex()) {
-          log.saveSnapshot(state.createSnapshot());
+          log.saveSnapshot(snapshot);
         }
       }
       case CheckpointStable _ -> trimLog();

@@ -135,6 +135,10 @@ public final class SequencerService implements NodeService, LogListener {
     BatchingWarmUp.batchScratchRequests(batch);
   }
 
+  public RestorePointServer getRestorePoints() {
+    return commits.getRestorePoints();
+  }
+
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     router.onMessage(sender, type, buffer, offset, length);

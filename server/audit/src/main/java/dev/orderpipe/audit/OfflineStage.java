@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.replica.snapshot.CheckpointId;
+import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotLoader;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.replica.stage.ApplyObserver;
@@ -26,11 +27,12 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One production state machine behind blocking calls, without a network or peers. */
-final class OfflineStage implements Agent, AutoCloseable {
+public final class OfflineStage implements Agent, AutoCloseable {
   private final SystemEnvironment environment = new SystemEnvironment();
   private final BatchReader output = new BatchReader();
   private final Role role;
@@ -40,7 +42,7 @@ final class OfflineStage implements Agent, AutoCloseable {
   private @Nullable StateMachine machine;
   private @Nullable BatchApplier applier;
 
-  OfflineStage(Role role, Disk disk, StorageSettings settings) throws IOException {
+  public OfflineStage(Role role, Disk disk, StorageSettings settings) throws IOException {
     this.role = role;
     this.settings = settings;
     snapshots = new SnapshotStore(disk);
@@ -56,7 +58,7 @@ final class OfflineStage implements Agent, AutoCloseable {
   }
 
   /** Replaces the state, after verifying the snapshot's files and its state hash. */
-  void loadCheckpoint(CheckpointId checkpoint) {
+  public void loadCheckpoint(CheckpointId checkpoint) {
     closeMachine();
     try (Worker worker = environment.createWorker("loader", Environment.Priority.BACKGROUND)) {
       new SnapshotLoader(snapshots, worker, this::loadStage, environment.getMetrics())
@@ -76,7 +78,7 @@ final class OfflineStage implements Agent, AutoCloseable {
   }
 
   /** Returns the output batch, which is valid until the next call. */
-  BatchReader applyBatch(BatchReader input, long inputDigest) throws IOException {
+  public BatchReader applyBatch(BatchReader input, long inputDigest) throws IOException {
     do {
       environment.runCycle(this);
     } while (!getApplier().tryApplyBatch(input, inputDigest));
@@ -84,7 +86,23 @@ final class OfflineStage implements Agent, AutoCloseable {
     return output.wrap(batch.getBuffer(), 0, batch.getLength());
   }
 
-  BatchApplier getApplier() {
+  /** Stores a snapshot of the current state. */
+  public void writeCheckpoint() throws IOException {
+    StateMachine current = Objects.requireNonNull(machine);
+    AtomicReference<List<StoredFile>> files = new AtomicReference<>();
+    current.writeSnapshot(
+        files::set,
+        failure -> {
+          throw new UncheckedIOException(failure);
+        });
+    while (files.get() == null) {
+      environment.runCycle(this);
+    }
+    SnapshotCopies.writeManifest(
+        snapshots, getApplier().getPosition(), current.getStateHash(), files.get());
+  }
+
+  public BatchApplier getApplier() {
     return Objects.requireNonNull(applier);
   }
 

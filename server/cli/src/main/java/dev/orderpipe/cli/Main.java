@@ -13,6 +13,9 @@ import dev.orderpipe.cli.admin.UpCommand;
 import dev.orderpipe.cli.admin.WarmUpCommand;
 import dev.orderpipe.cli.audit.AuditCommand;
 import dev.orderpipe.cli.audit.FollowCommand;
+import dev.orderpipe.cli.backup.BackupCommand;
+import dev.orderpipe.cli.backup.RebuildCommand;
+import dev.orderpipe.cli.backup.RestoreCommand;
 import dev.orderpipe.cli.chaos.ChaosCommand;
 import dev.orderpipe.cli.control.KillSwitchCommand;
 import dev.orderpipe.cli.control.OrderLimitCommand;
@@ -63,6 +66,9 @@ public final class Main {
           OrderLimitCommand.class,
           AuditCommand.class,
           FollowCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          RebuildCommand.class,
           MonitorCommand.class,
           LongCyclesCommand.class,
           ChaosCommand.class,

@@ -59,7 +59,7 @@ record ServiceFactory(
             disks.data());
     log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
-    transport.getBulkTransport().listen(log);
+    transport.getBulkTransport().listen(sequencer.getRestorePoints().createHandler(log));
     return new SequencerWithLog(sequencer, log, recorder);
   }
 

@@ -20,10 +20,21 @@ public final class LogDisks {
    * acknowledged entries: the first start of a cluster needs all three members.
    */
   public static void format(Disk dataDisk) throws IOException {
+    createLog(dataDisk, LogBase.createInitial(dataDisk));
+  }
+
+  /** Like {@link #format}, with a log that continues {@code snapshot}. */
+  public static void formatAfter(Disk dataDisk, Snapshot snapshot) throws IOException {
+    createLog(
+        dataDisk,
+        new LogBase(snapshot, LogBase.createInitial(dataDisk).start().restartAfter(snapshot, 0)));
+  }
+
+  private static void createLog(Disk dataDisk, LogBase base) throws IOException {
     if (isFormatted(dataDisk)) {
       throw new IOException("the data directory already holds a log");
     }
-    LogBase.createInitial(dataDisk).write(dataDisk);
+    base.write(dataDisk);
     try (VoteFile file = new VoteFile(dataDisk)) {
       file.write(Vote.INITIAL);
     }

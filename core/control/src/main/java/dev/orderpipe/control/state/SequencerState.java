@@ -221,6 +221,13 @@ public final class SequencerState {
     slotTable = input.hasRemaining() ? SlotTable.readFrom(input) : SlotTable.INITIAL;
   }
 
+  /** Makes the newest checkpoint the only one, and returns the slots to their configured hosts. */
+  void detachFromHistory(StageDigests digests) {
+    stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, digests);
+    fallback = stable;
+    slotTable = SlotTable.INITIAL;
+  }
+
   public SlotTable getSlotTable() {
     return slotTable;
   }

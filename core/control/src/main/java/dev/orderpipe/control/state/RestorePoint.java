@@ -1,0 +1,37 @@
+package dev.orderpipe.control.state;
+
+/** A stable checkpoint as the start of a new log. Immutable. */
+public final class RestorePoint {
+  private final byte[] encodedState;
+  private final SequencerState state = new SequencerState();
+
+  /** Takes ownership of {@code encodedState}, a result of {@link #getEncodedState}. */
+  public RestorePoint(byte[] encodedState) {
+    this.encodedState = encodedState;
+    state.restoreSnapshot(encodedState);
+  }
+
+  /** Combines the sequencer's snapshot at a checkpoint with the stages' digests there. */
+  public static RestorePoint create(byte[] snapshot, StageDigests digests) {
+    SequencerState state = new SequencerState();
+    state.restoreSnapshot(snapshot);
+    state.detachFromHistory(digests);
+    return new RestorePoint(state.createSnapshot());
+  }
+
+  public byte[] getEncodedState() {
+    return encodedState.clone();
+  }
+
+  public StableCheckpoint getCheckpoint() {
+    return state.getStableCheckpoint();
+  }
+
+  public long getSequence() {
+    return state.getLastSequence();
+  }
+
+  public int getTradingDay() {
+    return state.getTradingDay().number();
+  }
+}

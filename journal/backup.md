@@ -1,0 +1,19 @@
+# What a backup holds
+
+A cluster had no backup, and a stage that lost all three disks rewound forever. The options were compared by
+reading the code; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Copy a machine's data directories | Segments are recycled and snapshots deleted during the copy. With 12 machines, none holds a whole chain |
+| The log's base, the entries after it, and the stages' snapshots | At peak rate the entries are 100 to 200 MB that no later backup can reuse, and a restore needs an offline writer of log frames |
+| **One stable checkpoint, and the audit record through it** | Chosen |
+
+A stable checkpoint is a consistent cut whose digests two replicas of each stage computed. The sequencer's snapshot
+there, with that checkpoint as its only one, is the base of an empty log, so a restored cluster starts by the ordinary
+cold-start rewind. The price is a wait of up to one checkpoint interval. Files are addressed by content, which makes
+backups incremental, and also lets a copy that outlasts its checkpoint continue with the next one.
+
+The retained log covers about 40 s at peak rate, too little to rebuild a stage from a backup. The audit record holds
+the same entries for two days, so `rebuild` replays that. It cannot start from an empty state: the record omits the
+index's secret key, because subscribers read it.

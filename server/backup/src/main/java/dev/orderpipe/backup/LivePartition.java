@@ -1,0 +1,139 @@
+package dev.orderpipe.backup;
+
+import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.KeyFiles;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.protocol.transport.TransportSettings;
+import dev.orderpipe.recorder.GapFiller;
+import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.replica.snapshot.CheckpointId;
+import dev.orderpipe.replica.snapshot.SnapshotCopies;
+import dev.orderpipe.replica.snapshot.SnapshotStore;
+import dev.orderpipe.sequencer.RestorePointServer;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Reads from the running nodes of a partition over their bulk ports. Blocking. */
+final class LivePartition implements AutoCloseable {
+  private static final List<NodeId> SEQUENCERS = NodeId.ALL.subList(0, NodeId.GROUP_SIZE);
+
+  /** Several checkpoint intervals. */
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE);
+  private final Transport transport;
+  private final FeedClient feed;
+  private final int partition;
+
+  LivePartition(Cluster cluster, int partition) throws IOException {
+    this.partition = partition;
+    KeyFiles keys = cluster.directory().getKeyFiles();
+    TransportSettings settings = cluster.config().getTransportSettings(partition);
+    // Bulk exchanges keep no state per sender, and this transport sends no datagram.
+    transport =
+        Transport.forNode(
+            environment,
+            environment.getNetwork().openDatagramSocket(cluster.config().getClientAddress()),
+            settings,
+            SEQUENCERS.getFirst(),
+            keys.readNodeKey());
+    feed = new FeedClient(environment, settings, keys.readFeedKey());
+  }
+
+  /** Returns the highest sequence number and the newest checkpoint that a majority reports. */
+  RestorePointServer.Answer fetchPosition() throws IOException {
+    List<RestorePointServer.Answer> answers = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    for (NodeId sequencer : SEQUENCERS) {
+      try {
+        answers.add(RestorePointServer.fetchAnswer(transport.getBulkTransport(), sequencer));
+      } catch (IOException e) {
+        failures.add(sequencer + ": " + e.getMessage());
+      }
+    }
+    if (answers.size() < failures.size()) {
+      throw new IOException(
+          "two sequencers of partition "
+              + partition
+              + " must be running; "
+              + String.join("; ", failures));
+    }
+    return new RestorePointServer.Answer(
+        answers.stream()
+            .mapToLong(RestorePointServer.Answer::lastChangeSequence)
+            .max()
+            .orElseThrow(),
+        answers.stream()
+            .map(RestorePointServer.Answer::point)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(RestorePoint::getSequence))
+            .orElse(null));
+  }
+
+  RestorePoint awaitCheckpoint(long requiredSequence) throws IOException {
+    return Polling.waitForValue(
+            CHECKPOINT_TIMEOUT,
+            this::fetchPosition,
+            answer -> answer.point() != null && answer.point().getSequence() >= requiredSequence)
+        .map(RestorePointServer.Answer::point)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "partition %d completed no checkpoint in %d s; see 'orderpipe status'"
+                        .formatted(partition, CHECKPOINT_TIMEOUT.toSeconds())));
+  }
+
+  /** Tries each replica of the stage, and reports the last one's failure. */
+  void fetchSnapshot(Role role, CheckpointId checkpoint, SnapshotStore target) throws IOException {
+    for (int slot = 0; ; slot++) {
+      try {
+        SnapshotCopies.fetchSnapshot(
+            transport.getBulkTransport(), NodeId.of(role, slot), checkpoint, target);
+        return;
+      } catch (IOException e) {
+        if (slot == NodeId.GROUP_SIZE - 1) {
+          throw new IOException(
+              "cannot copy " + checkpoint + " of the " + role + " stage: " + e.getMessage(), e);
+        }
+      }
+    }
+  }
+
+  /**
+   * Copies what {@code record} lacks through {@code lastSequence}, as far as a sequencer has it.
+   */
+  void fetchRecord(RecordStore record, long lastSequence) throws IOException {
+    GapFiller filler =
+        new GapFiller(
+            SEQUENCERS,
+            record,
+            new RecordLimits(Long.MAX_VALUE, Long.MAX_VALUE),
+            feed,
+            transport.getSlotChannel());
+    List<RecordStore.Gap> gaps;
+    do {
+      gaps = record.listGaps();
+      if (record.getLastSequence() < lastSequence) {
+        gaps.addFirst(new RecordStore.Gap(record.getLastSequence() + 1, lastSequence));
+      }
+    } while (filler.fillGaps(gaps, environment.getClock().getMonotonicNs()));
+    filler.completeFile();
+  }
+
+  @Override
+  public void close() {
+    environment.close();
+  }
+}

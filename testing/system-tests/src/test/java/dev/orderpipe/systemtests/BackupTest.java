@@ -1,0 +1,116 @@
+package dev.orderpipe.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backup, restore, and the rebuild of a stage that has lost all disks. */
+class BackupTest {
+  @TempDir private Path directory;
+  private ClusterFixture fixture;
+  private Path backup;
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @Test
+  void rebuildsALostStageAndRestoresALostCluster() throws Exception {
+    backup = directory.resolve("backup");
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    assertThat(updateBackup(1)).contains("two sequencers of partition 0 must be running");
+    startCluster();
+    fixture.runCommand("backup", directory.toString()).assertExitCode(2);
+    submitDeposit("D-1");
+    updateBackup(0);
+    submitDeposit("D-2");
+    // The second backup ends only when a later checkpoint is stable.
+    fixture.runCommand("backup", directory.resolve("second").toString()).assertExitCode(0);
+    submitDeposit("D-3");
+
+    fixture.runCommand("down").assertExitCode(0);
+    Path data = fixture.openCluster().directory().getDataRoot();
+    for (Path replica : FileTrees.listFiles(data, "risk-*")) {
+      FileTrees.deleteTree(replica);
+    }
+    fixture.runCommand("up", "--no-restart", "--host=127.0.0.1").assertExitCode(0);
+    fixture.runCommand("rebuild", "risk-2", backup.toString()).assertExitCode(0);
+    startCluster();
+    assertBalance("300.0000");
+
+    corruptFiles("sequencer", "*.record");
+    updateBackup(0);
+    long clusterId = fixture.openCluster().config().clusterId();
+    fixture.stopProcesses();
+    Path restored = directory.resolve("restored");
+    restoreCluster(restored, 2);
+    assertThat(restoreCluster(restored, 0, "--accept-data-loss").output())
+        .contains("audit record from sequence number 1.");
+    fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
+    assertThat(fixture.openCluster().config().clusterId()).isNotEqualTo(clusterId);
+    startCluster();
+    submitDeposit("D-3");
+    submitDeposit("D-4");
+    assertBalance("400.0000");
+    assertThat(fixture.runCommand("audit").assertExitCode(0).output())
+        .containsSubsequence("D-1", "D-2", "D-3", "D-4");
+
+    corruptFiles("risk", "*.data");
+    Path failed = directory.resolve("failed");
+    assertThat(restoreCluster(failed, 1, "--accept-data-loss").errorOutput()).contains("corrupt");
+    assertThat(failed).doesNotExist();
+  }
+
+  private void startCluster() throws Exception {
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+  }
+
+  private String updateBackup(int expectedExitCode) throws Exception {
+    return fixture
+        .runCommand("backup", backup.toString())
+        .assertExitCode(expectedExitCode)
+        .errorOutput();
+  }
+
+  private CommandProcess.Result restoreCluster(Path target, int expectedExitCode, String... options)
+      throws Exception {
+    List<String> arguments =
+        new ArrayList<>(List.of("restore", backup.toString(), target.toString()));
+    arguments.addAll(List.of(options));
+    try (CommandProcess process = new CommandProcess(directory, arguments)) {
+      return process.awaitResult().assertExitCode(expectedExitCode);
+    }
+  }
+
+  private void submitDeposit(String id) throws Exception {
+    fixture
+        .runCommand("submit", "deposit", "--account=5", "--amount=100", "--id=" + id)
+        .assertExitCode(0);
+  }
+
+  private void assertBalance(String expected) throws Exception {
+    assertThat(fixture.readJson("account", "5", "--json").get("balance").asText())
+        .isEqualTo(expected);
+  }
+
+  private void corruptFiles(String role, String glob) throws IOException {
+    List<Path> files = FileTrees.listFiles(backup.resolve("partition-0").resolve(role), glob);
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+}

@@ -41,6 +41,7 @@ final class Reporter {
   private final BatchHistory history;
   private final DiskSpaceMonitor diskSpace;
   private final LinkReceiver link;
+  private final long openOrderCapacity;
   private final long busyIntervalNs;
   private final long maxUnreportedBytes;
   private final int maxUnreportedBatches;
@@ -65,6 +66,7 @@ final class Reporter {
     transport = context.transport();
     busyIntervalNs =
         context.self().role() == Role.REPLY ? BUSY_REPLY_INTERVAL_NS : BUSY_INTERVAL_NS;
+    openOrderCapacity = context.settings().openOrderCapacity();
     this.link = link;
     this.history = history;
     this.diskSpace = diskSpace;
@@ -127,6 +129,7 @@ final class Reporter {
         .stateNonce(stateNonce)
         .state(state)
         .lowDisk(Flags.encode(diskSpace.isLow()))
+        .openOrderCapacity(openOrderCapacity)
         .appliedIndex(reportedIndex)
         .checkpointIndex(checkpoint.index())
         .checkpointInputDigest(checkpoint.inputDigest())

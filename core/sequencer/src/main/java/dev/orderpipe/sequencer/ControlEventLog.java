@@ -87,7 +87,10 @@ final class ControlEventLog {
       case Resize resize -> new Event(Level.INFO, "resizes", resize.toString());
       case OpenOrderLimit limit ->
           new Event(
-              Level.INFO, "limit_changes", "the limit of open orders is " + limit.maxOpenOrders());
+              Level.INFO,
+              "limit_changes",
+              "the limits are %d open orders and %d funded accounts"
+                  .formatted(limit.maxOpenOrders(), limit.maxAccountRows()));
       case ControlRecord.TestCluster _ ->
           new Event(Level.INFO, "configurations", "this is a test cluster");
     };

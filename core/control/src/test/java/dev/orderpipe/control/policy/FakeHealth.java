@@ -12,6 +12,7 @@ import java.util.Map;
 /** A cluster whose nodes are live and fault-free unless a test says otherwise. */
 public final class FakeHealth implements ClusterHealth {
   public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
+  final Map<NodeId, Long> openOrderCapacities = new HashMap<>();
   final Map<NodeId, EjectionCause> faults = new HashMap<>();
   public final Map<NodeId, StoredCheckpoint> checkpoints = new HashMap<>();
 
@@ -39,5 +40,10 @@ public final class FakeHealth implements ClusterHealth {
   @Override
   public StoredCheckpoint getStoredCheckpoint(NodeId node) {
     return checkpoints.getOrDefault(node, StoredCheckpoint.NONE);
+  }
+
+  @Override
+  public long getOpenOrderCapacity(NodeId node) {
+    return openOrderCapacities.getOrDefault(node, 0L);
   }
 }

@@ -1,0 +1,52 @@
+package dev.orderpipe.control.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OpenOrderLimitPolicyTest {
+  private static final long CEILING = 50_000_000;
+
+  private final PolicyRunner runner = new PolicyRunner(new OpenOrderLimitPolicy());
+
+  @Test
+  void followsTheSecondLargestCapacityUpToTheCeiling() {
+    configureAccounts(60_000);
+
+    assertThat(reportCapacities(9_000_000, 0, 0)).isEmpty();
+    assertThat(reportCapacities(9_000_000, 1_000_000, 5_000_000))
+        .containsExactly(new OpenOrderLimit(4_680_000, 160_000));
+    assertThat(reportCapacities(90_000_000, 1_000_000, 5_000_000)).isEmpty();
+    assertThat(reportCapacities(90_000_000, 1_000_000, 60_000_000))
+        .containsExactly(new OpenOrderLimit(CEILING, 160_000));
+  }
+
+  @Test
+  void accountsGetAtMostHalfOfTheMemory() {
+    configureAccounts(1_000_000_000);
+
+    assertThat(reportCapacities(4_000_000, 4_000_000, 4_000_000))
+        .containsExactly(new OpenOrderLimit(2_000_000, 1_000_000));
+    assertThat(runner.log.getState().getOpenOrderLimit().getRequiredCapacity())
+        .isEqualTo(4_000_000);
+  }
+
+  private void configureAccounts(long accountCount) {
+    runner.log.appendRecord(
+        new Configure(new PartitionSettings(0, 1, accountCount, CEILING), 1, 2));
+  }
+
+  private List<ControlRecord> reportCapacities(long... capacitiesBySlot) {
+    for (int slot = 0; slot < capacitiesBySlot.length; slot++) {
+      runner.health.openOrderCapacities.put(NodeId.of(Role.RISK, slot), capacitiesBySlot[slot]);
+    }
+    return runner.runForMillis(100);
+  }
+}

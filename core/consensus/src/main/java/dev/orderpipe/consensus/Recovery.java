@@ -1,5 +1,7 @@
 package dev.orderpipe.consensus;
 
+import static dev.orderpipe.io.Invariants.check;
+
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.codec.RecoveryRequestDecoder;
 import dev.orderpipe.consensus.codec.RecoveryResponseDecoder;
@@ -109,6 +111,8 @@ final class Recovery {
   }
 
   private void setIncarnation(long incarnation) {
+    check(
+        incarnation > getIncarnation(), "the incarnation increases", incarnation, getIncarnation());
     votes.setVote(votes.getVote().withIncarnation(ownSlot, incarnation));
     hasIncarnation = true;
   }

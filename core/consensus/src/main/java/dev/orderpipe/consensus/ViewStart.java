@@ -1,5 +1,7 @@
 package dev.orderpipe.consensus;
 
+import static dev.orderpipe.io.Invariants.check;
+
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.consensus.store.VoteStore;
@@ -152,9 +154,21 @@ final class ViewStart {
         voters.size() == NodeId.MAJORITY
             && (voters.getFirst().isRestarted() || voters.getLast().isRestarted());
     if (witnesses.acceptsLog(needsRestartedMember)) {
+      voters.forEach(this::checkLogCovers);
       return startLogSync();
     }
     return voters.containsAll(listVoters()) ? step : Step.FINDING_SOURCE;
+  }
+
+  private void checkLogCovers(MemberStatus voter) {
+    long commitIndex = voter.getFields().commitIndex();
+    check(
+        !voter.isVotingIn(view.getNumber())
+            || !voter.isProven()
+            || log.getLastIndex() >= commitIndex,
+        "a view starts with every entry that a voter has committed",
+        log.getLastIndex(),
+        commitIndex);
   }
 
   private Step verifyFollowerLog() {
@@ -192,6 +206,12 @@ final class ViewStart {
   }
 
   private Step activate() {
+    check(context.store().isProven(), "a member is active only with a proven disk");
+    check(
+        votes.getVote().logView() == view.getNumber(),
+        "a member is active only with the log of its view",
+        votes.getVote().logView(),
+        view.getNumber());
     if (view.isLeaderSlot()) {
       context.reorderBuffer().clear();
     }

@@ -76,11 +76,13 @@ final class ViewState {
 
   /** Enters a view without ever leading it: an earlier incarnation may have stamped entries. */
   void resumeView(long view) {
+    check(view >= getNumber(), "a member keeps its promise after a restart", view, getNumber());
     resetTo(view, Phase.VIEW_CHANGE);
     abdicationCause = isLeaderSlot() ? "the leader has restarted" : null;
   }
 
   void enterView(long view, String cause) {
+    check(phase != Phase.HANDSHAKE, "a member votes only after its handshake");
     check(view > getNumber(), "the view increases", view, getNumber());
     resetTo(view, Phase.VIEW_CHANGE);
     metrics.register("log_view_changes_total").incrementAndGet();
@@ -92,6 +94,8 @@ final class ViewState {
   }
 
   void activate(long lastIndex) {
+    check(phase == Phase.VIEW_CHANGE || phase == Phase.CATCHING_UP, "a view starts only once");
+    check(votes.isDurable(), "a member acts only on a durable vote");
     phase = Phase.ACTIVE;
     restarted = false;
     LOG.info(

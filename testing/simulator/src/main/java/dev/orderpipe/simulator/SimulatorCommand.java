@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,8 +50,14 @@ public final class SimulatorCommand implements Callable<Integer> {
       description = "Run only the scenario of one-core machines with 100 or 200 gateways.")
   private boolean runsSmallMachines;
 
+  @Option(names = "--scenario", description = "Run only this scenario: ${COMPLETION-CANDIDATES}.")
+  private @Nullable NamedScenario scenario;
+
   public static void main(String[] args) {
-    System.exit(new CommandLine(new SimulatorCommand()).execute(args));
+    System.exit(
+        new CommandLine(new SimulatorCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(args));
   }
 
   @Override
@@ -74,6 +81,9 @@ public final class SimulatorCommand implements Callable<Integer> {
   }
 
   private Map<String, Long> executeRun(SeedRun run) throws IOException {
+    if (scenario != null) {
+      return run.execute(scenario.createScenario());
+    }
     if (runsSmallMachines) {
       return run.execute(new SmallMachineScenario());
     }

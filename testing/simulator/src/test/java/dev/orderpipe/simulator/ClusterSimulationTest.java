@@ -50,6 +50,14 @@ class ClusterSimulationTest {
     assertThat(counts.get("log_contradicted_views_total")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void oneWrongClockClosesNoDay(long seed) throws IOException {
+    Map<String, Long> counts = new SeedRun(seed).execute(new ClockScenario());
+
+    assertThat(counts.get("sequencer_closed_days_total")).isPositive();
+  }
+
   @Test
   void movesEverySlotUnderLoad() throws IOException {
     assertThat(new SeedRun(1).execute(new MigrationScenario()))

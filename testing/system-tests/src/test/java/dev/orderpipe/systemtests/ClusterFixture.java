@@ -39,8 +39,15 @@ final class ClusterFixture {
   }
 
   void initializeCluster(String... options) throws Exception {
+    initializeCluster(/* partitionCount= */ 1, options);
+  }
+
+  void initializeCluster(int partitionCount, String... options) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(options));
-    arguments.add("--base-port=" + PortReservations.reservePorts(PORT_COUNT));
+    if (partitionCount > 1) {
+      arguments.add("--partitions=" + partitionCount);
+    }
+    arguments.add("--base-port=" + PortReservations.reservePorts(partitionCount * PORT_COUNT));
     runCommand("init", arguments.toArray(String[]::new)).assertExitCode(0);
   }
 

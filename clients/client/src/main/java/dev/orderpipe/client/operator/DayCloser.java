@@ -71,12 +71,12 @@ public final class DayCloser {
     return plans;
   }
 
-  /** Partitions on different days are accepted only if all of them close, or none. */
+  /** Partitions on different days are accepted only if all of them close. */
   static void checkPlans(List<DayClosePlan> plans, List<TradingCalendar> calendars)
       throws OperatorException {
     if (plans.stream().noneMatch(plan -> plan.action() == DayClosePlan.Action.NEEDS_NUMBER)
         && (plans.stream().map(DayClosePlan::day).distinct().count() == 1
-            || plans.stream().map(DayClosePlan::action).distinct().count() == 1)) {
+            || plans.stream().allMatch(plan -> plan.action() == DayClosePlan.Action.CLOSE))) {
       return;
     }
     StringJoiner days = new StringJoiner("; ");

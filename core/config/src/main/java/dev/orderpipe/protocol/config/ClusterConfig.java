@@ -92,6 +92,10 @@ public record ClusterConfig(
     return createCopy(copy -> copy.limits = limits);
   }
 
+  public ClusterConfig withEndOfDay(EndOfDaySchedule schedule) {
+    return createCopy(copy -> copy.endOfDay = schedule);
+  }
+
   public ClusterConfig withRefill(RefillConfig refill) {
     return createCopy(copy -> copy.refill = refill);
   }
@@ -183,7 +187,7 @@ public record ClusterConfig(
         compression,
         copy.limits,
         tuning,
-        endOfDay,
+        copy.endOfDay,
         copy.partitions,
         copy.refill,
         copy.testCluster);
@@ -197,5 +201,6 @@ public record ClusterConfig(
     ResourceLimits limits = limits();
     List<PartitionConfig> partitions = partitions();
     RefillConfig refill = refill();
+    @Nullable EndOfDaySchedule endOfDay = endOfDay();
   }
 }

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.config.Host;
 import dev.orderpipe.protocol.config.Placement;
@@ -42,6 +43,10 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
                 MAX_ACCOUNT_COUNT * partitionCount, MAX_GATEWAY_COUNT, partitionCount, hostCount)
             .withDatagramBytes(1472);
     return createDefault(config, /* nodesPerCore= */ 1);
+  }
+
+  public static ClusterSpec createWithSchedule(EndOfDaySchedule schedule) {
+    return createDefault(createDefault().config().withEndOfDay(schedule), /* nodesPerCore= */ 1);
   }
 
   /** Returns one partition with the production defaults for three machines with one core each. */

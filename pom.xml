@@ -233,6 +233,16 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>com.paritytrading.philadelphia</groupId>
+        <artifactId>philadelphia-core</artifactId>
+        <version>2.0.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.paritytrading.philadelphia</groupId>
+        <artifactId>philadelphia-fix44</artifactId>
+        <version>2.0.0</version>
+      </dependency>
+      <dependency>
         <groupId>org.quickfixj</groupId>
         <artifactId>quickfixj-core</artifactId>
         <version>2.3.1</version>

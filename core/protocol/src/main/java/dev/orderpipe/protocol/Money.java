@@ -24,6 +24,11 @@ public final class Money {
    * @throws IllegalArgumentException if {@code text} is not one, or is not exactly representable
    */
   public static long parse(String text) {
+    return parseCharacters(text);
+  }
+
+  /** Like {@link #parse}, and allocates nothing for a short unsigned number. */
+  public static long parseCharacters(CharSequence text) {
     long value = parseShortUnsigned(text);
     if (value >= 0) {
       return value;
@@ -32,12 +37,15 @@ public final class Money {
       throw new IllegalArgumentException(
           "'" + text + "' is not a plain decimal number such as 1234.50");
     }
-    return fromDecimal(new BigDecimal(text));
+    return fromDecimal(new BigDecimal(text.toString()));
   }
 
   /** Returns -1 unless {@code text} has the common form, which needs no {@link BigDecimal}. */
-  private static long parseShortUnsigned(String text) {
-    int pointIndex = text.indexOf('.');
+  private static long parseShortUnsigned(CharSequence text) {
+    int pointIndex = text.length() - 1;
+    while (pointIndex >= 0 && text.charAt(pointIndex) != '.') {
+      pointIndex--;
+    }
     int decimalCount = pointIndex < 0 ? 0 : text.length() - pointIndex - 1;
     if (text.isEmpty()
         || text.length() > MAX_SHORT_LENGTH

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param endOfDay null if only an operator closes trading days
  * @param testCluster whether generated load is permitted. Only the value that the log recorded at
  *     the first start counts.
+ * @param currency the ISO 4217 code of all prices and amounts
  */
 public record ClusterConfig(
     long clusterId,
@@ -35,13 +36,19 @@ public record ClusterConfig(
     @Nullable EndOfDaySchedule endOfDay,
     List<PartitionConfig> partitions,
     RefillConfig refill,
-    boolean testCluster) {
+    boolean testCluster,
+    String currency) {
+  public static final String DEFAULT_CURRENCY = "USD";
   public static final long DEFAULT_ACCOUNT_COUNT = 60_000;
   public static final int DEFAULT_GATEWAY_COUNT = 20;
   static final int MAX_PARTITION_COUNT = 1024;
 
   public ClusterConfig {
     partitions = List.copyOf(partitions);
+    if (!currency.matches("[A-Z]{3}")) {
+      throw new IllegalArgumentException(
+          "currency must be three capital letters, but is '" + currency + "'");
+    }
     checkRange("accounts", accountCount, 1, 1_000_000_000);
     checkRange("gateways", gatewayCount, 1, Limits.MAX_GATEWAY_ID);
     checkRange(
@@ -69,7 +76,8 @@ public record ClusterConfig(
         null,
         partitions,
         RefillConfig.createDefault(partitions),
-        /* testCluster= */ false);
+        /* testCluster= */ false,
+        DEFAULT_CURRENCY);
   }
 
   public ClusterConfig withTestCluster(boolean testCluster) {
@@ -190,7 +198,8 @@ public record ClusterConfig(
         copy.endOfDay,
         copy.partitions,
         copy.refill,
-        copy.testCluster);
+        copy.testCluster,
+        currency);
   }
 
   private final class MutableFields {

@@ -34,6 +34,8 @@ final class ConfigFormatter {
     cluster_id = "%016x"
     accounts = %s
     gateways = %s
+    # Of all prices and amounts. Gateways reject a FIX order that names another one.
+    currency = "%s"
     # The largest UDP payload: the MTU minus 28 bytes for IPv4, or minus 48 for IPv6.
     datagram_bytes = %s
     # Saves half of the bytes between nodes, and costs the sequencers processor time.
@@ -43,6 +45,7 @@ final class ConfigFormatter {
             config.clusterId(),
             config.accountCount(),
             config.gatewayCount(),
+            config.currency(),
             config.datagramBytes(),
             config.compression());
   }

@@ -41,6 +41,7 @@ final class ConfigParser {
     root.checkKeys(
         "cluster_id",
         "test",
+        "currency",
         "accounts",
         "gateways",
         "datagram_bytes",
@@ -75,7 +76,10 @@ final class ConfigParser {
         root.hasKey("end_of_day") ? parseSchedule(root.getTable("end_of_day")) : null,
         partitions,
         parseRefill(root, RefillConfig.createDefault(partitions), hosts),
-        root.getBoolean("test", false));
+        root.getBoolean("test", false),
+        root.hasKey("currency")
+            ? root.parseString("currency", String::strip)
+            : ClusterConfig.DEFAULT_CURRENCY);
   }
 
   private static RefillConfig parseRefill(

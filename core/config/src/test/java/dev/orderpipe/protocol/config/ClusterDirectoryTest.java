@@ -56,7 +56,8 @@ class ClusterDirectoryTest {
                 9500,
                 5,
                 FailureDomains.of(hosts)),
-            /* testCluster= */ true);
+            /* testCluster= */ true,
+            "JPY");
     directory.writeConfig(config);
     assertThat(directory.readConfig()).isEqualTo(config);
   }

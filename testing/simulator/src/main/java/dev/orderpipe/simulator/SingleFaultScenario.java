@@ -38,11 +38,11 @@ record SingleFaultScenario(Kind kind) implements Scenario {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SingleFaultScenario.class);
-  private static final Duration WARM_UP = Duration.ofMillis(300);
+  static final Duration WARM_UP = Duration.ofMillis(300);
   private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(1);
 
   /** Below every failure detector's timeout, so a pipeline that waits for one exceeds it. */
-  private static final Duration NO_PAUSE_LIMIT = Duration.ofMillis(10);
+  static final Duration NO_PAUSE_LIMIT = Duration.ofMillis(10);
 
   /** The 1 s that holds at full load, scaled for the fewer datagrams of a simulated load. */
   static final Duration EJECTION_LIMIT = Duration.ofSeconds(3);

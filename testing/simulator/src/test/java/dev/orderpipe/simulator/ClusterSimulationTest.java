@@ -58,6 +58,14 @@ class ClusterSimulationTest {
     assertThat(counts.get("sequencer_closed_days_total")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void servesWithoutPauseWhenNoMachineHasWholeChain(long seed) throws IOException {
+    Map<String, Long> counts = new SeedRun(seed).execute(new BrokenChainsScenario());
+
+    assertThat(counts.get("simulator_checked_answers_total")).isPositive();
+  }
+
   @Test
   void movesEverySlotUnderLoad() throws IOException {
     assertThat(new SeedRun(1).execute(new MigrationScenario()))

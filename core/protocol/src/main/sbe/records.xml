@@ -26,6 +26,7 @@
       <validValue name="FIRM">1</validValue>
       <validValue name="GATEWAY">2</validValue>
       <validValue name="ACCOUNT">3</validValue>
+      <validValue name="CLIENT">4</validValue>
     </enum>
     <enum name="EjectionCause" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -59,12 +60,9 @@
     <field name="runLength" id="5" type="uint16"/>
   </sbe:message>
 
-  <!-- Types 1 to 9: any client's requests. Trading days count from 1. The identity of a request is
-       (tradingDay, account, id). The order stage emits the first of these that applies.
-       RecordValidator's rejection. MALFORMED if tradingDay is below 1 or in the future. DAY_EXPIRED
-       if it is before the previous day. Retry, or ID_CONFLICT if type or fields differ, if the
-       identity is in that day's index. Otherwise it inserts the identity, and emits DAY_CLOSED for
-       the previous day, or else NewOrder, NewCancel or NewDeposit. -->
+  <!-- Any client's requests; docs/requests.md has their rules, and RecordType says who may send
+       which record. Trading days count from 1. RequestReader describes the flag in tradingDay and
+       the optional fields that follow the last ID. -->
   <sbe:message name="Order" id="1">
     <field name="tradingDay" id="1" type="int32"/>
     <field name="account" id="2" type="int64"/>
@@ -92,15 +90,50 @@
     <field name="account" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- After the checks of tradingDay the order stage emits Retry or NOT_FOUND. It inserts nothing.
-       -->
+  <!-- The order stage emits Retry or NOT_FOUND. It inserts nothing. -->
   <sbe:message name="DecisionQuery" id="5">
     <field name="tradingDay" id="1" type="int32"/>
     <field name="account" id="2" type="int64"/>
     <data name="id" id="3" type="Ascii"/>
   </sbe:message>
 
-  <!-- Types 10 to 19: operator commands. The order stage copies a valid one. -->
+  <sbe:message name="Withdrawal" id="6">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="account" id="2" type="int64"/>
+    <field name="amount" id="3" type="int64"/>
+    <data name="id" id="4" type="Ascii"/>
+  </sbe:message>
+
+  <!-- orderDay is the trading day of the order, or 0 for that of the fill. -->
+  <sbe:message name="Fill" id="7">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="account" id="2" type="int64"/>
+    <field name="quantity" id="3" type="int64"/>
+    <field name="price" id="4" type="int64"/>
+    <field name="orderDay" id="5" type="int32"/>
+    <data name="id" id="6" type="Ascii"/>
+    <data name="orderId" id="7" type="Ascii"/>
+  </sbe:message>
+  <sbe:message name="Settlement" id="8">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="account" id="2" type="int64"/>
+    <field name="amount" id="3" type="int64"/>
+    <data name="id" id="4" type="Ascii"/>
+  </sbe:message>
+  <sbe:message name="MassCancel" id="9">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="account" id="2" type="int64"/>
+    <data name="id" id="3" type="Ascii"/>
+  </sbe:message>
+
+  <!-- id is the order's. The order stage emits OrderLookup or NOT_FOUND. -->
+  <sbe:message name="OrderStatusQuery" id="13">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="account" id="2" type="int64"/>
+    <data name="id" id="3" type="Ascii"/>
+  </sbe:message>
+
+  <!-- Operator commands. The order stage copies a valid one. -->
 
   <!-- Closes tradingDay if it is the current day. Otherwise the order stage emits DAY_CLOSED for an
        earlier day and MALFORMED for a later one, so later stages see only those that take effect.
@@ -111,8 +144,8 @@
     <data name="cause" id="3" type="Utf8"/>
   </sbe:message>
 
-  <!-- target is the account, the gateway ID, or 0 for the firm. engaged = 0 releases the switch.
-       -->
+  <!-- target is the account, the gateway ID, or else 0. engaged = 0 releases the switch. With the
+       scope CLIENT a name follows; see KillSwitchClient. -->
   <sbe:message name="KillSwitch" id="11">
     <field name="scope" id="1" type="KillScope"/>
     <field name="target" id="2" type="int64"/>
@@ -130,6 +163,11 @@
     <data name="cause" id="5" type="Utf8"/>
   </sbe:message>
 
+  <!-- The risk stage emits the first ControlState from cursor on, or NOT_FOUND. -->
+  <sbe:message name="ControlQuery" id="14">
+    <field name="cursor" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Raises the numbers of accounts and gateways, and sets the ceiling of the open-order limit. A
        value of 0 changes nothing, and neither does a lower number of accounts. -->
   <sbe:message name="Resize" id="19">
@@ -140,7 +178,7 @@
     <data name="cause" id="5" type="Utf8"/>
   </sbe:message>
 
-  <!-- Types 20 to 39: the sequencer's own records. Every stage copies them. -->
+  <!-- The sequencer's own records. Every stage copies them. -->
 
   <!-- Precedes every session. The hash key is the secret of the request index. -->
   <sbe:message name="Configure" id="20">
@@ -212,33 +250,95 @@
     <field name="previousStartMicros" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- Types 40 to 49: stage output. -->
+  <!-- The order stage's output. keyHigh and keyLow are the secret hash of an order's account and
+       ID. OrderFields describes the packed fields that follow in NewOrder and NewCancel. -->
   <sbe:message name="NewOrder" id="40">
-    <field name="account" id="1" type="int64"/>
-    <field name="quantity" id="2" type="int64"/>
-    <field name="price" id="3" type="int64"/>
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
   </sbe:message>
-
-  <!-- orderSequence is that of the current day's request with the cancel's orderId, looked up
-       before the cancel is inserted, or 0. -->
   <sbe:message name="NewCancel" id="41">
-    <field name="account" id="1" type="int64"/>
-    <field name="orderSequence" id="2" type="int64"/>
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="NewFill" id="47">
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+    <field name="orderSequence" id="4" type="int64"/>
+    <field name="orderDay" id="5" type="int32"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="price" id="7" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderLookup" id="48">
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+    <field name="orderSequence" id="4" type="int64"/>
+    <field name="orderDay" id="5" type="int32"/>
   </sbe:message>
   <sbe:message name="NewDeposit" id="42">
-    <field name="account" id="1" type="int64"/>
+    <field name="account" id="1" type="int32"/>
     <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewWithdrawal" id="49">
+    <field name="account" id="1" type="int32"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewSettlement" id="50">
+    <field name="account" id="1" type="int32"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewMassCancel" id="51">
+    <field name="account" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Retry" id="43">
     <field name="originalSequence" id="1" type="int64"/>
+    <field name="tradingDay" id="2" type="int32"/>
   </sbe:message>
+
+  <!-- A decision whose result has another trading day than the one that the client assumed. -->
+  <sbe:message name="DatedDecision" id="52">
+    <field name="reason" id="1" type="int8"/>
+    <field name="tradingDay" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- The risk stage's output. reason includes BatchWriter.ORDER_DECISION_FLAG. -->
   <sbe:message name="Decision" id="44">
     <field name="reason" id="1" type="int8"/>
   </sbe:message>
+
+  <!-- The record ends before filledExposure if that is 0; see RecordType. -->
   <sbe:message name="AccountState" id="45">
     <field name="balance" id="1" type="int64"/>
     <field name="exposure" id="2" type="int64"/>
     <field name="openOrderCount" id="3" type="int64"/>
+    <field name="filledExposure" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- The risk stage assumes that the request at sequence is an accepted order. The reply stage
+       knows, and corrects status and decision. -->
+  <sbe:message name="OrderState" id="53">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <field name="status" id="3" type="int8"/>
+    <field name="decision" id="4" type="int8"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="symbol" id="6" type="int64"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="openQuantity" id="8" type="int64"/>
+    <field name="filledQuantity" id="9" type="int64"/>
+    <field name="filledValue" id="10" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ControlState" id="54">
+    <field name="nextCursor" id="1" type="int64"/>
+    <field name="scope" id="2" type="KillScope"/>
+    <field name="target" id="3" type="int64"/>
+    <field name="engaged" id="4" type="int8"/>
+    <field name="maxQuantity" id="5" type="int64"/>
+    <field name="maxValue" id="6" type="int64"/>
+    <data name="client" id="7" type="Ascii"/>
   </sbe:message>
 
   <!-- The reply stage's output, which only its digest and the audit read. -->

@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.record.Side;
 import java.nio.charset.StandardCharsets;
 
 /** Checks of the public API's arguments. */
@@ -15,6 +16,12 @@ final class Arguments {
     return FieldRules.encodeSymbol(symbol);
   }
 
+  static void checkSide(Side side) {
+    if (side != Side.BUY && side != Side.SELL) {
+      throw createError("side", "BUY or SELL", side);
+    }
+  }
+
   static void checkOperatorAndCause(String operator, String cause) {
     checkTextLength("operator", operator, Limits.MAX_OPERATOR_BYTES);
     checkTextLength("cause", cause, Limits.MAX_CAUSE_BYTES);
@@ -24,7 +31,7 @@ final class Arguments {
     return new IllegalArgumentException(name + " must be " + rule + ", but is " + value);
   }
 
-  private static void checkTextLength(String name, String text, int maxBytes) {
+  static void checkTextLength(String name, String text, int maxBytes) {
     int length = text.getBytes(StandardCharsets.UTF_8).length;
     if (length > maxBytes) {
       throw createError(name, "at most " + maxBytes + " bytes of UTF-8", length);

@@ -4,21 +4,26 @@ import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.CancelEncoder;
-import dev.orderpipe.protocol.record.DecisionQueryEncoder;
+import dev.orderpipe.protocol.record.ControlQueryEncoder;
 import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.FillEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchEncoder;
 import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.OrderLimitEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable request. Each method that names a request type replaces the whole content, and throws
@@ -27,7 +32,8 @@ import java.util.Objects;
  *
  * <p>Money is a count of 0.0001; see {@link dev.orderpipe.protocol.Money}. A request's identity is
  * its trading day, account and {@code id}. The same identity with the same values is a retry, and
- * returns the original decision.
+ * returns the original decision. An undated request that repeats one of the previous trading day is
+ * rejected as {@link Reason#AMBIGUOUS_DAY}; see {@link #setTradingDay}.
  */
 public final class Request {
   /** Dates a request on the day that is current when it is first transmitted. */
@@ -40,12 +46,17 @@ public final class Request {
   private final OrderEncoder order = new OrderEncoder().wrap(record, BODY_OFFSET);
   private final CancelEncoder cancel = new CancelEncoder().wrap(record, BODY_OFFSET);
   private final DepositEncoder deposit = new DepositEncoder().wrap(record, BODY_OFFSET);
+  private final FillEncoder fill = new FillEncoder().wrap(record, BODY_OFFSET);
   private final AccountQueryEncoder accountQuery =
       new AccountQueryEncoder().wrap(record, BODY_OFFSET);
-  private final DecisionQueryEncoder decisionQuery =
-      new DecisionQueryEncoder().wrap(record, BODY_OFFSET);
+
   private final IdEncoder idEncoder = new IdEncoder("id");
   private final IdEncoder orderIdEncoder = new IdEncoder("orderId");
+  private final IdEncoder clientEncoder = new IdEncoder("client");
+  private RecordType type = RecordType.UNKNOWN;
+  private int clientOffset;
+  private long cancelSymbol;
+  private Side cancelSide = Side.NULL_VAL;
   private int recordLength;
   private long account;
   private int tradingDay;
@@ -57,48 +68,113 @@ public final class Request {
     AsciiText idText = idEncoder.encodeId(id);
     checkAtLeast("quantity", quantity, 1);
     checkAtLeast("price", price, 1);
-    if (side != Side.BUY && side != Side.SELL) {
-      throw Arguments.createError("side", "BUY or SELL", side);
-    }
-    order
-        .symbol(Arguments.encodeSymbol(symbol))
-        .account(account)
-        .side(side)
-        .quantity(quantity)
-        .price(price);
-    return finishWithId(OrderEncoder.TEMPLATE_ID, order.limit(), idText, account);
+    Arguments.checkSide(side);
+    order.symbol(Arguments.encodeSymbol(symbol)).side(side).quantity(quantity).price(price);
+    return finishWithId(RecordType.ORDER, order.limit(), idText, account);
   }
 
   /** Makes this a cancel of the open order {@code orderId}. {@code id} is the cancel's own ID. */
   public Request setCancel(long account, CharSequence id, CharSequence orderId) {
-    AsciiText idText = idEncoder.encodeId(id);
-    AsciiText orderIdText = orderIdEncoder.encodeId(orderId);
-    int orderIdOffset = idText.encodeTo(record, cancel.account(account).limit());
-    return finishWithId(CancelEncoder.TEMPLATE_ID, orderIdOffset, orderIdText, account);
+    return finishWithIds(RecordType.CANCEL, cancel.limit(), account, id, orderId);
+  }
+
+  /**
+   * Makes this a cancel that is rejected as {@link Reason#ORDER_MISMATCH} unless the order has
+   * {@code symbol} and {@code side}. A null value is not checked.
+   */
+  public Request setCancel(
+      long account,
+      CharSequence id,
+      CharSequence orderId,
+      @Nullable CharSequence symbol,
+      @Nullable Side side) {
+    long encodedSymbol = symbol == null ? 0 : Arguments.encodeSymbol(symbol);
+    setCancel(account, id, orderId);
+    cancelSymbol = encodedSymbol;
+    cancelSide = side == null ? Side.NULL_VAL : side;
+    record.putByte(clientOffset, (byte) 0);
+    appendCancelCondition(clientOffset + 1);
+    return this;
+  }
+
+  /** Makes this a cancel of all open orders of {@code account}. */
+  public Request setMassCancel(long account, CharSequence id) {
+    return setIdentity(RecordType.MASS_CANCEL, account, id);
+  }
+
+  /**
+   * Makes this a fill of an order of the same trading day. It moves {@code quantity} from the open
+   * order to the filled exposure, at {@code price}.
+   */
+  public Request setFill(
+      long account, CharSequence id, CharSequence orderId, long quantity, long price) {
+    return setFill(account, id, orderId, quantity, price, CURRENT_TRADING_DAY);
+  }
+
+  /** Makes this a fill of an order of {@code orderDay}, whose ID a later order may have too. */
+  public Request setFill(
+      long account,
+      CharSequence id,
+      CharSequence orderId,
+      long quantity,
+      long price,
+      int orderDay) {
+    checkAtLeast("quantity", quantity, 1);
+    checkAtLeast("price", price, 1);
+    checkAtLeast("orderDay", orderDay, CURRENT_TRADING_DAY);
+    finishWithIds(RecordType.FILL, fill.limit(), account, id, orderId);
+    fill.quantity(quantity).price(price).orderDay(orderDay);
+    return this;
   }
 
   /** Makes this a deposit, which adds {@code amount} to the balance. */
   public Request setDeposit(long account, CharSequence id, long amount) {
-    AsciiText idText = idEncoder.encodeId(id);
-    checkAtLeast("amount", amount, 1);
-    deposit.account(account).amount(amount);
-    return finishWithId(DepositEncoder.TEMPLATE_ID, deposit.limit(), idText, account);
+    return setAmount(RecordType.DEPOSIT, account, id, amount);
+  }
+
+  /** Makes this a withdrawal, which is accepted if the rest of the balance covers the exposure. */
+  public Request setWithdrawal(long account, CharSequence id, long amount) {
+    return setAmount(RecordType.WITHDRAWAL, account, id, amount);
+  }
+
+  /** Makes this a settlement, which releases {@code amount} of the filled exposure. */
+  public Request setSettlement(long account, CharSequence id, long amount) {
+    return setAmount(RecordType.SETTLEMENT, account, id, amount);
   }
 
   /** Makes this a query for an account's balance, exposure and open order count. */
   public Request setAccountQuery(long account) {
     accountQuery.account(account);
-    return finishRecord(AccountQueryEncoder.TEMPLATE_ID, accountQuery.encodedLength(), account);
+    return finishRecord(RecordType.ACCOUNT_QUERY, accountQuery.encodedLength(), account);
   }
 
   /**
    * Makes this a query that returns what a retry of request {@code id} would, or {@link
-   * Reason#NOT_FOUND} if that request has not been decided. It executes nothing.
+   * Reason#NOT_FOUND} if that request has not been decided. It executes nothing. Undated, it
+   * searches the current day and then the previous one.
    */
   public Request setDecisionQuery(long account, CharSequence id) {
-    AsciiText idText = idEncoder.encodeId(id);
-    decisionQuery.account(account);
-    return finishWithId(DecisionQueryEncoder.TEMPLATE_ID, decisionQuery.limit(), idText, account);
+    return setIdentity(RecordType.DECISION_QUERY, account, id);
+  }
+
+  /**
+   * Makes this a query for {@link Result#getOrderState}. It finds {@code orderId} as a decision
+   * query does.
+   */
+  public Request setOrderStatusQuery(long account, CharSequence orderId) {
+    return setIdentity(RecordType.ORDER_STATUS_QUERY, account, orderId);
+  }
+
+  /**
+   * Makes this an operator's query for one of a partition's controls, or {@link Reason#NOT_FOUND}
+   * after the last one.
+   *
+   * @param cursor 0, or the {@link Control#nextCursor} of the previous result
+   */
+  public Request setControlQuery(long cursor) {
+    checkAtLeast("cursor", cursor, 0);
+    new ControlQueryEncoder().wrap(record, BODY_OFFSET).cursor(cursor);
+    return finishRecord(RecordType.CONTROL_QUERY, ControlQueryEncoder.BLOCK_LENGTH, 0);
   }
 
   /** Makes this an operator command that closes the request's trading day in one partition. */
@@ -106,7 +182,7 @@ public final class Request {
     Arguments.checkOperatorAndCause(operator, cause);
     EndOfDayEncoder command = new EndOfDayEncoder().wrap(record, BODY_OFFSET);
     command.operator(operator).cause(cause);
-    return finishRecord(EndOfDayEncoder.TEMPLATE_ID, command.encodedLength(), 0);
+    return finishRecord(RecordType.END_OF_DAY, command.encodedLength(), 0);
   }
 
   /**
@@ -121,9 +197,19 @@ public final class Request {
     command.scope(scope).target(target).engaged(Flags.encode(engaged));
     command.operator(operator).cause(cause);
     return finishRecord(
-        KillSwitchEncoder.TEMPLATE_ID,
-        command.encodedLength(),
-        scope == KillScope.ACCOUNT ? target : 0);
+        RecordType.KILL_SWITCH, command.encodedLength(), scope == KillScope.ACCOUNT ? target : 0);
+  }
+
+  /**
+   * Makes this an operator command that sets the kill switch of {@code client} in one partition.
+   */
+  public Request setClientKillSwitch(
+      String client, boolean engaged, String operator, String cause) {
+    AsciiText name = clientEncoder.encodeId(client);
+    Arguments.checkTextLength("cause", cause, Limits.MAX_CLIENT_SWITCH_CAUSE_BYTES);
+    setKillSwitch(KillScope.CLIENT, 0, engaged, operator, cause);
+    setRecordLength(name.encodeTo(record, recordLength));
+    return this;
   }
 
   /**
@@ -140,13 +226,27 @@ public final class Request {
     OrderLimitEncoder command = new OrderLimitEncoder().wrap(record, BODY_OFFSET);
     command.account(account).maxQuantity(maxQuantity).maxValue(maxValue);
     command.operator(operator).cause(cause);
-    return finishRecord(OrderLimitEncoder.TEMPLATE_ID, command.encodedLength(), account);
+    return finishRecord(RecordType.ORDER_LIMIT, command.encodedLength(), account);
+  }
+
+  /**
+   * Names the authenticated client of a request that has an ID; call it after setting the content.
+   * The audit shows the name, its kill switch applies, and another named client's use of the ID is
+   * a conflict.
+   */
+  public Request setClient(CharSequence client) {
+    if (!type.hasRequestId()) {
+      throw new IllegalStateException("only a request with an ID has a client");
+    }
+    setRecordLength(clientEncoder.encodeId(client).encodeTo(record, clientOffset));
+    appendCancelCondition(recordLength);
+    return this;
   }
 
   /**
    * Dates the request; call it after setting the content. A retry repeats the {@link
    * Result#getTradingDay} of the first attempt, so that it cannot become a new request on a later
-   * day.
+   * day. A program that repeats the previous day's IDs and values dates its new requests too.
    */
   public Request setTradingDay(int tradingDay) {
     checkAtLeast("tradingDay", tradingDay, CURRENT_TRADING_DAY);
@@ -198,15 +298,53 @@ public final class Request {
   }
 
   private boolean isPartitionWideCommand() {
-    return account == 0 && BatchLayout.getRecordType(record, 0) >= EndOfDayEncoder.TEMPLATE_ID;
+    return account == 0 && type.getSender() == RecordType.Sender.OPERATOR;
   }
 
-  private Request finishWithId(int type, int idOffset, AsciiText lastId, long account) {
-    return finishRecord(type, lastId.encodeTo(record, idOffset) - BODY_OFFSET, account);
+  /** The types without further fields have one layout. */
+  private Request setIdentity(RecordType type, long account, CharSequence id) {
+    return finishWithId(type, BODY_OFFSET + type.getBlockLength(), idEncoder.encodeId(id), account);
   }
 
-  private Request finishRecord(int type, int bodyLength, long account) {
-    recordLength = BatchLayout.putRecordHeader(record, 0, type, bodyLength);
+  /** The types with an amount have one layout. */
+  private Request setAmount(RecordType type, long account, CharSequence id, long amount) {
+    checkAtLeast("amount", amount, 1);
+    setIdentity(type, account, id);
+    deposit.amount(amount);
+    return this;
+  }
+
+  private void appendCancelCondition(int offset) {
+    if (cancelSymbol != 0 || cancelSide != Side.NULL_VAL) {
+      record.putByte(offset, (byte) cancelSide.value());
+      record.putLong(offset + 1, cancelSymbol);
+      setRecordLength(offset + RequestReader.CANCEL_CONDITION_BYTES);
+    }
+  }
+
+  private Request finishWithIds(
+      RecordType type, int idOffset, long account, CharSequence id, CharSequence orderId) {
+    AsciiText idText = idEncoder.encodeId(id);
+    AsciiText orderIdText = orderIdEncoder.encodeId(orderId);
+    return finishWithId(type, idText.encodeTo(record, idOffset), orderIdText, account);
+  }
+
+  /** The account is at the same offset in all types that have an ID. */
+  private Request finishWithId(RecordType type, int idOffset, AsciiText lastId, long account) {
+    order.account(account);
+    clientOffset = lastId.encodeTo(record, idOffset);
+    cancelSymbol = 0;
+    cancelSide = Side.NULL_VAL;
+    return finishRecord(type, clientOffset - BODY_OFFSET, account);
+  }
+
+  private void setRecordLength(int length) {
+    recordLength = BatchLayout.putRecordHeader(record, 0, type.getCode(), length - BODY_OFFSET);
+  }
+
+  private Request finishRecord(RecordType type, int bodyLength, long account) {
+    this.type = type;
+    setRecordLength(BODY_OFFSET + bodyLength);
     this.account = account;
     tradingDay = CURRENT_TRADING_DAY;
     partition = PARTITION_OF_ACCOUNT;

@@ -2,11 +2,10 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.CancelEncoder;
-import dev.orderpipe.protocol.record.DecisionQueryEncoder;
-import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.OrderEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 
 /**
  * Consecutive requests that form one {@code Requests} message. A batch is queued, transmitted,
@@ -18,14 +17,6 @@ final class RequestBatch {
   /** The trading day is at the same offset in every record type that has one. */
   private static final int TRADING_DAY_OFFSET =
       BatchLayout.RECORD_HEADER_BYTES + OrderEncoder.tradingDayEncodingOffset();
-
-  /** One bit for each record type that has a trading day. A switch would be mispredicted. */
-  private static final long DATED_TYPES =
-      (1L << OrderEncoder.TEMPLATE_ID)
-          | (1L << CancelEncoder.TEMPLATE_ID)
-          | (1L << DepositEncoder.TEMPLATE_ID)
-          | (1L << DecisionQueryEncoder.TEMPLATE_ID)
-          | (1L << EndOfDayEncoder.TEMPLATE_ID);
 
   private final long[] tags = new long[MAX_REQUESTS];
   private final int[] tradingDays = new int[MAX_REQUESTS];
@@ -67,12 +58,17 @@ final class RequestBatch {
     this.deadlineNs = deadlineNs;
   }
 
-  /** Numbers the requests, and dates those without a date on {@code currentDay}. */
+  /** Numbers the requests, and gives the undated ones {@code currentDay}. */
   void assignNumbersAndDay(long firstNumber, int currentDay) {
     startNumber = firstNumber;
     for (int index = 0, offset = 0; index < count; index++) {
+      boolean isUndated = tradingDays[index] == Request.CURRENT_TRADING_DAY;
       tradingDays[index] = Request.resolveTradingDay(tradingDays[index], currentDay);
-      if ((DATED_TYPES & (1L << BatchLayout.getRecordType(records, offset))) != 0) {
+      if (RecordType.fromCode(BatchLayout.getRecordType(records, offset)).hasRequestId()) {
+        records.putInt(
+            offset + TRADING_DAY_OFFSET,
+            tradingDays[index] | (isUndated ? RequestReader.UNDATED_FLAG : 0));
+      } else if (isEndOfDay(index)) {
         records.putInt(offset + TRADING_DAY_OFFSET, tradingDays[index]);
       }
       offset += BatchLayout.getRecordLength(records, offset);

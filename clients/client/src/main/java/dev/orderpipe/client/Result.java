@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of one attempt of a request. The instance passed to a {@link ResultHandler} is reused
@@ -19,6 +20,9 @@ public final class Result {
   private long balance;
   private long exposure;
   private long openOrderCount;
+  private long filledExposure;
+  private @Nullable OrderState orderState;
+  private @Nullable Control control;
 
   Result() {}
 
@@ -34,7 +38,12 @@ public final class Result {
     return partition;
   }
 
-  /** Returns the value for {@link Request#setTradingDay} on a retry. */
+  /**
+   * Returns the value for {@link Request#setTradingDay} on a retry. With {@link
+   * Reason#AMBIGUOUS_DAY} it is the day of the earlier request, and the next day is the current
+   * one. With {@link Reason#NOT_FOUND} for an undated query it is the later of the two searched
+   * days.
+   */
   public int getTradingDay() {
     return tradingDay;
   }
@@ -54,7 +63,12 @@ public final class Result {
     return balance;
   }
 
-  /** Returns the value of the open orders that an accepted account query found; otherwise 0. */
+  /** Returns the unsettled fills that an accepted account query found; otherwise 0. */
+  public long getFilledExposure() {
+    return filledExposure;
+  }
+
+  /** Returns the value of the open orders plus {@link #getFilledExposure}. */
   public long getExposure() {
     return exposure;
   }
@@ -64,10 +78,22 @@ public final class Result {
     return openOrderCount;
   }
 
+  /** Returns what an accepted order status query found; otherwise null. */
+  public @Nullable OrderState getOrderState() {
+    return orderState;
+  }
+
+  /** Returns what an accepted control query found; otherwise null. */
+  public @Nullable Control getControl() {
+    return control;
+  }
+
   public Result copy() {
     Result copy = new Result().reset(reason, partition, tradingDay);
     copy.setDecision(sequence, duplicate);
-    copy.setAccountState(balance, exposure, openOrderCount);
+    copy.setAccountState(balance, exposure, openOrderCount, filledExposure);
+    copy.orderState = orderState;
+    copy.control = control;
     return copy;
   }
 
@@ -82,7 +108,9 @@ public final class Result {
     this.partition = partition;
     this.tradingDay = tradingDay;
     setDecision(NO_SEQUENCE, /* duplicate= */ false);
-    setAccountState(0, 0, 0);
+    setAccountState(0, 0, 0, 0);
+    orderState = null;
+    control = null;
     return this;
   }
 
@@ -91,7 +119,20 @@ public final class Result {
     this.duplicate = duplicate;
   }
 
-  void setAccountState(long balance, long exposure, long openOrderCount) {
+  void setTradingDay(int tradingDay) {
+    this.tradingDay = tradingDay;
+  }
+
+  void setOrderState(OrderState orderState) {
+    this.orderState = orderState;
+  }
+
+  void setControl(Control control) {
+    this.control = control;
+  }
+
+  void setAccountState(long balance, long exposure, long openOrderCount, long filledExposure) {
+    this.filledExposure = filledExposure;
     this.balance = balance;
     this.exposure = exposure;
     this.openOrderCount = openOrderCount;

@@ -1,13 +1,13 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.reply.ReplyRunReader;
 import java.util.Objects;
 
 /** Passes one partition's results to the caller, and tracks the trading day that dates them. */
 final class ResultReporter {
   private final Result result = new Result();
+  private final ReplyDetails details = new ReplyDetails();
   private final int partition;
   private final ResultHandler handler;
 
@@ -50,13 +50,16 @@ final class ResultReporter {
     if (reason.outcome().isDecision()) {
       result.setDecision(reply.getDecisionSequence(), reply.isDuplicate());
     }
-    if (reply.hasAccountState()) {
-      AccountStateDecoder state = reply.getAccountState();
-      result.setAccountState(state.balance(), state.exposure(), state.openOrderCount());
+    if (reply.isDuplicate()) {
+      result.setTradingDay(reply.getOriginalTradingDay());
+    } else if (reply.hasDetail()) {
+      details.readDetail(reply.getBuffer(), reply.getDetailOffset(), result);
     }
     // The status that announces the next day may be lost, or arrive after this reply.
-    if (reason == Reason.DAY_CLOSED || (batch.isEndOfDay(index) && reason == Reason.OK)) {
-      advanceTradingDay(batch.getTradingDay(index) + 1);
+    if (reason == Reason.DAY_CLOSED
+        || reason == Reason.AMBIGUOUS_DAY
+        || (batch.isEndOfDay(index) && reason == Reason.OK)) {
+      advanceTradingDay(result.getTradingDay() + 1);
     }
     handler.onResult(batch.getTag(index), result);
   }

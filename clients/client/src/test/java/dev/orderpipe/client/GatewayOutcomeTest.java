@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.record.DepositDecoder;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -165,7 +166,7 @@ class GatewayOutcomeTest {
     assertThat(client.results).extracting(Result::getTradingDay).containsExactly(7, 6);
     assertThat(partition.records)
         .map(body -> body.getInt(DepositDecoder.tradingDayEncodingOffset()))
-        .containsExactly(7, 6);
+        .containsExactly(7 | RequestReader.UNDATED_FLAG, 6);
   }
 
   @Test

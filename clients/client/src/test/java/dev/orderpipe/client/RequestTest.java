@@ -39,6 +39,23 @@ class RequestTest {
         new Request().setOrder(1, LONGEST_ID, "ABCD.123", Side.SELL, Long.MAX_VALUE, 1),
         new Request().setCancel(1, LONGEST_ID, LONGEST_ID),
         new Request().setDeposit(1, LONGEST_ID, 1),
+        new Request()
+            .setCancel(1, LONGEST_ID, LONGEST_ID, "ABCD.123", Side.SELL)
+            .setClient(LONGEST_ID),
+        new Request().setCancel(1, LONGEST_ID, LONGEST_ID, null, Side.BUY),
+        new Request().setCancel(1, LONGEST_ID, LONGEST_ID, null, null),
+        new Request().setFill(1, LONGEST_ID, LONGEST_ID, 1, 1, 1).setClient(LONGEST_ID),
+        new Request().setWithdrawal(1, LONGEST_ID, 1),
+        new Request().setSettlement(1, LONGEST_ID, 1),
+        new Request().setMassCancel(1, LONGEST_ID).setClient(LONGEST_ID),
+        new Request().setOrderStatusQuery(1, LONGEST_ID),
+        new Request().setControlQuery(0),
+        new Request()
+            .setClientKillSwitch(
+                LONGEST_ID,
+                true,
+                LONGEST_OPERATOR,
+                "c".repeat(Limits.MAX_CLIENT_SWITCH_CAUSE_BYTES)),
         new Request().setAccountQuery(1),
         new Request().setDecisionQuery(1, LONGEST_ID),
         new Request().setEndOfDay(LONGEST_OPERATOR, LONGEST_CAUSE),

@@ -14,6 +14,9 @@ public final class Limits {
 
   public static final int MAX_CAUSE_BYTES = 160;
 
+  /** A client's kill switch also holds the client's name. */
+  public static final int MAX_CLIENT_SWITCH_CAUSE_BYTES = 112;
+
   /**
    * How far a session may send beyond its oldest unanswered request. The reply stage keeps as many
    * replies per session, so it can always send them again.

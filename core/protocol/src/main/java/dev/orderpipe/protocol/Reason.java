@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** The cause of an {@link Outcome}. Codes are stored on disk, so they never change. */
 public enum Reason {
   OK(1, ACCEPTED),
-  /** The exposure would exceed the balance. */
+  /** An order or a withdrawal would leave the exposure above the balance. */
   INSUFFICIENT_FUNDS(2, REJECTED),
-  /** An order's value, or the balance after a deposit, does not fit 64 bits. */
+  /** A value, a balance or an exposure would not fit 64 bits. */
   OVERFLOW(3, REJECTED),
   UNKNOWN_ACCOUNT(4, REJECTED),
   /** A cancel's order ID names no open order of its account. */
   UNKNOWN_ORDER(5, REJECTED),
-  /** The request ID was already used with other field values. */
+  /** The request ID was already used with other field values, or by another client. */
   ID_CONFLICT(6, REJECTED),
   /** The partition holds its maximum number of open orders. */
   TOO_MANY_OPEN_ORDERS(7, REJECTED),
@@ -28,12 +28,22 @@ public enum Reason {
   MALFORMED(9, REJECTED),
   /** The session may not send this type of record. */
   NOT_PERMITTED(10, REJECTED),
-  /** A kill switch is engaged for the account, the gateway or the firm. */
+  /** A kill switch is engaged for the account, the client, the gateway or the firm. */
   KILL_SWITCH(11, REJECTED),
   QUANTITY_LIMIT(12, REJECTED),
   VALUE_LIMIT(13, REJECTED),
-  /** A decision query names a request that has not been decided. */
+  /** A query names a request that has not been decided, or no further control exists. */
   NOT_FOUND(14, REJECTED),
+  /** A fill was added to the exposure although its order was not open. */
+  LATE_FILL(15, ACCEPTED),
+  /** An undated request repeats one of the previous day. Date it; the ID stays unused. */
+  AMBIGUOUS_DAY(16, REJECTED),
+  /** A cancel's symbol or side is not that of its order, which stays open. */
+  ORDER_MISMATCH(17, REJECTED),
+  /** A settlement exceeds the account's filled exposure. */
+  EXCESS_SETTLEMENT(18, REJECTED),
+  /** The partition stores its maximum number of accounts or controls. */
+  TOO_MANY_ACCOUNTS(19, REJECTED),
 
   /** The decisions of the request's trading day are no longer kept. */
   DAY_EXPIRED(32, UNKNOWN),

@@ -2,14 +2,24 @@ package dev.orderpipe.stages;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.ControlQueryEncoder;
 import dev.orderpipe.protocol.record.DecisionQueryEncoder;
 import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.FillEncoder;
+import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.KillSwitchEncoder;
+import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
 import dev.orderpipe.protocol.record.OrderEncoder;
+import dev.orderpipe.protocol.record.OrderLimitEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import java.util.function.ToIntFunction;
 
@@ -108,6 +118,108 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
                 .operator("ada")
                 .cause("close")
                 .limit());
+  }
+
+  public static LoggedRecord createFill(
+      int day, long account, String id, String orderId, long quantity, long price) {
+    return encode(
+        GATEWAY,
+        FillEncoder.TEMPLATE_ID,
+        body ->
+            new FillEncoder()
+                .wrap(body, 0)
+                .tradingDay(day)
+                .account(account)
+                .quantity(quantity)
+                .price(price)
+                .id(id)
+                .orderId(orderId)
+                .limit());
+  }
+
+  public static LoggedRecord createAccountQuery(long account) {
+    return encode(
+        GATEWAY,
+        AccountQueryEncoder.TEMPLATE_ID,
+        body -> new AccountQueryEncoder().wrap(body, 0).account(account).limit());
+  }
+
+  public static LoggedRecord createControlQuery(long cursor) {
+    return encode(
+        Sessions.FIRST_OPERATOR,
+        ControlQueryEncoder.TEMPLATE_ID,
+        body -> new ControlQueryEncoder().wrap(body, 0).cursor(cursor).limit());
+  }
+
+  public static LoggedRecord createKillSwitch(KillScope scope, long target, boolean engaged) {
+    return encode(
+        Sessions.FIRST_OPERATOR,
+        KillSwitchEncoder.TEMPLATE_ID,
+        body ->
+            new KillSwitchEncoder()
+                .wrap(body, 0)
+                .scope(scope)
+                .target(target)
+                .engaged(Flags.encode(engaged))
+                .operator("ada")
+                .cause("")
+                .limit());
+  }
+
+  public static LoggedRecord createOrderLimit(long account, long maxQuantity, long maxValue) {
+    return encode(
+        Sessions.FIRST_OPERATOR,
+        OrderLimitEncoder.TEMPLATE_ID,
+        body ->
+            new OrderLimitEncoder()
+                .wrap(body, 0)
+                .account(account)
+                .maxQuantity(maxQuantity)
+                .maxValue(maxValue)
+                .operator("ada")
+                .cause("")
+                .limit());
+  }
+
+  public static LoggedRecord createOpenOrderLimit(long maxOpenOrders, long maxAccountRows) {
+    return encode(
+        Sessions.SEQUENCER,
+        OpenOrderLimitEncoder.TEMPLATE_ID,
+        body ->
+            new OpenOrderLimitEncoder()
+                .wrap(body, 0)
+                .maxOpenOrders(maxOpenOrders)
+                .maxAccountRows(maxAccountRows)
+                .limit());
+  }
+
+  /** {@code otherType} must have the same layout. */
+  public LoggedRecord withType(RecordType otherType) {
+    return new LoggedRecord(sessionId, otherType.getCode(), body, length);
+  }
+
+  public LoggedRecord withoutDate() {
+    LoggedRecord copy = copyWithLength(length);
+    copy.body.putInt(0, body.getInt(0) | RequestReader.UNDATED_FLAG);
+    return copy;
+  }
+
+  public LoggedRecord withClient(String name) {
+    LoggedRecord copy = copyWithLength(length + 1 + name.length());
+    copy.body.putByte(length, (byte) copy.body.putStringWithoutLengthAscii(length + 1, name));
+    return copy;
+  }
+
+  /** Must follow {@link #withClient}. */
+  public LoggedRecord withCondition(String symbol, Side side) {
+    LoggedRecord copy = copyWithLength(length + RequestReader.CANCEL_CONDITION_BYTES);
+    copy.body.putByte(length, (byte) side.value());
+    copy.body.putLong(length + 1, FieldRules.encodeSymbol(symbol));
+    return copy;
+  }
+
+  private LoggedRecord copyWithLength(int newLength) {
+    return new LoggedRecord(sessionId, type, new Buffer(body.byteArray().clone()), newLength);
   }
 
   public LoggedRecord withSession(int otherSessionId) {

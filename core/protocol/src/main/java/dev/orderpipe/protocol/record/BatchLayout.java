@@ -14,11 +14,6 @@ public final class BatchLayout {
   public static final int MAX_BODY_BYTES = 255;
   public static final int MAX_RECORD_BYTES = RECORD_HEADER_BYTES + MAX_BODY_BYTES;
 
-  /** A stage's output record is at most this long, or as long as the logged record. */
-  private static final int MAX_STAGE_RECORD_BYTES =
-      RECORD_HEADER_BYTES
-          + Math.max(NewOrderEncoder.BLOCK_LENGTH, AccountStateEncoder.BLOCK_LENGTH);
-
   private BatchLayout() {}
 
   /** Returns the length, with its header, of the record that starts at {@code offset}. */
@@ -48,10 +43,13 @@ public final class BatchLayout {
   }
 
   /**
-   * Returns the payload bytes that the sequencer reserves for a record of {@code recordLength}, so
-   * that every stage's output for the batch also fits one datagram.
+   * Returns the payload bytes that the sequencer reserves for the record at {@code offset}, so that
+   * every stage's output for the batch also fits one datagram.
    */
-  public static int getReservedBytes(int recordLength) {
-    return Math.max(recordLength, MAX_STAGE_RECORD_BYTES);
+  public static int getReservedBytes(Buffer buffer, int offset) {
+    return Math.max(
+        getRecordLength(buffer, offset),
+        RECORD_HEADER_BYTES
+            + RecordType.fromCode(getRecordType(buffer, offset)).getMaxOutputBytes());
   }
 }

@@ -93,6 +93,16 @@ public final class BatchReader {
     return BatchLayout.getRecordType(buffer, recordOffset);
   }
 
+  public RecordType getRecordType() {
+    return RecordType.fromCode(getType());
+  }
+
+  /** Returns the error of a stage that no correct upstream node sends the current record. */
+  public IllegalStateException createUnexpectedTypeError() {
+    return new IllegalStateException(
+        "the record at sequence " + sequence + " has the unexpected type " + getType());
+  }
+
   public Buffer getBuffer() {
     return buffer;
   }

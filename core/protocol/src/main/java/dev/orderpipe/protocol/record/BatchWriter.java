@@ -7,6 +7,9 @@ import dev.orderpipe.protocol.Reason;
 
 /** A reusable builder of one batch payload at offset 0 of its buffer; see {@link BatchLayout}. */
 public final class BatchWriter {
+  /** Is set beside the reason code in the {@code Decision} of an order. */
+  public static final int ORDER_DECISION_FLAG = 0x40;
+
   private final BatchHeaderEncoder header = new BatchHeaderEncoder();
   private final RunHeaderEncoder run = new RunHeaderEncoder();
   private final DecisionEncoder decision = new DecisionEncoder();
@@ -45,6 +48,11 @@ public final class BatchWriter {
     return length + BatchLayout.RECORD_HEADER_BYTES;
   }
 
+  /** Ends a record that has only the fixed fields of its type. */
+  public void endRecord(RecordType type) {
+    endRecord(type.getCode(), type.getBlockLength());
+  }
+
   public void endRecord(int type, int bodyLength) {
     Invariants.check(
         bodyLength <= BatchLayout.MAX_BODY_BYTES,
@@ -74,7 +82,15 @@ public final class BatchWriter {
   }
 
   public void appendDecision(Reason reason) {
-    decision.wrap(buffer, getBodyOffset()).reason(reason.code());
+    appendDecisionByte(reason.code());
+  }
+
+  public void appendOrderDecision(Reason reason) {
+    appendDecisionByte((byte) (reason.code() | ORDER_DECISION_FLAG));
+  }
+
+  private void appendDecisionByte(byte value) {
+    decision.wrap(buffer, getBodyOffset()).reason(value);
     endRecord(DecisionEncoder.TEMPLATE_ID, DecisionEncoder.BLOCK_LENGTH);
   }
 

@@ -1,6 +1,5 @@
 package dev.orderpipe.protocol.record;
 
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
@@ -13,57 +12,95 @@ import dev.orderpipe.protocol.Sessions;
 public final class RecordValidator {
   private static final int VERSION = OrderDecoder.SCHEMA_VERSION;
 
-  private final OrderDecoder order = new OrderDecoder();
-  private final DepositDecoder deposit = new DepositDecoder();
+  private final RequestReader request = new RequestReader();
   private final KillSwitchDecoder killSwitch = new KillSwitchDecoder();
   private final OrderLimitDecoder orderLimit = new OrderLimitDecoder();
 
   /** Returns {@code OK}, {@code NOT_PERMITTED} or {@code MALFORMED} for the current record. */
   public Reason validate(BatchReader input) {
-    if (input.getSessionId() == Sessions.SEQUENCER) {
-      return Reason.OK;
-    }
-    int firstForbiddenType =
-        Sessions.isGateway(input.getSessionId())
-            ? EndOfDayDecoder.TEMPLATE_ID
-            : ConfigureDecoder.TEMPLATE_ID;
-    if (input.getType() >= firstForbiddenType) {
+    RecordType type = input.getRecordType();
+    boolean isPermitted =
+        switch (type.getSender()) {
+          case CLIENT -> true;
+          case OPERATOR -> !Sessions.isGateway(input.getSessionId());
+          case SEQUENCER -> input.getSessionId() == Sessions.SEQUENCER;
+          case STAGE -> false;
+        };
+    if (!isPermitted) {
       return Reason.NOT_PERMITTED;
     }
-    return isWellFormed(input) ? Reason.OK : Reason.MALFORMED;
+    if (type.hasRequestId() && !request.wrap(input).hasValidLayout()) {
+      return Reason.MALFORMED;
+    }
+    return hasValidFields(type, input) ? Reason.OK : Reason.MALFORMED;
   }
 
-  private boolean isWellFormed(BatchReader input) {
-    return switch (input.getType()) {
-      case OrderDecoder.TEMPLATE_ID ->
-          hasIds(input, OrderDecoder.BLOCK_LENGTH, 1) && isValidOrder(input);
-      case CancelDecoder.TEMPLATE_ID -> hasIds(input, CancelDecoder.BLOCK_LENGTH, 2);
-      case DepositDecoder.TEMPLATE_ID ->
-          hasIds(input, DepositDecoder.BLOCK_LENGTH, 1) && isValidDeposit(input);
-      case AccountQueryDecoder.TEMPLATE_ID ->
-          input.getBodyLength() == AccountQueryDecoder.BLOCK_LENGTH;
-      case DecisionQueryDecoder.TEMPLATE_ID -> hasIds(input, DecisionQueryDecoder.BLOCK_LENGTH, 1);
-      case EndOfDayDecoder.TEMPLATE_ID -> hasOperatorAndCause(input, EndOfDayDecoder.BLOCK_LENGTH);
-      case ResizeDecoder.TEMPLATE_ID -> hasOperatorAndCause(input, ResizeDecoder.BLOCK_LENGTH);
-      case KillSwitchDecoder.TEMPLATE_ID ->
-          hasOperatorAndCause(input, KillSwitchDecoder.BLOCK_LENGTH) && isValidKillSwitch(input);
-      case OrderLimitDecoder.TEMPLATE_ID ->
-          hasOperatorAndCause(input, OrderLimitDecoder.BLOCK_LENGTH) && isValidOrderLimit(input);
-      default -> false;
+  /** Returns the view of the last validated record, if that is valid and has a request ID. */
+  public RequestReader getRequest() {
+    return request;
+  }
+
+  /** Returns the offset after an operator command's two strings, which may exceed its end. */
+  static int skipOperatorAndCause(BatchReader input) {
+    int offset = input.getBodyOffset() + input.getRecordType().getBlockLength();
+    for (int i = 0; i < 2; i++) {
+      offset +=
+          1
+              + (offset < getEndOffset(input)
+                  ? Byte.toUnsignedInt(input.getBuffer().getByte(offset))
+                  : 0);
+    }
+    return offset;
+  }
+
+  private boolean hasValidFields(RecordType type, BatchReader input) {
+    return switch (type) {
+      case ORDER ->
+          request.hasValidSide()
+              && FieldRules.isValidSymbol(request.getSymbol())
+              && hasQuantityAndPrice();
+      case FILL -> hasQuantityAndPrice() && request.getOrderDay() >= 0;
+      case DEPOSIT, WITHDRAWAL, SETTLEMENT -> request.getAmount() > 0;
+      case CANCEL, MASS_CANCEL, DECISION_QUERY, ORDER_STATUS_QUERY -> true;
+      case ACCOUNT_QUERY, CONTROL_QUERY -> input.getBodyLength() == type.getBlockLength();
+      case END_OF_DAY, RESIZE -> endsWithOperatorAndCause(input);
+      case KILL_SWITCH ->
+          skipOperatorAndCause(input) <= getEndOffset(input) && isValidKillSwitch(input);
+      case ORDER_LIMIT -> endsWithOperatorAndCause(input) && isValidOrderLimit(input);
+      case CONFIGURE,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED ->
+          true;
+      case NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          false;
     };
   }
 
-  private boolean isValidOrder(BatchReader input) {
-    order.wrap(input.getBuffer(), input.getBodyOffset(), OrderDecoder.BLOCK_LENGTH, VERSION);
-    return (order.sideRaw() == Side.BUY.value() || order.sideRaw() == Side.SELL.value())
-        && FieldRules.isValidSymbol(order.symbol())
-        && order.quantity() > 0
-        && order.price() > 0;
-  }
-
-  private boolean isValidDeposit(BatchReader input) {
-    deposit.wrap(input.getBuffer(), input.getBodyOffset(), DepositDecoder.BLOCK_LENGTH, VERSION);
-    return deposit.amount() > 0;
+  private boolean hasQuantityAndPrice() {
+    return request.getQuantity() > 0 && request.getPrice() > 0;
   }
 
   private boolean isValidKillSwitch(BatchReader input) {
@@ -71,6 +108,9 @@ public final class RecordValidator {
         input.getBuffer(), input.getBodyOffset(), KillSwitchDecoder.BLOCK_LENGTH, VERSION);
     short scope = killSwitch.scopeRaw();
     long target = killSwitch.target();
+    if (!endsWithOperatorAndCause(input)) {
+      return scope == KillScope.CLIENT.value() && target == 0 && endsWithClientName(input);
+    }
     return (scope == KillScope.FIRM.value() && target == 0)
         || (scope == KillScope.GATEWAY.value() && target > 0 && target <= Limits.MAX_GATEWAY_ID)
         || (scope == KillScope.ACCOUNT.value() && target > 0);
@@ -82,29 +122,18 @@ public final class RecordValidator {
     return orderLimit.maxQuantity() >= 0 && orderLimit.maxValue() >= 0;
   }
 
-  private static boolean hasOperatorAndCause(BatchReader input, int blockLength) {
-    return hasStrings(input, blockLength, 2, /* areIds= */ false);
+  private static boolean endsWithClientName(BatchReader input) {
+    int offset = skipOperatorAndCause(input);
+    int length = input.getBuffer().getByte(offset);
+    return offset + 1 + length == getEndOffset(input)
+        && FieldRules.isValidId(input.getBuffer(), offset + 1, length);
   }
 
-  private static boolean hasIds(BatchReader input, int blockLength, int idCount) {
-    return hasStrings(input, blockLength, idCount, /* areIds= */ true);
+  private static boolean endsWithOperatorAndCause(BatchReader input) {
+    return skipOperatorAndCause(input) == getEndOffset(input);
   }
 
-  /** Returns whether exactly {@code count} length-prefixed strings follow the fixed fields. */
-  private static boolean hasStrings(BatchReader input, int blockLength, int count, boolean areIds) {
-    Buffer buffer = input.getBuffer();
-    int position = input.getBodyOffset() + blockLength;
-    int end = input.getBodyOffset() + input.getBodyLength();
-    for (int i = 0; i < count; i++) {
-      if (position >= end) {
-        return false;
-      }
-      int length = Byte.toUnsignedInt(buffer.getByte(position++));
-      if (position + length > end || (areIds && !FieldRules.isValidId(buffer, position, length))) {
-        return false;
-      }
-      position += length;
-    }
-    return position == end;
+  private static int getEndOffset(BatchReader input) {
+    return input.getBodyOffset() + input.getBodyLength();
   }
 }

@@ -1,12 +1,14 @@
 package dev.orderpipe.protocol.reply;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.record.AccountStateDecoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RetryDecoder;
 
 /** A reusable cursor over the replies of one run; see {@link ReplyRuns}. */
 public final class ReplyRunReader {
-  private final AccountStateDecoder accountState = new AccountStateDecoder();
+
   private Buffer buffer = new Buffer(0);
+  private int fieldsOffset;
   private int nextOffset;
   private int replyByte;
   private long sequence;
@@ -28,10 +30,11 @@ public final class ReplyRunReader {
     }
     sequence++;
     replyByte = buffer.getByte(nextOffset++);
+    fieldsOffset = nextOffset;
     if (isDuplicate()) {
-      nextOffset += Long.BYTES;
-    } else if (hasAccountState()) {
-      nextOffset += AccountStateDecoder.BLOCK_LENGTH;
+      nextOffset += RetryDecoder.BLOCK_LENGTH;
+    } else if (hasDetail()) {
+      nextOffset += BatchLayout.getRecordLength(buffer, nextOffset);
     }
     return true;
   }
@@ -46,17 +49,26 @@ public final class ReplyRunReader {
 
   /** Returns the request's sequence number, or the original's for a duplicate. */
   public long getDecisionSequence() {
-    return isDuplicate() ? buffer.getLong(nextOffset - Long.BYTES) : sequence;
+    return isDuplicate()
+        ? buffer.getLong(fieldsOffset + RetryDecoder.originalSequenceEncodingOffset())
+        : sequence;
   }
 
-  public boolean hasAccountState() {
-    return (replyByte & ReplyRuns.ACCOUNT_STATE_FLAG) != 0;
+  /** Requires {@link #isDuplicate}. */
+  public int getOriginalTradingDay() {
+    return buffer.getInt(fieldsOffset + RetryDecoder.tradingDayEncodingOffset());
   }
 
-  /** Requires {@link #hasAccountState}. */
-  public AccountStateDecoder getAccountState() {
-    int length = AccountStateDecoder.BLOCK_LENGTH;
-    return accountState.wrap(
-        buffer, nextOffset - length, length, AccountStateDecoder.SCHEMA_VERSION);
+  public boolean hasDetail() {
+    return (replyByte & ReplyRuns.DETAIL_FLAG) != 0;
+  }
+
+  /** Returns the offset of a framed record in {@link #getBuffer}. Requires {@link #hasDetail}. */
+  public int getDetailOffset() {
+    return fieldsOffset;
+  }
+
+  public Buffer getBuffer() {
+    return buffer;
   }
 }

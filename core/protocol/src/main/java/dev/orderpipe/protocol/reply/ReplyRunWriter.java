@@ -1,13 +1,15 @@
 package dev.orderpipe.protocol.reply;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.AccountStateEncoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.ReplyRunEncoder;
+import dev.orderpipe.protocol.record.RetryEncoder;
 
 /** A reusable builder of one run at offset 0 of its buffer; see {@link ReplyRuns}. */
 public final class ReplyRunWriter {
-  private static final int MAX_REPLY_BYTES = 1 + AccountStateEncoder.BLOCK_LENGTH;
+  private static final int MAX_REPLY_BYTES =
+      1 + BatchLayout.RECORD_HEADER_BYTES + RecordType.CONTROL_QUERY.getMaxOutputBytes();
 
   private final Buffer buffer = new Buffer(ReplyRuns.MAX_BYTES);
   private final ReplyRunEncoder header = new ReplyRunEncoder().wrap(buffer, 0);
@@ -18,17 +20,19 @@ public final class ReplyRunWriter {
     addReplyByte(reasonCode);
   }
 
-  public void addDuplicate(byte reasonCode, long originalSequence) {
+  /** Takes the fields of a {@code Retry} at {@code offset}. */
+  public void addDuplicate(byte reasonCode, Buffer source, int offset) {
     addReplyByte(reasonCode | ReplyRuns.DUPLICATE_FLAG);
-    buffer.putLong(length, originalSequence);
-    length += Long.BYTES;
+    buffer.putBytes(length, source, offset, RetryEncoder.BLOCK_LENGTH);
+    length += RetryEncoder.BLOCK_LENGTH;
   }
 
-  /** Takes the fields of an {@code AccountState} at {@code offset}. */
-  public void addAccountState(Buffer source, int offset) {
-    addReplyByte(Reason.OK.code() | ReplyRuns.ACCOUNT_STATE_FLAG);
-    buffer.putBytes(length, source, offset, AccountStateEncoder.BLOCK_LENGTH);
-    length += AccountStateEncoder.BLOCK_LENGTH;
+  /** Adds a reply with the record whose body is the given range of {@code source}. */
+  public void addDetail(
+      byte reasonCode, RecordType type, Buffer source, int offset, int bodyLength) {
+    addReplyByte(reasonCode | ReplyRuns.DETAIL_FLAG);
+    buffer.putBytes(length + BatchLayout.RECORD_HEADER_BYTES, source, offset, bodyLength);
+    length += BatchLayout.putRecordHeader(buffer, length, type.getCode(), bodyLength);
   }
 
   /** Returns whether the run must be finished before the next reply. */

@@ -17,11 +17,11 @@ public final class ReplyRuns {
 
   static final int REASON_MASK = 0x3f;
 
-  /** The sequence number of the original decision follows the reply's byte. */
+  /** The fields of a {@code Retry} follow the reply's byte. */
   static final int DUPLICATE_FLAG = 0x40;
 
-  /** The fields of an {@code AccountState} follow the reply's byte. */
-  static final int ACCOUNT_STATE_FLAG = 0x80;
+  /** A framed record, such as an {@code AccountState}, follows the reply's byte. */
+  static final int DETAIL_FLAG = 0x80;
 
   private ReplyRuns() {}
 

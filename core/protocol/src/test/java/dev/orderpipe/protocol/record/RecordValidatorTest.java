@@ -7,6 +7,8 @@ import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -17,7 +19,7 @@ class RecordValidatorTest {
   private static final int OPERATOR = Sessions.FIRST_OPERATOR;
 
   /** The types that clients may send. */
-  enum RecordType {
+  enum SentType {
     ORDER,
     CANCEL,
     DEPOSIT,
@@ -44,7 +46,7 @@ class RecordValidatorTest {
     "KILL_SWITCH, NOT_PERMITTED",
     "ORDER_LIMIT, NOT_PERMITTED"
   })
-  void permitsOnlyRequestsFromGateway(RecordType type, Reason expected) {
+  void permitsOnlyRequestsFromGateway(SentType type, Reason expected) {
     assertThat(validateRecord(GATEWAY, encodeValidRecord(type))).isEqualTo(expected);
   }
 
@@ -59,14 +61,14 @@ class RecordValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, MALFORMED", "9, MALFORMED", "19, MALFORMED", "255, NOT_PERMITTED"})
+  @CsvSource({"0, MALFORMED", "18, MALFORMED", "44, NOT_PERMITTED", "255, MALFORMED"})
   void rejectsUnknownType(int type, Reason expected) {
     assertThat(validateRecord(OPERATOR, new Header(type, 0))).isEqualTo(expected);
   }
 
   @ParameterizedTest
   @EnumSource
-  void acceptsOnlyExactBodyLength(RecordType type) {
+  void acceptsOnlyExactBodyLength(SentType type) {
     Header header = encodeValidRecord(type);
 
     for (int length = 0; length <= BatchLayout.MAX_BODY_BYTES; length++) {
@@ -131,6 +133,11 @@ class RecordValidatorTest {
         .isEqualTo(Reason.MALFORMED);
   }
 
+  @Test
+  void recordTypesHaveDistinctCodes() {
+    assertThat(Stream.of(RecordType.values()).map(RecordType::getCode)).doesNotHaveDuplicates();
+  }
+
   /** The payload ends with the record, so a read beyond the record throws. */
   private Reason validateRecord(int sessionId, Header header) {
     BatchWriter writer =
@@ -147,7 +154,7 @@ class RecordValidatorTest {
     return new RecordValidator().validate(reader);
   }
 
-  private Header encodeValidRecord(RecordType type) {
+  private Header encodeValidRecord(SentType type) {
     return switch (type) {
       case ORDER -> encodeOrder(Side.BUY, "A", 1, 1, "id");
       case CANCEL -> encodeCancel("id", "order-id");

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStateEncoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RetryEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,8 +21,10 @@ class ReplyRunTest {
   void readsEveryKindOfReply() {
     Buffer state = new Buffer(AccountStateEncoder.BLOCK_LENGTH);
     new AccountStateEncoder().wrap(state, 0).balance(5).exposure(6).openOrderCount(7);
-    writer.addDuplicate(Reason.OVERFLOW.code(), 3);
-    writer.addAccountState(state, 0);
+    Buffer retry = new Buffer(RetryEncoder.BLOCK_LENGTH);
+    new RetryEncoder().wrap(retry, 0).originalSequence(3).tradingDay(4);
+    writer.addDuplicate(Reason.OVERFLOW.code(), retry, 0);
+    writer.addDetail(Reason.OK.code(), RecordType.ACCOUNT_STATE, state, 0, state.capacity());
     writer.addDecision(Reason.DAY_EXPIRED.code());
     ReplyRunReader reader = new ReplyRunReader().wrap(writer.finishRun(2, 102, 0), 0);
 
@@ -30,13 +35,22 @@ class ReplyRunTest {
               .formatted(
                   Reason.fromCode(reader.getReasonCode()),
                   reader.getDecisionSequence(),
-                  reader.isDuplicate() ? ", duplicate" : "",
-                  reader.hasAccountState()
-                      ? ", exposure " + reader.getAccountState().exposure()
+                  reader.isDuplicate()
+                      ? ", duplicate of day " + reader.getOriginalTradingDay()
+                      : "",
+                  reader.hasDetail()
+                      ? ", exposure "
+                          + reader
+                              .getBuffer()
+                              .getLong(
+                                  reader.getDetailOffset()
+                                      + BatchLayout.RECORD_HEADER_BYTES
+                                      + AccountStateEncoder.exposureEncodingOffset())
                       : ""));
     }
     assertThat(replies)
-        .containsExactly("overflow at 3, duplicate", "ok at 101, exposure 6", "day_expired at 102");
+        .containsExactly(
+            "overflow at 3, duplicate of day 4", "ok at 101, exposure 6", "day_expired at 102");
   }
 
   @Test

@@ -74,12 +74,12 @@ final class RequestQueue {
     int recordCount = 0;
     int end = head;
     for (; end < tail; recordCount++) {
-      int length = BatchLayout.getRecordLength(records, end);
-      if (reservedBytes + BatchLayout.getReservedBytes(length) > maxBytes) {
+      int recordBytes = BatchLayout.getReservedBytes(records, end);
+      if (reservedBytes + recordBytes > maxBytes) {
         break;
       }
-      reservedBytes += BatchLayout.getReservedBytes(length);
-      end += length;
+      reservedBytes += recordBytes;
+      end += BatchLayout.getRecordLength(records, end);
     }
     if (recordCount == 0) {
       return 0;

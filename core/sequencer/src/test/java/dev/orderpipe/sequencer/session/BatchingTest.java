@@ -95,7 +95,10 @@ class BatchingTest {
       assertThat(batch.getType()).isEqualTo(getType(number));
       assertThat(batch.getBodyLength()).isEqualTo(getBodyLength(number));
       int length = BatchLayout.RECORD_HEADER_BYTES + batch.getBodyLength();
-      reservedBytes += BatchLayout.getReservedBytes(length) - length;
+      reservedBytes +=
+          BatchLayout.getReservedBytes(
+                  batch.getBuffer(), batch.getBodyOffset() - BatchLayout.RECORD_HEADER_BYTES)
+              - length;
     }
     assertThat(reservedBytes).isBetween(BatchLayout.HEADER_BYTES + 1, MAX_PAYLOAD_BYTES);
   }

@@ -1,22 +1,24 @@
 package dev.orderpipe.stages.order;
 
+import static dev.orderpipe.stages.order.PlannedRecord.NO_LOOKUP;
+
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.RecordValidator;
-import dev.orderpipe.storage.index.Lookup;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.storage.index.LookupBatch;
-import org.agrona.collections.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The index lookups of one batch, computed before it is applied. */
+/** The validation results, hashes and index lookups of one batch, computed before it is applied. */
 final class BatchPlan {
-  private static final int NO_LOOKUP = -1;
-
   private final RecordValidator validator = new RecordValidator();
-
   private final LookupBatch lookups = new LookupBatch();
 
-  private final IntArrayList firstLookupIndexes = new IntArrayList();
+  /** Both lists grow to the size of the largest batch. */
+  private final List<PlannedRecord> records = new ArrayList<>();
+
+  private final List<PlannedRecord> undatedRequests = new ArrayList<>();
   private long firstSequence;
 
   boolean isFor(BatchReader batch) {
@@ -24,22 +26,26 @@ final class BatchPlan {
   }
 
   /** Plans {@code batch}, and leaves its cursor before the first record. */
-  void build(BatchReader batch, RequestHasher initialHasher) {
+  void build(BatchReader batch, OrderStageState initialState) {
     firstSequence = batch.getFirstSequence();
     lookups.clear();
-    firstLookupIndexes.clear();
-    RequestHasher hasher = initialHasher;
+    undatedRequests.clear();
+    OrderStageState state = initialState;
     batch.reset();
-    while (batch.next()) {
-      boolean isValid = validator.validate(batch) == Reason.OK;
-      int idOffset = isValid ? RequestFields.getIdOffset(batch.getType()) : RequestFields.NO_ID;
-      firstLookupIndexes.addInt(idOffset == RequestFields.NO_ID ? NO_LOOKUP : lookups.size());
-      if (idOffset != RequestFields.NO_ID) {
-        hasher.addLookups(lookups, batch, idOffset);
-      } else if (isValid && batch.getType() == ConfigureDecoder.TEMPLATE_ID) {
-        hasher = hasher.configure(batch);
+    for (int index = 0; batch.next(); index++) {
+      if (index == records.size()) {
+        records.add(new PlannedRecord());
+      }
+      PlannedRecord record = records.get(index);
+      record.validationResult = validator.validate(batch);
+      if (record.validationResult == Reason.OK && batch.getRecordType().hasRequestId()) {
+        state.hasher().hashRequest(batch, validator.getRequest(), record);
+        addLookups(validator.getRequest(), state, record);
+      } else if (record.validationResult == Reason.OK) {
+        state = state.applyRecord(batch);
       }
     }
+    addPreviousDayLookups();
     batch.reset();
   }
 
@@ -47,21 +53,35 @@ final class BatchPlan {
     return lookups;
   }
 
-  /** Returns whether the record is valid and has a request ID. */
-  boolean hasLookup(BatchReader input) {
-    return firstLookupIndexes.getInt(getRecordIndex(input)) != NO_LOOKUP;
+  PlannedRecord getRecord(BatchReader input) {
+    return records.get((int) (input.getSequence() - firstSequence));
   }
 
-  Lookup getIdLookup(BatchReader input) {
-    return lookups.get(firstLookupIndexes.getInt(getRecordIndex(input)));
+  private void addLookups(RequestReader request, OrderStageState state, PlannedRecord record) {
+    record.currentDay = state.tradingDay();
+    int day = request.isUndated() ? state.tradingDay() : request.getTradingDay();
+    record.lookupIndex = addLookup(day, record.keyHigh, record.keyLow);
+    record.orderLookupIndex =
+        state.hasMigratedOrders() && request.getType().hasOrderId()
+            ? addLookup(day, record.orderKeyHigh, record.orderKeyLow)
+            : NO_LOOKUP;
+    record.previousDayLookupIndex = NO_LOOKUP;
+    if (request.isUndated() && day > 1) {
+      undatedRequests.add(record);
+    }
   }
 
-  /** Returns the lookup of a cancel's order ID. */
-  Lookup getOrderIdLookup(BatchReader input) {
-    return lookups.get(firstLookupIndexes.getInt(getRecordIndex(input)) + 1);
+  /** They come last, because the index resolves consecutive lookups of one day together. */
+  private void addPreviousDayLookups() {
+    for (int i = 0; i < undatedRequests.size(); i++) {
+      PlannedRecord record = undatedRequests.get(i);
+      record.previousDayLookupIndex =
+          addLookup(record.currentDay - 1, record.keyHigh, record.keyLow);
+    }
   }
 
-  private int getRecordIndex(BatchReader input) {
-    return (int) (input.getSequence() - firstSequence);
+  private int addLookup(int day, long keyHigh, int keyLow) {
+    lookups.add(day, keyHigh, keyLow);
+    return lookups.size() - 1;
   }
 }

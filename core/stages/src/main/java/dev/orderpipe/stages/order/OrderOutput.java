@@ -1,54 +1,104 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.DepositDecoder;
+import dev.orderpipe.protocol.record.DatedDecisionEncoder;
 import dev.orderpipe.protocol.record.NewCancelEncoder;
 import dev.orderpipe.protocol.record.NewDepositEncoder;
+import dev.orderpipe.protocol.record.NewFillEncoder;
 import dev.orderpipe.protocol.record.NewOrderEncoder;
-import dev.orderpipe.protocol.record.OrderDecoder;
+import dev.orderpipe.protocol.record.OrderFields;
+import dev.orderpipe.protocol.record.OrderLookupEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.RetryEncoder;
+import dev.orderpipe.storage.index.Lookup;
 
 /** Encodes the order stage's output records, which contain no strings. */
 final class OrderOutput {
-  private static final int VERSION = OrderDecoder.SCHEMA_VERSION;
-
-  private final OrderDecoder order = new OrderDecoder();
-  private final DepositDecoder deposit = new DepositDecoder();
-  private final NewOrderEncoder newOrder = new NewOrderEncoder();
-  private final NewCancelEncoder newCancel = new NewCancelEncoder();
-  private final NewDepositEncoder newDeposit = new NewDepositEncoder();
+  private final NewOrderEncoder orderKey = new NewOrderEncoder();
+  private final NewFillEncoder fill = new NewFillEncoder();
+  private final NewDepositEncoder amount = new NewDepositEncoder();
+  private final OrderLookupEncoder orderLookup = new OrderLookupEncoder();
   private final RetryEncoder retry = new RetryEncoder();
+  private final DatedDecisionEncoder datedDecision = new DatedDecisionEncoder();
 
-  void appendNewOrder(BatchReader input, BatchWriter output) {
-    order.wrap(input.getBuffer(), input.getBodyOffset(), OrderDecoder.BLOCK_LENGTH, VERSION);
-    newOrder
-        .wrap(output.getBuffer(), output.getBodyOffset())
-        .account(order.account())
-        .quantity(order.quantity())
-        .price(order.price());
-    output.endRecord(NewOrderEncoder.TEMPLATE_ID, NewOrderEncoder.BLOCK_LENGTH);
+  void appendNewOrder(int account, RequestReader request, PlannedRecord plan, BatchWriter output) {
+    putOrderKey(account, plan, output);
+    output.endRecord(
+        NewOrderEncoder.TEMPLATE_ID,
+        OrderFields.writeOrder(request, output.getBuffer(), output.getBodyOffset()));
   }
 
-  void appendNewCancel(long account, long orderSequence, BatchWriter output) {
-    newCancel
+  void appendNewCancel(
+      int account,
+      RequestReader request,
+      PlannedRecord plan,
+      long orderSequence,
+      BatchWriter output) {
+    putOrderKey(account, plan, output);
+    output.endRecord(
+        NewCancelEncoder.TEMPLATE_ID,
+        OrderFields.writeCancel(
+            request, orderSequence, output.getBuffer(), output.getBodyOffset()));
+  }
+
+  void appendNewFill(
+      int account,
+      RequestReader request,
+      PlannedRecord plan,
+      long orderSequence,
+      BatchWriter output) {
+    putOrderKey(account, plan, output);
+    fill.wrap(output.getBuffer(), output.getBodyOffset())
+        .orderSequence(orderSequence)
+        .orderDay(request.getOrderDay() == 0 ? plan.currentDay : request.getOrderDay())
+        .quantity(request.getQuantity())
+        .price(request.getPrice());
+    output.endRecord(RecordType.NEW_FILL);
+  }
+
+  /** {@code type} has the fields of {@code NewDeposit}, or only the account. */
+  void appendAccountRequest(
+      RecordType type, int account, RequestReader request, BatchWriter output) {
+    amount
         .wrap(output.getBuffer(), output.getBodyOffset())
         .account(account)
-        .orderSequence(orderSequence);
-    output.endRecord(NewCancelEncoder.TEMPLATE_ID, NewCancelEncoder.BLOCK_LENGTH);
+        .amount(request.getAmount());
+    output.endRecord(type);
   }
 
-  void appendNewDeposit(BatchReader input, BatchWriter output) {
-    deposit.wrap(input.getBuffer(), input.getBodyOffset(), DepositDecoder.BLOCK_LENGTH, VERSION);
-    newDeposit
+  void appendOrderLookup(int account, PlannedRecord plan, Lookup entry, BatchWriter output) {
+    putOrderKey(account, plan, output);
+    orderLookup
         .wrap(output.getBuffer(), output.getBodyOffset())
-        .account(deposit.account())
-        .amount(deposit.amount());
-    output.endRecord(NewDepositEncoder.TEMPLATE_ID, NewDepositEncoder.BLOCK_LENGTH);
+        .orderSequence(entry.getSequence())
+        .orderDay(entry.getDay());
+    output.endRecord(RecordType.ORDER_LOOKUP);
   }
 
-  void appendRetry(long originalSequence, BatchWriter output) {
-    retry.wrap(output.getBuffer(), output.getBodyOffset()).originalSequence(originalSequence);
-    output.endRecord(RetryEncoder.TEMPLATE_ID, RetryEncoder.BLOCK_LENGTH);
+  void appendRetry(Lookup entry, BatchWriter output) {
+    retry
+        .wrap(output.getBuffer(), output.getBodyOffset())
+        .originalSequence(entry.getSequence())
+        .tradingDay(entry.getDay());
+    output.endRecord(RecordType.RETRY);
+  }
+
+  void appendDatedDecision(Reason reason, int tradingDay, BatchWriter output) {
+    datedDecision
+        .wrap(output.getBuffer(), output.getBodyOffset())
+        .reason(reason.code())
+        .tradingDay(tradingDay);
+    output.endRecord(RecordType.DATED_DECISION);
+  }
+
+  /** Every record that names an order starts with the fields of {@code NewOrder}. */
+  private void putOrderKey(int account, PlannedRecord plan, BatchWriter output) {
+    orderKey
+        .wrap(output.getBuffer(), output.getBodyOffset())
+        .account(account)
+        .keyHigh(plan.orderKeyHigh)
+        .keyLow(plan.orderKeyLow);
   }
 }

@@ -1,16 +1,12 @@
 package dev.orderpipe.stages.order;
 
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelDecoder;
-import dev.orderpipe.protocol.record.ConfigureDecoder;
-import dev.orderpipe.protocol.record.DecisionQueryDecoder;
-import dev.orderpipe.protocol.record.DepositDecoder;
-import dev.orderpipe.protocol.record.EndOfDayDecoder;
-import dev.orderpipe.protocol.record.OrderDecoder;
-import dev.orderpipe.protocol.record.RecordValidator;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
@@ -20,34 +16,32 @@ import dev.orderpipe.storage.index.RequestIndex;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order stage. It validates each logged record, classifies a request as new, retry or conflict,
- * and resolves a cancel's order ID to a sequence number. {@code records.xml} states the rules.
+ * and replaces IDs by their keys. {@code docs/requests.md} states the rules.
  */
 public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
   private final BatchPlan plan = new BatchPlan();
   private final BatchPlan prefetchPlan = new BatchPlan();
-  private final RecordValidator validator = new RecordValidator();
-  private final EndOfDayDecoder endOfDay = new EndOfDayDecoder();
+  private final RequestReader request = new RequestReader();
   private final OrderOutput encoder = new OrderOutput();
-  private RequestHasher hasher;
-  private int currentDay;
+  private OrderStageState state;
 
-  private OrderStateMachine(FileStore store, RequestIndex index, OrderStateFile state) {
+  private OrderStateMachine(FileStore store, RequestIndex index, OrderStageState state) {
     this.store = store;
     this.index = index;
-    hasher = new RequestHasher(state.hashKeyHigh(), state.hashKeyLow());
-    currentDay = state.tradingDay();
+    this.state = state;
   }
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
   public static OrderStateMachine load(
       Environment environment, FileStore store, StorageSettings settings, List<StoredFile> snapshot)
       throws IOException {
-    OrderStateFile state = OrderStateFile.read(store, snapshot);
+    OrderStageState state = OrderStageState.read(store, snapshot);
     return new OrderStateMachine(
         store, RequestIndex.load(environment, store, settings, snapshot), state);
   }
@@ -55,35 +49,37 @@ public final class OrderStateMachine implements StateMachine {
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
     if (!plan.isFor(batch)) {
-      plan.build(batch, hasher);
+      plan.build(batch, state);
     }
     return index.resolve(plan.getLookups());
   }
 
   @Override
   public void prefetchBatch(BatchReader batch) {
-    prefetchPlan.build(batch, hasher);
+    prefetchPlan.build(batch, state);
     index.prefetch(prefetchPlan.getLookups());
   }
 
   @Override
   public void applyRecord(BatchReader input, BatchWriter output) {
-    if (plan.hasLookup(input)) {
-      applyRequest(input, output);
-    } else {
-      applyRecordWithoutId(input, output);
+    PlannedRecord record = plan.getRecord(input);
+    RecordType type = input.getRecordType();
+    if (record.validationResult != Reason.OK) {
+      output.appendDecision(record.validationResult);
+    } else if (!type.hasRequestId() || classifyRequest(input, record, output)) {
+      forwardRecord(input, record, output);
     }
   }
 
   @Override
   public long getStateHash() {
-    return index.getStateHash() + hasher.getKeyHash() + currentDay;
+    return index.getStateHash() + state.getStateHash();
   }
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    OrderStateFile state = new OrderStateFile(currentDay, hasher.getKeyHigh(), hasher.getKeyLow());
-    index.writeSnapshot(() -> state.write(store), onSuccess, onFailure);
+    OrderStageState savedState = state;
+    index.writeSnapshot(() -> savedState.write(store), onSuccess, onFailure);
   }
 
   /** The index's background work advances through job completions alone. */
@@ -92,81 +88,170 @@ public final class OrderStateMachine implements StateMachine {
     index.close();
   }
 
-  private void applyRecordWithoutId(BatchReader input, BatchWriter output) {
-    Reason validationResult = validator.validate(input);
-    if (validationResult != Reason.OK) {
-      output.appendDecision(validationResult);
-    } else if (input.getType() == EndOfDayDecoder.TEMPLATE_ID) {
-      applyEndOfDay(input, output);
+  /** Returns true for a new request of the current day. Otherwise it appends the output. */
+  private boolean classifyRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
+    int day = request.wrap(input).getTradingDay();
+    Lookup lookup = plan.getLookups().get(record.lookupIndex);
+    if (day < 1 || day > state.tradingDay()) {
+      output.appendDecision(Reason.MALFORMED);
+    } else if (lookup.getDay() < state.tradingDay() - 1) {
+      output.appendDecision(Reason.DAY_EXPIRED);
+    } else if (request.getType() == RecordType.DECISION_QUERY
+        || request.getType() == RecordType.ORDER_STATUS_QUERY) {
+      answerQuery(input, record, output);
+    } else if (index.find(lookup)) {
+      appendRetryOrConflict(lookup, record, output);
+    } else if (record.previousDayLookupIndex != PlannedRecord.NO_LOOKUP) {
+      return classifyUndatedRequest(input, record, output);
     } else {
-      if (input.getType() == ConfigureDecoder.TEMPLATE_ID) {
-        hasher = hasher.configure(input);
-      }
-      output.copyRecord(input);
+      return insertRequest(lookup, input, record, output);
     }
+    return false;
   }
 
-  private void applyRequest(BatchReader input, BatchWriter output) {
-    Lookup lookup = plan.getIdLookup(input);
-    int day = lookup.getDay();
-    if (day < 1 || day > currentDay) {
-      output.appendDecision(Reason.MALFORMED);
-    } else if (day < currentDay - 1) {
+  /** Like {@link #classifyRequest}, for an ID that the current day lacks. */
+  private boolean classifyUndatedRequest(
+      BatchReader input, PlannedRecord record, BatchWriter output) {
+    Lookup previous = plan.getLookups().get(record.previousDayLookupIndex);
+    boolean isInPreviousDay = index.find(previous);
+    if (isInPreviousDay
+        && Fingerprints.matches(previous.getFingerprint(), record)
+        && !state.isAfterClose(previous.getSequence())) {
+      encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, previous.getDay(), output);
+    } else if (request.getTradingDay() == state.tradingDay()) {
+      return insertRequest(plan.getLookups().get(record.lookupIndex), input, record, output);
+    } else if (request.getTradingDay() < previous.getDay()) {
       output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (input.getType() == DecisionQueryDecoder.TEMPLATE_ID) {
-      applyDecisionQuery(lookup, output);
-    } else if (!index.find(lookup)) {
-      appendNewRequest(input, output);
-      index.insert(lookup, input.getSequence(), computeFingerprint(input));
-    } else if (lookup.getFingerprint() == computeFingerprint(input)) {
-      encoder.appendRetry(lookup.getSequence(), output);
+    } else if (isInPreviousDay) {
+      appendRetryOrConflict(previous, record, output);
+    } else {
+      return insertRequest(previous, input, record, output);
+    }
+    return false;
+  }
+
+  /** Adds the absent key of {@code lookup}. Returns false, after rejecting it, for a closed day. */
+  private boolean insertRequest(
+      Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
+    index.insert(lookup, input.getSequence(), Fingerprints.createFingerprint(record));
+    if (lookup.getDay() == state.tradingDay()) {
+      return true;
+    }
+    output.appendDecision(Reason.DAY_CLOSED);
+    return false;
+  }
+
+  private void appendRetryOrConflict(Lookup entry, PlannedRecord record, BatchWriter output) {
+    if (Fingerprints.matches(entry.getFingerprint(), record)) {
+      encoder.appendRetry(entry, output);
     } else {
       output.appendDecision(Reason.ID_CONFLICT);
     }
   }
 
-  /** A cancel's only other field is its order ID, whose key already is a secret hash. */
-  private long computeFingerprint(BatchReader input) {
-    return input.getType() == CancelDecoder.TEMPLATE_ID
-        ? plan.getOrderIdLookup(input).getKeyHigh()
-        : hasher.computeFingerprint(input);
-  }
-
-  private void applyDecisionQuery(Lookup lookup, BatchWriter output) {
-    if (index.find(lookup)) {
-      encoder.appendRetry(lookup.getSequence(), output);
+  private void answerQuery(BatchReader input, PlannedRecord record, BatchWriter output) {
+    Lookup entry = findEntry(record.lookupIndex);
+    if (entry == null) {
+      entry = findEntry(record.previousDayLookupIndex);
+    }
+    if (entry == null) {
+      encoder.appendDatedDecision(
+          Reason.NOT_FOUND, plan.getLookups().get(record.lookupIndex).getDay(), output);
+    } else if (request.getType() == RecordType.DECISION_QUERY) {
+      encoder.appendRetry(entry, output);
     } else {
-      output.appendDecision(Reason.NOT_FOUND);
+      encoder.appendOrderLookup(getAccount(input), record, entry, output);
     }
   }
 
-  private void appendNewRequest(BatchReader input, BatchWriter output) {
-    if (RequestFields.getTradingDay(input) < currentDay) {
-      output.appendDecision(Reason.DAY_CLOSED);
-    } else if (input.getType() == OrderDecoder.TEMPLATE_ID) {
-      encoder.appendNewOrder(input, output);
-    } else if (input.getType() == DepositDecoder.TEMPLATE_ID) {
-      encoder.appendNewDeposit(input, output);
-    } else {
-      Lookup order = plan.getOrderIdLookup(input);
-      long orderSequence = index.find(order) ? order.getSequence() : 0;
-      encoder.appendNewCancel(RequestFields.getAccount(input), orderSequence, output);
+  /** Handles a new request, or a valid record without an ID. */
+  private void forwardRecord(BatchReader input, PlannedRecord record, BatchWriter output) {
+    // With a case for null the compiler requires one for every type.
+    switch (input.getRecordType()) {
+      case ORDER -> encoder.appendNewOrder(getAccount(input), request, record, output);
+      case CANCEL ->
+          encoder.appendNewCancel(
+              getAccount(input), request, record, findOrderSequence(record), output);
+      case FILL ->
+          encoder.appendNewFill(
+              getAccount(input), request, record, findOrderSequence(record), output);
+      case DEPOSIT -> forwardAccountRequest(RecordType.NEW_DEPOSIT, input, output);
+      case WITHDRAWAL -> forwardAccountRequest(RecordType.NEW_WITHDRAWAL, input, output);
+      case SETTLEMENT -> forwardAccountRequest(RecordType.NEW_SETTLEMENT, input, output);
+      case MASS_CANCEL -> forwardAccountRequest(RecordType.NEW_MASS_CANCEL, input, output);
+      case END_OF_DAY -> applyEndOfDay(input, output);
+      case CONFIGURE -> {
+        state = state.applyRecord(input);
+        output.copyRecord(input);
+      }
+      case ACCOUNT_QUERY,
+          KILL_SWITCH,
+          ORDER_LIMIT,
+          CONTROL_QUERY,
+          RESIZE,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED ->
+          output.copyRecord(input);
+      case DECISION_QUERY,
+          ORDER_STATUS_QUERY,
+          NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          throw input.createUnexpectedTypeError();
+      case null -> throw input.createUnexpectedTypeError();
     }
+  }
+
+  private void forwardAccountRequest(RecordType type, BatchReader input, BatchWriter output) {
+    encoder.appendAccountRequest(type, getAccount(input), request, output);
   }
 
   private void applyEndOfDay(BatchReader input, BatchWriter output) {
-    endOfDay.wrap(
-        input.getBuffer(),
-        input.getBodyOffset(),
-        EndOfDayDecoder.BLOCK_LENGTH,
-        EndOfDayDecoder.SCHEMA_VERSION);
-    int day = endOfDay.tradingDay();
-    if (day != currentDay) {
-      output.appendDecision(day < currentDay ? Reason.DAY_CLOSED : Reason.MALFORMED);
-      return;
+    Reason result = state.checkEndOfDay(input);
+    if (result == Reason.OK) {
+      index.dropDaysBefore(state.tradingDay());
+      state = state.applyRecord(input);
+      output.copyRecord(input);
+    } else {
+      output.appendDecision(result);
     }
-    index.dropDaysBefore(currentDay);
-    currentDay++;
-    output.copyRecord(input);
+  }
+
+  private int getAccount(BatchReader input) {
+    return AccountNumbers.narrow(request.getAccount(), input.getSessionId());
+  }
+
+  private long findOrderSequence(PlannedRecord record) {
+    Lookup entry = findEntry(record.orderLookupIndex);
+    return entry == null ? 0 : entry.getSequence();
+  }
+
+  private @Nullable Lookup findEntry(int lookupIndex) {
+    if (lookupIndex == PlannedRecord.NO_LOOKUP) {
+      return null;
+    }
+    Lookup lookup = plan.getLookups().get(lookupIndex);
+    return index.find(lookup) ? lookup : null;
   }
 }

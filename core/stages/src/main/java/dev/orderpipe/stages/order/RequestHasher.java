@@ -3,15 +3,21 @@ package dev.orderpipe.stages.order;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
-import dev.orderpipe.storage.index.LookupBatch;
+import dev.orderpipe.protocol.record.DecisionQueryDecoder;
+import dev.orderpipe.protocol.record.FillDecoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 
 /**
  * Computes index keys and fingerprints. The key is secret, so a client can neither make its ID
  * collide with another's nor skew the distribution of keys that the index relies on.
  */
 final class RequestHasher {
+  private static final int IDENTITY_BYTES = DecisionQueryDecoder.BLOCK_LENGTH;
+
   private final long keyHigh;
   private final long keyLow;
   private final long keyHash;
@@ -54,37 +60,40 @@ final class RequestHasher {
     return keyHash;
   }
 
-  /**
-   * Adds a lookup for each length-prefixed ID from {@code idOffset} in the body of a valid record:
-   * its request ID and, in a cancel, the order ID.
-   */
-  void addLookups(LookupBatch target, BatchReader input, int idOffset) {
-    int end = input.getBodyOffset() + input.getBodyLength();
-    for (int offset = input.getBodyOffset() + idOffset; offset < end; ) {
-      offset = addLookup(target, input, offset);
+  /** Sets the keys and hashes of {@code target}. {@code request} is the record of {@code input}. */
+  void hashRequest(BatchReader input, RequestReader request, PlannedRecord target) {
+    hashId(input.getBuffer(), request.getAccount(), request.getIdOffset());
+    target.keyHigh = identityHash.getFirstHalf();
+    target.keyLow = (int) identityHash.getSecondHalf();
+    RecordType type = request.getType();
+    // The key of an order ID already is a secret hash, and is all that a cancel has.
+    target.valueHash = type == RecordType.CANCEL ? 0 : hashFixedFields(input, type);
+    if (type.hasOrderId()) {
+      hashId(input.getBuffer(), request.getAccount(), request.getOrderIdOffset());
+      target.valueHash += identityHash.getFirstHalf();
     }
+    target.orderKeyHigh = identityHash.getFirstHalf();
+    target.orderKeyLow = (int) identityHash.getSecondHalf();
+    target.clientHash = request.getClientHash();
   }
 
-  /**
-   * Hashes the type and the fields of an order or a deposit that are not part of its key. Their
-   * fixed length avoids unpredictable branches. A valid request has exactly one encoding.
-   */
-  long computeFingerprint(BatchReader input) {
-    return input.getType()
+  /** Hashes the type and the fields after the account, but not a fill's optional order day. */
+  private long hashFixedFields(BatchReader input, RecordType type) {
+    int end =
+        type == RecordType.FILL ? FillDecoder.orderDayEncodingOffset() : type.getBlockLength();
+    // Stored entries have the codes of these two in the bits that a client's tag may change.
+    long typeTerm =
+        type == RecordType.ORDER || type == RecordType.DEPOSIT
+            ? type.getCode()
+            : Long.reverse(type.getCode());
+    return typeTerm
         + fieldHasher.hashBytesToLong(
             input.getBuffer().byteArray(),
-            input.getBodyOffset() + RequestFields.IDENTITY_BYTES,
-            RequestFields.getIdOffset(input.getType()) - RequestFields.IDENTITY_BYTES);
+            input.getBodyOffset() + IDENTITY_BYTES,
+            end - IDENTITY_BYTES);
   }
 
-  /** Returns the offset after the ID. */
-  private int addLookup(LookupBatch target, BatchReader input, int offset) {
-    int length = input.getBuffer().getByte(offset);
-    identityHash.hash(RequestFields.getAccount(input), input.getBuffer(), offset + 1, length);
-    target.add(
-        RequestFields.getTradingDay(input),
-        identityHash.getFirstHalf(),
-        (int) identityHash.getSecondHalf());
-    return offset + 1 + length;
+  private void hashId(Buffer buffer, long account, int offset) {
+    identityHash.hash(account, buffer, offset + 1, buffer.getByte(offset));
   }
 }

@@ -4,12 +4,14 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DecisionDecoder;
-import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.OrderStateEncoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.ReplyEncoder;
 import dev.orderpipe.protocol.record.RetryDecoder;
 import dev.orderpipe.protocol.record.SessionClosedDecoder;
@@ -36,9 +38,11 @@ import java.util.function.Consumer;
 /** The reply stage: records each decision, resolves retries, and keeps the sessions' replies. */
 public final class ReplyStateMachine implements StateMachine {
   private static final int VERSION = DecisionDecoder.SCHEMA_VERSION;
+  private static final byte OK = StoredDecisions.encodeOtherRecord(Reason.OK.code());
   private static final String SESSIONS_FILE = "reply-sessions";
 
-  private final RetryDecoder retry = new RetryDecoder();
+  private final Buffer orderState = new Buffer(OrderStateDecoder.BLOCK_LENGTH);
+  private final OrderStateEncoder orderStateEncoder = new OrderStateEncoder().wrap(orderState, 0);
   private final SessionOpenedDecoder opened = new SessionOpenedDecoder();
   private final SessionClosedDecoder closed = new SessionClosedDecoder();
   private final ReplyEncoder reply = new ReplyEncoder();
@@ -93,7 +97,7 @@ public final class ReplyStateMachine implements StateMachine {
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
     while (batch.next()) {
-      if (batch.getType() == RetryDecoder.TEMPLATE_ID) {
+      if (readsDecision(batch)) {
         decisions.request(getOriginalSequence(batch));
       }
     }
@@ -103,7 +107,7 @@ public final class ReplyStateMachine implements StateMachine {
   @Override
   public void prefetchBatch(BatchReader batch) {
     while (batch.next()) {
-      if (batch.getType() == RetryDecoder.TEMPLATE_ID) {
+      if (readsDecision(batch)) {
         decisions.prefetch(getOriginalSequence(batch));
       }
     }
@@ -111,56 +115,99 @@ public final class ReplyStateMachine implements StateMachine {
 
   @Override
   public void applyRecord(BatchReader input, BatchWriter output) {
-    long decisionSequence = input.getSequence();
-    byte reason = Reason.OK.code();
-    if (input.getType() == DecisionDecoder.TEMPLATE_ID) {
-      reason =
-          input.getBuffer().getByte(input.getBodyOffset() + DecisionDecoder.reasonEncodingOffset());
-    } else if (input.getType() == RetryDecoder.TEMPLATE_ID) {
-      decisionSequence = getOriginalSequence(input);
-      reason = decisions.get(decisionSequence);
-    } else {
-      applyControlRecord(input);
-    }
-    decisions.append(input.getSequence(), reason);
+    byte stored = decideRecord(input);
+    decisions.append(input.getSequence(), stored);
+    byte reason = StoredDecisions.getReasonCode(stored);
+    boolean duplicate = input.getRecordType() == RecordType.RETRY;
     reply
         .wrap(output.getBuffer(), output.getBodyOffset())
-        .sequence(decisionSequence)
+        .sequence(duplicate ? getOriginalSequence(input) : input.getSequence())
         .reason(reason)
-        .duplicate(Flags.encode(decisionSequence != input.getSequence()));
-    output.endRecord(ReplyEncoder.TEMPLATE_ID, ReplyEncoder.BLOCK_LENGTH);
+        .duplicate(Flags.encode(duplicate));
+    output.endRecord(RecordType.REPLY);
     ClientSession session = sessions.findSession(input.getSessionId());
     if (session != null) {
-      addReply(session, input, decisionSequence, reason);
+      counters.countReply(reason, duplicate);
+      addReply(session, input, reason);
     }
   }
 
-  private void applyControlRecord(BatchReader input) {
+  /** Applies a record, and returns its byte of the {@link StoredDecisions}. */
+  private byte decideRecord(BatchReader input) {
     Buffer buffer = input.getBuffer();
     int offset = input.getBodyOffset();
-    switch (input.getType()) {
-      case SessionOpenedDecoder.TEMPLATE_ID -> sessions.openSession(decodeSession(buffer, offset));
-      case SessionClosedDecoder.TEMPLATE_ID ->
-          sessions.closeSession(
-              closed.wrap(buffer, offset, SessionClosedDecoder.BLOCK_LENGTH, VERSION).sessionId());
-      case EndOfDayDecoder.TEMPLATE_ID -> {
+    return switch (input.getRecordType()) {
+      case DECISION, DATED_DECISION ->
+          StoredDecisions.encodeDecision(
+              buffer.getByte(offset + DecisionDecoder.reasonEncodingOffset()));
+      case RETRY -> StoredDecisions.encodeOtherRecord(getOriginalDecision(input));
+      case ORDER_STATE ->
+          StoredDecisions.isOrder(getOriginalDecision(input))
+              ? OK
+              : StoredDecisions.encodeOtherRecord(Reason.NOT_FOUND.code());
+      case SESSION_OPENED -> {
+        sessions.openSession(decodeSession(buffer, offset));
+        yield OK;
+      }
+      case SESSION_CLOSED -> {
+        sessions.closeSession(
+            closed.wrap(buffer, offset, SessionClosedDecoder.BLOCK_LENGTH, VERSION).sessionId());
+        yield OK;
+      }
+      case END_OF_DAY -> {
         decisions.dropBefore(dayStartSequence);
         dayStartSequence = input.getSequence();
+        yield OK;
       }
-      default -> {}
-    }
+      case ACCOUNT_STATE,
+          CONTROL_STATE,
+          CONFIGURE,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED ->
+          OK;
+      case ORDER,
+          CANCEL,
+          DEPOSIT,
+          WITHDRAWAL,
+          FILL,
+          SETTLEMENT,
+          MASS_CANCEL,
+          ACCOUNT_QUERY,
+          DECISION_QUERY,
+          ORDER_STATUS_QUERY,
+          KILL_SWITCH,
+          ORDER_LIMIT,
+          CONTROL_QUERY,
+          RESIZE,
+          NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          REPLY,
+          UNKNOWN ->
+          throw input.createUnexpectedTypeError();
+    };
   }
 
-  private void addReply(
-      ClientSession session, BatchReader input, long decisionSequence, byte reason) {
-    boolean duplicate = decisionSequence != input.getSequence();
-    counters.countReply(reason, duplicate);
-    if (duplicate) {
-      run.addDuplicate(reason, decisionSequence);
-    } else if (input.getType() == AccountStateDecoder.TEMPLATE_ID) {
-      run.addAccountState(input.getBuffer(), input.getBodyOffset());
-    } else {
-      run.addDecision(reason);
+  private void addReply(ClientSession session, BatchReader input, byte reason) {
+    RecordType type = input.getRecordType();
+    switch (type) {
+      case RETRY -> run.addDuplicate(reason, input.getBuffer(), input.getBodyOffset());
+      case DATED_DECISION, ACCOUNT_STATE, CONTROL_STATE ->
+          run.addDetail(
+              reason, type, input.getBuffer(), input.getBodyOffset(), input.getBodyLength());
+      case ORDER_STATE -> addOrderState(input, reason);
+      default -> run.addDecision(reason);
     }
     if (input.isLastInRun() || run.isFull()) {
       Buffer finished =
@@ -169,10 +216,33 @@ public final class ReplyStateMachine implements StateMachine {
     }
   }
 
-  private long getOriginalSequence(BatchReader input) {
-    return retry
-        .wrap(input.getBuffer(), input.getBodyOffset(), RetryDecoder.BLOCK_LENGTH, VERSION)
-        .originalSequence();
+  private void addOrderState(BatchReader input, byte reason) {
+    if (reason != Reason.OK.code()) {
+      run.addDecision(reason);
+      return;
+    }
+    orderState.putBytes(0, input.getBuffer(), input.getBodyOffset(), orderState.capacity());
+    byte decision = getOriginalDecision(input);
+    if (decision != Reason.OK.code()) {
+      orderStateEncoder.status(OrderStatus.REJECTED.code()).decision(decision);
+    }
+    run.addDetail(reason, RecordType.ORDER_STATE, orderState, 0, orderState.capacity());
+  }
+
+  private byte getOriginalDecision(BatchReader input) {
+    return decisions.get(getOriginalSequence(input));
+  }
+
+  private static boolean readsDecision(BatchReader input) {
+    return input.getRecordType() == RecordType.RETRY
+        || input.getRecordType() == RecordType.ORDER_STATE;
+  }
+
+  /** Both types that {@link #readsDecision read a decision} start with its sequence number. */
+  private static long getOriginalSequence(BatchReader input) {
+    return input
+        .getBuffer()
+        .getLong(input.getBodyOffset() + RetryDecoder.originalSequenceEncodingOffset());
   }
 
   private ClientSession decodeSession(Buffer buffer, int offset) {

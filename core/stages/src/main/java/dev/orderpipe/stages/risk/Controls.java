@@ -1,9 +1,16 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.ControlStateEncoder;
 import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.KillSwitchDecoder;
+import dev.orderpipe.protocol.record.OrderFields;
+import dev.orderpipe.protocol.record.OrderLimitDecoder;
 import dev.orderpipe.stages.table.LongTable;
-import dev.orderpipe.stages.table.TableSet;
 
 /** The kill switches and order limits: at most one row per account and gateway, and the firm's. */
 final class Controls {
@@ -14,45 +21,65 @@ final class Controls {
   private static final int MAX_VALUE = 2;
   static final int COLUMN_COUNT = 3;
 
+  /** A control query's cursor is a row of this table, or this plus a row of the clients' table. */
+  private static final long FIRST_CLIENT_CURSOR = Integer.MAX_VALUE;
+
   private final LongTable table;
+  private final ClientSwitches clients;
+  private final Accounts accounts;
+  private final RiskSettings settings;
   private long engagedSwitchCount;
 
-  Controls(TableSet tables) {
-    table = tables.createTable(COLUMN_COUNT);
+  Controls(LongTable table, ClientSwitches clients, Accounts accounts, RiskSettings settings) {
+    this.table = table;
+    this.clients = clients;
+    this.accounts = accounts;
+    this.settings = settings;
   }
 
-  void setKillSwitch(KillScope scope, long target, boolean engaged) {
-    long key = scope == KillScope.GATEWAY ? getGatewayKey(target) : getAccountOrFirmKey(target);
-    engagedSwitchCount += (engaged ? 1 : 0) - table.getValue(table.findRow(key), KILL_SWITCH);
-    table.setValue(table.findOrInsertRow(key), KILL_SWITCH, engaged ? 1 : 0);
+  /** {@code command} is the record that {@code input} is on. */
+  Reason decideKillSwitch(KillSwitchDecoder command, BatchReader input) {
+    boolean engaged = command.engaged() != 0;
+    return switch (command.scope()) {
+      case FIRM -> setKillSwitch(FIRM_KEY, engaged);
+      case GATEWAY -> setKillSwitch(getGatewayKey(command.target()), engaged);
+      case ACCOUNT ->
+          hasAccount(command.target())
+              ? setKillSwitch(command.target(), engaged)
+              : Reason.UNKNOWN_ACCOUNT;
+      case CLIENT -> clients.setSwitch(input, engaged);
+      case NULL_VAL -> Reason.MALFORMED;
+    };
+  }
+
+  Reason decideOrderLimit(OrderLimitDecoder command) {
+    if (command.account() != 0 && !hasAccount(command.account())) {
+      return Reason.UNKNOWN_ACCOUNT;
+    }
+    long key = command.account() == 0 ? FIRM_KEY : command.account();
+    return setControl(key, isKilled(table.findRow(key)), command.maxQuantity(), command.maxValue());
   }
 
   /** Must follow the loading of the table. */
   void countEngagedSwitches() {
-    for (int row = table.findNextRow(0);
-        row != LongTable.ABSENT;
-        row = table.findNextRow(row + 1)) {
+    for (int row = table.findNextRow(0); row != ABSENT; row = table.findNextRow(row + 1)) {
       engagedSwitchCount += table.getValue(row, KILL_SWITCH);
     }
   }
 
   long getEngagedSwitchCount() {
-    return engagedSwitchCount;
+    return engagedSwitchCount + clients.getCount();
   }
 
   boolean isFirmKilled() {
     return engagedSwitchCount > 0 && isKilled(table.findRow(FIRM_KEY));
   }
 
-  /** Sets the limits of {@code account}, or the firm's for account 0. A limit of 0 is not set. */
-  void setOrderLimit(long account, long maxQuantity, long maxValue) {
-    int row = table.findOrInsertRow(getAccountOrFirmKey(account));
-    table.setValue(row, MAX_QUANTITY, maxQuantity);
-    table.setValue(row, MAX_VALUE, maxValue);
-  }
-
   /** Returns {@code OK}, or the control that forbids the order. */
-  Reason checkOrder(int sessionId, long account, long quantity, long value) {
+  Reason checkOrder(int sessionId, int account, OrderFields order, long value) {
+    if (clients.isEngaged(order.getClientHash())) {
+      return Reason.KILL_SWITCH;
+    }
     if (table.size() == 0) {
       return Reason.OK;
     }
@@ -63,10 +90,77 @@ final class Controls {
         || isKilled(table.findRow(getGatewayKey(sessionId)))) {
       return Reason.KILL_SWITCH;
     }
-    if (exceedsLimit(quantity, MAX_QUANTITY, accountRow, firmRow)) {
+    if (exceedsLimit(order.getQuantity(), MAX_QUANTITY, accountRow, firmRow)) {
       return Reason.QUANTITY_LIMIT;
     }
     return exceedsLimit(value, MAX_VALUE, accountRow, firmRow) ? Reason.VALUE_LIMIT : Reason.OK;
+  }
+
+  /** Encodes the first control from {@code cursor} on. Returns false if there is none. */
+  boolean encodeNextControl(long cursor, ControlStateEncoder state) {
+    int row = table.findNextRow(Math.clamp(cursor, 0, Integer.MAX_VALUE));
+    while (row != ABSENT && !isListed(row)) {
+      row = table.findNextRow(row + 1);
+    }
+    state.maxQuantity(table.getValue(row, MAX_QUANTITY)).maxValue(table.getValue(row, MAX_VALUE));
+    if (row != ABSENT) {
+      long key = table.getKey(row);
+      state
+          .nextCursor(row + 1L)
+          .scope(getScope(key))
+          .target(key > 0 ? key : FIRM_KEY - key)
+          .engaged(Flags.encode(isKilled(row)))
+          .client("");
+      return true;
+    }
+    row = clients.findNextRow(Math.clamp(cursor - FIRST_CLIENT_CURSOR, 0, Integer.MAX_VALUE));
+    if (row != ABSENT) {
+      state
+          .nextCursor(FIRST_CLIENT_CURSOR + row + 1)
+          .scope(KillScope.CLIENT)
+          .target(0)
+          .engaged(Flags.encode(true));
+      clients.encodeName(row, state);
+    }
+    return row != ABSENT;
+  }
+
+  private Reason setKillSwitch(long key, boolean engaged) {
+    int row = table.findRow(key);
+    return setControl(
+        key, engaged, table.getValue(row, MAX_QUANTITY), table.getValue(row, MAX_VALUE));
+  }
+
+  /** An account that can trade always gets its row, so that it can be stopped. */
+  private Reason setControl(long key, boolean engaged, long maxQuantity, long maxValue) {
+    boolean isSet = engaged || maxQuantity != 0 || maxValue != 0;
+    if (isSet
+        && key > 0
+        && settings.isAtAccountRowLimit(table)
+        && table.findRow(key) == ABSENT
+        && accounts.findRow(key) == ABSENT) {
+      return Reason.TOO_MANY_ACCOUNTS;
+    }
+    int row = table.findOrInsertRow(key);
+    engagedSwitchCount += Flags.encode(engaged) - table.getValue(row, KILL_SWITCH);
+    table.setValue(row, KILL_SWITCH, Flags.encode(engaged));
+    table.setValue(row, MAX_QUANTITY, maxQuantity);
+    table.setValue(row, MAX_VALUE, maxValue);
+    if (!isSet) {
+      table.removeRow(row);
+    }
+    return Reason.OK;
+  }
+
+  /** A snapshot of format 2 also has the rows of released controls. */
+  private boolean isListed(int row) {
+    return isKilled(row)
+        || table.getValue(row, MAX_QUANTITY) != 0
+        || table.getValue(row, MAX_VALUE) != 0;
+  }
+
+  private boolean hasAccount(long account) {
+    return account > 0 && account <= Integer.MAX_VALUE && settings.hasAccount((int) account);
   }
 
   private boolean isKilled(int row) {
@@ -79,8 +173,11 @@ final class Controls {
     return limit != 0 && actual > limit;
   }
 
-  private static long getAccountOrFirmKey(long account) {
-    return account == 0 ? FIRM_KEY : account;
+  private static KillScope getScope(long key) {
+    if (key > 0) {
+      return KillScope.ACCOUNT;
+    }
+    return key == FIRM_KEY ? KillScope.FIRM : KillScope.GATEWAY;
   }
 
   private static long getGatewayKey(long gatewayId) {

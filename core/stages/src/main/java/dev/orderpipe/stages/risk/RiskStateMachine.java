@@ -3,223 +3,258 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.table.LongTable.getMaxBytesPerRow;
 
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.AccountQueryDecoder;
-import dev.orderpipe.protocol.record.AccountStateEncoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
-import dev.orderpipe.protocol.record.EndOfDayDecoder;
-import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchDecoder;
-import dev.orderpipe.protocol.record.NewCancelDecoder;
 import dev.orderpipe.protocol.record.NewDepositDecoder;
+import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.NewOrderDecoder;
+import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
+import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.protocol.record.OrderLimitDecoder;
+import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
+import dev.orderpipe.stages.risk.RiskSettings.Column;
 import dev.orderpipe.stages.table.TableSet;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** The risk stage: decides new requests and operator commands, and copies all other records. */
+/** The risk stage: decides new requests and operator commands, and answers queries. */
 public final class RiskStateMachine implements StateMachine {
   /**
-   * The most heap that an open order takes. An account with its controls takes at most twice that.
+   * The most heap that an open order takes, with its share of stale rows and fill totals. An
+   * account with its controls takes at most twice that.
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER =
       Math.max(
-          getMaxBytesPerRow(Ledger.ORDER_COLUMN_COUNT),
-          (getMaxBytesPerRow(Ledger.ACCOUNT_COLUMN_COUNT)
-                  + getMaxBytesPerRow(Controls.COLUMN_COUNT))
+          (int)
+                  Math.ceil(
+                      getMaxBytesPerRow(OpenOrders.COLUMN_COUNT)
+                          * OpenOrders.MAX_ROWS_PER_OPEN_ORDER)
+              + Math.ceilDiv(
+                  getMaxBytesPerRow(FillTotals.COLUMN_COUNT), FillTotals.OPEN_ORDERS_PER_ROW),
+          (getMaxBytesPerRow(Accounts.COLUMN_COUNT) + getMaxBytesPerRow(Controls.COLUMN_COUNT))
               / 2);
 
   private static final int VERSION = NewOrderDecoder.SCHEMA_VERSION;
 
-  private final NewOrderDecoder order = new NewOrderDecoder();
-  private final NewCancelDecoder cancel = new NewCancelDecoder();
-  private final NewDepositDecoder deposit = new NewDepositDecoder();
-  private final AccountQueryDecoder query = new AccountQueryDecoder();
+  private final OrderKey key = new OrderKey();
+  private final OrderFields fields = new OrderFields();
+  private final NewFillDecoder fill = new NewFillDecoder();
   private final KillSwitchDecoder killSwitch = new KillSwitchDecoder();
   private final OrderLimitDecoder orderLimit = new OrderLimitDecoder();
-  private final ConfigureDecoder configuration = new ConfigureDecoder();
-  private final AccountStateEncoder accountState = new AccountStateEncoder();
 
-  private final TableSet tables;
+  private final TableSet tableSet;
+  private final RiskTables tables;
+  private final RiskSettings settings;
   private final Ledger ledger;
-  private final Controls controls;
-  private final AtomicLong openOrderGauge;
-  private final AtomicLong maxOpenOrderGauge;
-  private final AtomicLong killSwitchGauge;
-  private final AtomicLong firmKillSwitchGauge;
+  private final RiskQueries queries;
+  private final RiskGauges gauges;
 
   private RiskStateMachine(Environment environment, FileStore store) {
-    tables = new TableSet(environment, store);
+    tableSet = new TableSet(environment, store);
+    tables = new RiskTables(tableSet);
+    settings = tables.settings;
     ledger = new Ledger(tables);
-    controls = new Controls(tables);
-    openOrderGauge = environment.getMetrics().register("risk_open_orders");
-    maxOpenOrderGauge = environment.getMetrics().register("risk_max_open_orders");
-    killSwitchGauge = environment.getMetrics().register("risk_kill_switches");
-    firmKillSwitchGauge = environment.getMetrics().register("risk_firm_kill_switch");
+    queries = new RiskQueries(tables);
+    gauges = new RiskGauges(environment.getMetrics());
   }
 
-  /** Implements {@link Stage.Loader}. */
+  /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
   public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
     RiskStateMachine machine = new RiskStateMachine(environment, store);
-    machine.tables.load(files);
-    machine.controls.countEngagedSwitches();
+    machine.tableSet.load(files);
+    machine.tables.controls.countEngagedSwitches();
     return new Stage(machine, null);
+  }
+
+  /** Returns the account of a record of the order stage, each of which starts with it. */
+  static int readAccount(BatchReader input) {
+    return input
+        .getBuffer()
+        .getInt(input.getBodyOffset() + NewOrderDecoder.accountEncodingOffset());
+  }
+
+  /** Visits, in no particular order, each account that has had a deposit or a fill. */
+  public void forEachAccount(AccountVisitor visitor) {
+    tables.accounts.forEachAccount(visitor);
   }
 
   @Override
   public boolean prepareBatch(BatchReader batch) {
-    Buffer buffer = batch.getBuffer();
-    while (batch.next()) {
-      if (batch.getType() == NewOrderDecoder.TEMPLATE_ID) {
-        order.wrap(buffer, batch.getBodyOffset(), NewOrderDecoder.BLOCK_LENGTH, VERSION);
-        ledger.prefetchOrder(order.account(), batch.getSequence());
-      } else if (batch.getType() == NewCancelDecoder.TEMPLATE_ID) {
-        cancel.wrap(buffer, batch.getBodyOffset(), NewCancelDecoder.BLOCK_LENGTH, VERSION);
-        ledger.prefetchCancel(cancel.account(), cancel.orderSequence());
-      }
-    }
-    ledger.finishPrefetch();
+    tables.prefetchRows(batch);
     return true;
   }
 
   @Override
   public void applyRecord(BatchReader input, BatchWriter output) {
-    Buffer buffer = input.getBuffer();
-    int offset = input.getBodyOffset();
-    switch (input.getType()) {
-      case NewOrderDecoder.TEMPLATE_ID -> {
-        order.wrap(buffer, offset, NewOrderDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideOrder(input.getSessionId(), input.getSequence()));
-      }
-      case NewCancelDecoder.TEMPLATE_ID -> {
-        cancel.wrap(buffer, offset, NewCancelDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideCancel(input.getSessionId()));
-      }
-      case NewDepositDecoder.TEMPLATE_ID -> {
-        deposit.wrap(buffer, offset, NewDepositDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideDeposit(input.getSessionId()));
-      }
-      default -> applyInfrequentRecord(input, output);
-    }
-  }
-
-  private void applyInfrequentRecord(BatchReader input, BatchWriter output) {
-    Buffer buffer = input.getBuffer();
-    int offset = input.getBodyOffset();
-    switch (input.getType()) {
-      case AccountQueryDecoder.TEMPLATE_ID -> {
-        query.wrap(buffer, offset, AccountQueryDecoder.BLOCK_LENGTH, VERSION);
-        appendAccountState(query.account(), input.getSessionId(), output);
-      }
-      case KillSwitchDecoder.TEMPLATE_ID -> {
-        killSwitch.wrap(buffer, offset, KillSwitchDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideKillSwitch(input.getSessionId()));
-      }
-      case OrderLimitDecoder.TEMPLATE_ID -> {
-        orderLimit.wrap(buffer, offset, OrderLimitDecoder.BLOCK_LENGTH, VERSION);
-        output.appendDecision(decideOrderLimit(input.getSessionId()));
-      }
-      case ConfigureDecoder.TEMPLATE_ID -> {
-        ledger.configure(
-            configuration.wrap(buffer, offset, ConfigureDecoder.BLOCK_LENGTH, VERSION));
-        output.copyRecord(input);
-      }
-      case EndOfDayDecoder.TEMPLATE_ID -> {
+    // With a case for null the compiler requires one for every type.
+    switch (input.getRecordType()) {
+      case NEW_ORDER -> output.appendOrderDecision(decideOrder(input));
+      case NEW_CANCEL -> output.appendDecision(decideCancel(input));
+      case NEW_FILL -> output.appendDecision(decideFill(input));
+      case NEW_DEPOSIT ->
+          output.appendDecision(decideRequest(Ledger::decideDeposit, input, readAmount(input)));
+      case NEW_WITHDRAWAL ->
+          output.appendDecision(decideRequest(Ledger::decideWithdrawal, input, readAmount(input)));
+      case NEW_SETTLEMENT ->
+          output.appendDecision(decideRequest(Ledger::decideSettlement, input, readAmount(input)));
+      case NEW_MASS_CANCEL ->
+          output.appendDecision(
+              decideRequest(Ledger::decideMassCancel, input, input.getSequence()));
+      case ACCOUNT_QUERY -> queries.answerAccountQuery(input, output);
+      case ORDER_LOOKUP -> queries.answerOrderLookup(input, output);
+      case CONTROL_QUERY -> queries.answerControlQuery(input, output);
+      case KILL_SWITCH -> output.appendDecision(decideKillSwitch(input));
+      case ORDER_LIMIT -> output.appendDecision(decideOrderLimit(input));
+      case RESIZE -> output.appendDecision(decideResize(input));
+      case CONFIGURE -> applyConfigure(input, output);
+      case OPEN_ORDER_LIMIT -> applyOpenOrderLimit(input, output);
+      case END_OF_DAY -> {
         ledger.closeDay();
         output.copyRecord(input);
       }
-      default -> output.copyRecord(input);
-    }
-  }
-
-  private Reason decideOrder(int sessionId, long sequence) {
-    long account = order.account();
-    if (!ledger.hasAccount(account, sessionId)) {
-      return Reason.UNKNOWN_ACCOUNT;
-    }
-    long value = order.quantity() * order.price();
-    if (Math.multiplyHigh(order.quantity(), order.price()) != 0 || value < 0) {
-      return Reason.OVERFLOW;
-    }
-    Reason permission = controls.checkOrder(sessionId, account, order.quantity(), value);
-    return permission == Reason.OK ? ledger.openOrder(account, sequence, value) : permission;
-  }
-
-  private Reason decideCancel(int sessionId) {
-    return ledger.hasAccount(cancel.account(), sessionId)
-        ? ledger.cancelOrder(cancel.account(), cancel.orderSequence())
-        : Reason.UNKNOWN_ACCOUNT;
-  }
-
-  private Reason decideDeposit(int sessionId) {
-    return ledger.hasAccount(deposit.account(), sessionId)
-        ? ledger.addDeposit(deposit.account(), deposit.amount())
-        : Reason.UNKNOWN_ACCOUNT;
-  }
-
-  private Reason decideKillSwitch(int sessionId) {
-    if (killSwitch.scope() == KillScope.ACCOUNT
-        && !ledger.hasAccount(killSwitch.target(), sessionId)) {
-      return Reason.UNKNOWN_ACCOUNT;
-    }
-    controls.setKillSwitch(killSwitch.scope(), killSwitch.target(), killSwitch.engaged() != 0);
-    return Reason.OK;
-  }
-
-  private Reason decideOrderLimit(int sessionId) {
-    if (orderLimit.account() != 0 && !ledger.hasAccount(orderLimit.account(), sessionId)) {
-      return Reason.UNKNOWN_ACCOUNT;
-    }
-    controls.setOrderLimit(orderLimit.account(), orderLimit.maxQuantity(), orderLimit.maxValue());
-    return Reason.OK;
-  }
-
-  private void appendAccountState(long account, int sessionId, BatchWriter output) {
-    if (ledger.hasAccount(account, sessionId)) {
-      ledger.encodeAccount(account, accountState.wrap(output.getBuffer(), output.getBodyOffset()));
-      output.endRecord(AccountStateEncoder.TEMPLATE_ID, AccountStateEncoder.BLOCK_LENGTH);
-    } else {
-      output.appendDecision(Reason.UNKNOWN_ACCOUNT);
+      case RETRY,
+          DATED_DECISION,
+          DECISION,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          TEST_CLUSTER,
+          DAY_STARTED ->
+          output.copyRecord(input);
+      case ORDER,
+          CANCEL,
+          DEPOSIT,
+          WITHDRAWAL,
+          FILL,
+          SETTLEMENT,
+          MASS_CANCEL,
+          DECISION_QUERY,
+          ORDER_STATUS_QUERY,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          throw input.createUnexpectedTypeError();
+      case null -> throw input.createUnexpectedTypeError();
     }
   }
 
   @Override
   public long getStateHash() {
-    return tables.getContentHash();
+    return tableSet.getContentHash();
   }
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    tables.writeSnapshot(onSuccess, onFailure);
+    tableSet.writeSnapshot(onSuccess, onFailure);
   }
 
   @Override
   public int doWork(long nowNs) {
-    openOrderGauge.setRelease(ledger.getOpenOrderCount());
-    maxOpenOrderGauge.setRelease(ledger.getMaxOpenOrders());
-    killSwitchGauge.setRelease(controls.getEngagedSwitchCount());
-    firmKillSwitchGauge.setRelease(controls.isFirmKilled() ? 1 : 0);
-    return tables.doWork(nowNs);
+    gauges.publishValues(tables);
+    return tableSet.doWork(nowNs);
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return tables.getNextDeadlineNs();
+    return tableSet.getNextDeadlineNs();
   }
 
   @Override
   public void close() {
-    tables.close();
+    tableSet.close();
+  }
+
+  private Reason decideOrder(BatchReader input) {
+    fields.readOrder(input);
+    return hasAccount(input)
+        ? ledger.decideOrder(key.read(input), fields, input.getSessionId(), input.getSequence())
+        : Reason.UNKNOWN_ACCOUNT;
+  }
+
+  private Reason decideCancel(BatchReader input) {
+    fields.readCancel(input);
+    return hasAccount(input)
+        ? ledger.decideCancel(key.read(input), fields)
+        : Reason.UNKNOWN_ACCOUNT;
+  }
+
+  private Reason decideFill(BatchReader input) {
+    fill.wrap(input.getBuffer(), input.getBodyOffset(), NewFillDecoder.BLOCK_LENGTH, VERSION);
+    return hasAccount(input) ? ledger.decideFill(key.read(input), fill) : Reason.UNKNOWN_ACCOUNT;
+  }
+
+  private Reason decideRequest(AccountOperation operation, BatchReader input, long argument) {
+    return hasAccount(input)
+        ? operation.decide(ledger, readAccount(input), argument)
+        : Reason.UNKNOWN_ACCOUNT;
+  }
+
+  private Reason decideKillSwitch(BatchReader input) {
+    killSwitch.wrap(
+        input.getBuffer(), input.getBodyOffset(), KillSwitchDecoder.BLOCK_LENGTH, VERSION);
+    return tables.controls.decideKillSwitch(killSwitch, input);
+  }
+
+  private Reason decideOrderLimit(BatchReader input) {
+    orderLimit.wrap(
+        input.getBuffer(), input.getBodyOffset(), OrderLimitDecoder.BLOCK_LENGTH, VERSION);
+    return tables.controls.decideOrderLimit(orderLimit);
+  }
+
+  private Reason decideResize(BatchReader input) {
+    ResizeDecoder resize = new ResizeDecoder();
+    resize.wrap(input.getBuffer(), input.getBodyOffset(), ResizeDecoder.BLOCK_LENGTH, VERSION);
+    settings.setValue(
+        Column.ACCOUNT_COUNT,
+        Math.max(settings.getValue(Column.ACCOUNT_COUNT), resize.accountCount()));
+    return Reason.OK;
+  }
+
+  private void applyConfigure(BatchReader input, BatchWriter output) {
+    ConfigureDecoder record = new ConfigureDecoder();
+    record.wrap(input.getBuffer(), input.getBodyOffset(), ConfigureDecoder.BLOCK_LENGTH, VERSION);
+    settings.setValue(Column.PARTITION, record.partition());
+    settings.setValue(Column.PARTITION_COUNT, record.partitionCount());
+    settings.setValue(Column.ACCOUNT_COUNT, record.accountCount());
+    settings.setValue(Column.MAX_OPEN_ORDERS, record.maxOpenOrders());
+    output.copyRecord(input);
+  }
+
+  private void applyOpenOrderLimit(BatchReader input, BatchWriter output) {
+    OpenOrderLimitDecoder record = new OpenOrderLimitDecoder();
+    record.wrap(
+        input.getBuffer(), input.getBodyOffset(), OpenOrderLimitDecoder.BLOCK_LENGTH, VERSION);
+    settings.setValue(Column.MAX_OPEN_ORDERS, record.maxOpenOrders());
+    settings.setValue(Column.MAX_ACCOUNT_ROWS, record.maxAccountRows());
+    output.copyRecord(input);
+  }
+
+  private boolean hasAccount(BatchReader input) {
+    return settings.hasAccount(readAccount(input));
+  }
+
+  private static long readAmount(BatchReader input) {
+    return input
+        .getBuffer()
+        .getLong(input.getBodyOffset() + NewDepositDecoder.amountEncodingOffset());
+  }
+
+  private interface AccountOperation {
+    Reason decide(Ledger ledger, int account, long argument);
   }
 }

@@ -17,12 +17,15 @@ import java.util.function.ObjIntConsumer;
 final class Format2Reader {
   static final String FILE_NAME = "risk-tables";
 
+  /** The risk stage's tables in that version. Further columns are 0, and further tables empty. */
+  private static final List<Integer> COLUMN_COUNTS = List.of(5, 4, 2, 3);
+
   private final List<LongTable> tables;
   private final FileStore store;
   private final StoredFile file;
 
   Format2Reader(List<LongTable> tables, FileStore store, StoredFile file) {
-    this.tables = tables;
+    this.tables = tables.subList(0, Math.min(tables.size(), COLUMN_COUNTS.size()));
     this.store = store;
     this.file = file;
   }
@@ -69,7 +72,7 @@ final class Format2Reader {
       throws IOException {
     while (input.hasNext()) {
       int tableId = (int) input.readLong();
-      long[] keyAndValues = new long[tables.get(tableId).getRows().getWidth()];
+      long[] keyAndValues = new long[1 + COLUMN_COUNTS.get(tableId)];
       for (long rowCount = input.readLong(); rowCount > 0; rowCount--) {
         for (int i = 0; i < keyAndValues.length; i++) {
           keyAndValues[i] = input.readLong();

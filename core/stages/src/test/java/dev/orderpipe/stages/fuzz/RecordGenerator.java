@@ -2,10 +2,9 @@ package dev.orderpipe.stages.fuzz;
 
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.KillScope;
-import dev.orderpipe.protocol.record.KillSwitchEncoder;
-import dev.orderpipe.protocol.record.OrderLimitEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.simulatedio.FuzzInput;
 import dev.orderpipe.stages.LoggedRecord;
 
@@ -48,55 +47,50 @@ final class RecordGenerator {
   }
 
   private LoggedRecord readTypedRecord() {
-    int requestDay = input.readChoice(8) == 1 ? day + 1 - input.readChoice(4) : day;
-    long account = input.readChoice(8) == 1 ? readNumber() : 1 + input.readChoice(2);
-    return switch (input.readChoice(16)) {
-      case 0, 1 -> LoggedRecord.createDeposit(requestDay, account, readId(), readNumber());
-      case 2, 3, 4 -> LoggedRecord.createCancel(requestDay, account, readId(), readId());
-      case 5, 6 -> LoggedRecord.createDecisionQuery(requestDay, account, readId());
-      case 7 -> createAccountQuery(account);
-      case 8 -> readKillSwitch();
-      case 9 -> readOrderLimit();
-      default ->
-          LoggedRecord.createOrder(requestDay, account, readId(), readNumber(), readNumber());
+    return switch (input.readChoice(32)) {
+      case 1 -> LoggedRecord.createAccountQuery(readNumber());
+      case 2, 3 ->
+          LoggedRecord.createKillSwitch(
+              KillScope.get((short) (1 + input.readChoice(3))),
+              readNumber(),
+              input.readChoice(4) == 1);
+      case 4 ->
+          LoggedRecord.createKillSwitch(KillScope.CLIENT, 0, input.readChoice(2) == 1)
+              .withClient(readClient());
+      case 5 -> LoggedRecord.createOrderLimit(readNumber(), readNumber(), readNumber());
+      case 6 -> LoggedRecord.createControlQuery(readNumber());
+      case 7, 8, 9, 10 -> readRequest().withClient(readClient());
+      case 11, 12 ->
+          readRequest()
+              .withClient("")
+              .withCondition("BRK.B", Side.get((short) (1 + input.readChoice(2))));
+      case 13, 14, 15, 16, 17, 18, 19, 20 -> readRequest().withoutDate();
+      default -> readRequest();
     };
   }
 
-  private static LoggedRecord createAccountQuery(long account) {
-    return LoggedRecord.encode(
-        LoggedRecord.GATEWAY,
-        AccountQueryEncoder.TEMPLATE_ID,
-        body -> new AccountQueryEncoder().wrap(body, 0).account(account).limit());
+  private LoggedRecord readRequest() {
+    int requestDay = input.readChoice(8) == 1 ? day + 1 - input.readChoice(4) : day;
+    long account = input.readChoice(8) == 1 ? readNumber() : 1 + input.readChoice(2);
+    String id = readId();
+    LoggedRecord deposit = LoggedRecord.createDeposit(requestDay, account, id, readNumber());
+    LoggedRecord query = LoggedRecord.createDecisionQuery(requestDay, account, id);
+    return switch (input.readChoice(20)) {
+      case 0, 1 -> deposit;
+      case 2, 3, 4 -> LoggedRecord.createCancel(requestDay, account, id, readId());
+      case 5 -> query;
+      case 6 -> query.withType(RecordType.ORDER_STATUS_QUERY);
+      case 7 -> query.withType(RecordType.MASS_CANCEL);
+      case 8 -> deposit.withType(RecordType.WITHDRAWAL);
+      case 9 -> deposit.withType(RecordType.SETTLEMENT);
+      case 10, 11 ->
+          LoggedRecord.createFill(requestDay, account, id, readId(), readNumber(), readNumber());
+      default -> LoggedRecord.createOrder(requestDay, account, id, readNumber(), readNumber());
+    };
   }
 
-  private LoggedRecord readKillSwitch() {
-    return LoggedRecord.encode(
-        Sessions.FIRST_OPERATOR,
-        KillSwitchEncoder.TEMPLATE_ID,
-        body ->
-            new KillSwitchEncoder()
-                .wrap(body, 0)
-                .scope(KillScope.get((short) (1 + input.readChoice(3))))
-                .target(readNumber())
-                .engaged((byte) input.readChoice(2))
-                .operator("ada")
-                .cause("")
-                .limit());
-  }
-
-  private LoggedRecord readOrderLimit() {
-    return LoggedRecord.encode(
-        Sessions.FIRST_OPERATOR,
-        OrderLimitEncoder.TEMPLATE_ID,
-        body ->
-            new OrderLimitEncoder()
-                .wrap(body, 0)
-                .account(readNumber())
-                .maxQuantity(readNumber())
-                .maxValue(readNumber())
-                .operator("ada")
-                .cause("")
-                .limit());
+  private String readClient() {
+    return "desk-" + input.readChoice(3);
   }
 
   private String readId() {

@@ -13,10 +13,12 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.DecisionDecoder;
 import dev.orderpipe.protocol.record.NewCancelDecoder;
 import dev.orderpipe.protocol.record.NewDepositDecoder;
 import dev.orderpipe.protocol.record.NewOrderDecoder;
+import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.protocol.record.RetryDecoder;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageHost;
@@ -52,16 +54,11 @@ class OrderStateMachineTest {
   }
 
   @Test
-  void cancelResolvesOnlyAnEarlierIdOfItsAccountAndDay() throws IOException {
-    expectOutput(createCancel(1, ACCOUNT, "C1", "A"), "cancel 17 0");
-    long order = expectOutput(createOrder(1, ACCOUNT, "A", 1, 1), "order 17 1x1");
-    long cancel = expectOutput(createCancel(1, ACCOUNT, "C2", "A"), "cancel 17 " + order);
-    expectOutput(createCancel(1, ACCOUNT, "C2", "A"), "retry " + cancel);
-    expectOutput(createCancel(1, ACCOUNT, "C2", "B"), "id_conflict");
-    expectOutput(createCancel(1, 18, "C3", "A"), "cancel 18 0");
-    expectOutput(createCancel(1, ACCOUNT, "C4", "C4"), "cancel 17 0");
-    expectOutput(createEndOfDay(1), "copy");
-    expectOutput(createCancel(2, ACCOUNT, "C5", "A"), "cancel 17 0");
+  void cancelIsIdentifiedByItsOrderId() throws IOException {
+    long cancel = expectOutput(createCancel(1, ACCOUNT, "C", "A"), "cancel 17");
+    expectOutput(createCancel(1, ACCOUNT, "C", "A"), "retry " + cancel);
+    expectOutput(createCancel(1, ACCOUNT, "C", "B"), "id_conflict");
+    expectOutput(createCancel(1, 18, "C", "C"), "cancel 18");
     assertOutputs();
   }
 
@@ -116,7 +113,7 @@ class OrderStateMachineTest {
       expectOutput(createDeposit(1, ACCOUNT, "D" + i, 1), "deposit 17 1");
     }
     expectOutput(createOrder(1, ACCOUNT, id, 1, 1), "retry " + first);
-    expectOutput(createCancel(1, ACCOUNT, "C", id), "cancel 17 " + first);
+
     assertOutputs();
   }
 
@@ -148,27 +145,31 @@ class OrderStateMachineTest {
   private static List<String> describeBatch(BatchReader batch) {
     List<String> descriptions = new ArrayList<>();
     while (batch.next()) {
-      descriptions.add(
-          describeRecord(
-              batch.getType(), batch.getBuffer(), batch.getBodyOffset(), batch.getBodyLength()));
+      descriptions.add(describeRecord(batch));
     }
     return descriptions;
   }
 
-  private static String describeRecord(int type, Buffer buffer, int offset, int length) {
+  private static String describeRecord(BatchReader batch) {
+    Buffer buffer = batch.getBuffer();
+    int offset = batch.getBodyOffset();
+    int length = batch.getBodyLength();
     NewOrderDecoder order = new NewOrderDecoder().wrap(buffer, offset, length, 0);
     NewCancelDecoder cancel = new NewCancelDecoder().wrap(buffer, offset, length, 0);
     NewDepositDecoder deposit = new NewDepositDecoder().wrap(buffer, offset, length, 0);
     RetryDecoder retry = new RetryDecoder().wrap(buffer, offset, length, 0);
     DecisionDecoder decision = new DecisionDecoder().wrap(buffer, offset, length, 0);
-    return switch (type) {
-      case NewOrderDecoder.TEMPLATE_ID ->
-          "order " + order.account() + " " + order.quantity() + "x" + order.price();
-      case NewCancelDecoder.TEMPLATE_ID ->
-          "cancel " + cancel.account() + " " + cancel.orderSequence();
+    return switch (batch.getType()) {
+      case NewOrderDecoder.TEMPLATE_ID -> {
+        OrderFields fields = new OrderFields();
+        fields.readOrder(batch);
+        yield "order " + order.account() + " " + fields.getQuantity() + "x" + fields.getPrice();
+      }
+      case NewCancelDecoder.TEMPLATE_ID -> "cancel " + cancel.account();
       case NewDepositDecoder.TEMPLATE_ID -> "deposit " + deposit.account() + " " + deposit.amount();
       case RetryDecoder.TEMPLATE_ID -> "retry " + retry.originalSequence();
-      case DecisionDecoder.TEMPLATE_ID -> String.valueOf(Reason.fromCode(decision.reason()));
+      case DecisionDecoder.TEMPLATE_ID, DatedDecisionDecoder.TEMPLATE_ID ->
+          String.valueOf(Reason.fromCode(decision.reason()));
       default -> "copy";
     };
   }

@@ -62,7 +62,7 @@ public final class WrongDecisionMachine implements StateMachine {
       Reason wrongReason = isOverflow ? Reason.INSUFFICIENT_FUNDS : Reason.OVERFLOW;
       new DecisionEncoder().wrap(buffer, offset).reason(wrongReason.code());
     } else {
-      new NewOrderEncoder().wrap(buffer, offset).quantity(Long.MAX_VALUE).price(Long.MAX_VALUE);
+      new NewOrderEncoder().wrap(buffer, offset).account(Integer.MAX_VALUE);
     }
   }
 

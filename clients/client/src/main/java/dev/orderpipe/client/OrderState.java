@@ -1,0 +1,28 @@
+package dev.orderpipe.client;
+
+import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.Side;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to an order status query.
+ *
+ * @param sequence the sequence number of the order's decision
+ * @param decision the reason of that decision
+ * @param symbol null unless the order is open
+ * @param side null unless the order is open
+ * @param price 0 unless the order is open
+ * @param filledQuantity the sum of the current day's fills of the order, or 0 if it is not stored
+ * @param filledValue the sum of quantity times price over the same fills
+ */
+public record OrderState(
+    OrderStatus status,
+    long sequence,
+    Reason decision,
+    @Nullable String symbol,
+    @Nullable Side side,
+    long price,
+    long openQuantity,
+    long filledQuantity,
+    long filledValue) {}

@@ -1,0 +1,111 @@
+package dev.orderpipe.protocol.record;
+
+import dev.orderpipe.protocol.Buffer;
+
+/**
+ * The codec of the packed fields that follow the fixed ones in the two most frequent records of the
+ * order stage. An instance holds the fields that it read last.
+ *
+ * <p>A {@code NewOrder} has 7 bytes with its {@link Instruments instrument} and the lengths of
+ * quantity and price, then those two without their leading zero bytes, and then its client's hash
+ * unless that is 0. A {@code NewCancel} has the expected instrument in 7 bytes, and the order's
+ * sequence number in 8, each unless it is 0.
+ */
+public final class OrderFields {
+  private static final int FIXED_BYTES = NewOrderEncoder.BLOCK_LENGTH;
+  private static final int INSTRUMENT_BYTES = 7;
+  private static final int LENGTH_BITS = 3;
+
+  static final int MAX_ORDER_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + 3 * Long.BYTES;
+  static final int MAX_CANCEL_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + Long.BYTES;
+
+  private long instrument;
+  private long quantity;
+  private long price;
+  private long clientHash;
+  private long orderSequence;
+
+  /** Returns the length of the body at {@code bodyOffset}. Overwrites up to 8 bytes after it. */
+  public static int writeOrder(RequestReader order, Buffer target, int bodyOffset) {
+    long quantity = order.getQuantity();
+    long price = order.getPrice();
+    int quantityBytes = countBytes(quantity);
+    int priceBytes = countBytes(price);
+    long lengths = (quantityBytes - 1) | ((priceBytes - 1L) << LENGTH_BITS);
+    int offset = bodyOffset + FIXED_BYTES;
+    target.putLong(offset, Instruments.pack(order) | (lengths << Instruments.BITS));
+    offset += INSTRUMENT_BYTES;
+    target.putLong(offset, quantity);
+    target.putLong(offset + quantityBytes, price);
+    offset += quantityBytes + priceBytes;
+    return writeUnlessZero(order.getClientHash(), Long.BYTES, target, offset) - bodyOffset;
+  }
+
+  /** Like {@link #writeOrder}. */
+  public static int writeCancel(
+      RequestReader cancel, long orderSequence, Buffer target, int bodyOffset) {
+    int offset =
+        writeUnlessZero(
+            Instruments.pack(cancel), INSTRUMENT_BYTES, target, bodyOffset + FIXED_BYTES);
+    return writeUnlessZero(orderSequence, Long.BYTES, target, offset) - bodyOffset;
+  }
+
+  public void readOrder(BatchReader input) {
+    Buffer source = input.getBuffer();
+    int offset = input.getBodyOffset() + FIXED_BYTES;
+    long header = readValue(source, offset, INSTRUMENT_BYTES);
+    int lengths = (int) (header >>> Instruments.BITS);
+    int quantityBytes = 1 + (lengths & ((1 << LENGTH_BITS) - 1));
+    int priceBytes = 1 + (lengths >>> LENGTH_BITS);
+    instrument = header & Instruments.MASK;
+    offset += INSTRUMENT_BYTES;
+    quantity = readValue(source, offset, quantityBytes);
+    price = readValue(source, offset + quantityBytes, priceBytes);
+    offset += quantityBytes + priceBytes;
+    clientHash =
+        offset < input.getBodyOffset() + input.getBodyLength() ? source.getLong(offset) : 0;
+  }
+
+  public void readCancel(BatchReader input) {
+    int offset = input.getBodyOffset() + FIXED_BYTES;
+    int length = input.getBodyLength() - FIXED_BYTES;
+    instrument =
+        length % Long.BYTES == 0 ? 0 : readValue(input.getBuffer(), offset, INSTRUMENT_BYTES);
+    orderSequence =
+        length < Long.BYTES ? 0 : input.getBuffer().getLong(offset + length - Long.BYTES);
+  }
+
+  public long getInstrument() {
+    return instrument;
+  }
+
+  public long getQuantity() {
+    return quantity;
+  }
+
+  public long getPrice() {
+    return price;
+  }
+
+  public long getClientHash() {
+    return clientHash;
+  }
+
+  public long getOrderSequence() {
+    return orderSequence;
+  }
+
+  private static int countBytes(long value) {
+    return Long.BYTES - (Long.numberOfLeadingZeros(value) >>> 3);
+  }
+
+  private static int writeUnlessZero(long value, int length, Buffer target, int offset) {
+    target.putLong(offset, value);
+    return value == 0 ? offset : offset + length;
+  }
+
+  /** Reads the 8 bytes that end with the value, because the buffer may end there. */
+  private static long readValue(Buffer source, int offset, int length) {
+    return source.getLong(offset + length - Long.BYTES) >>> (Long.SIZE - length * Byte.SIZE);
+  }
+}

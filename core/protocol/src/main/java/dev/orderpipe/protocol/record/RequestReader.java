@@ -1,0 +1,185 @@
+package dev.orderpipe.protocol.record;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.FieldRules;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * A reusable view of a logged record whose type {@link RecordType#hasRequestId has a request ID}. A
+ * field that the record lacks reads as 0, an empty string or {@code NULL_VAL}.
+ *
+ * <p>After the last ID of the schema a record may have the length-prefixed name of its client. A
+ * cancel may then have its order's side and symbol; only in that case may the name be empty.
+ */
+public final class RequestReader {
+  /** Is set in {@code tradingDay} if the library, and not its caller, chose the day. */
+  public static final int UNDATED_FLAG = Integer.MIN_VALUE;
+
+  public static final int CANCEL_CONDITION_BYTES = 1 + Long.BYTES;
+
+  private Buffer buffer = new Buffer(0);
+  private int typeCode;
+  private int bodyOffset;
+  private int idOffset;
+  private int orderIdOffset;
+  private int clientOffset;
+  private int conditionOffset;
+  private int endOffset;
+
+  /** Reads the record that {@code input} is on. The getters require that it is valid. */
+  public RequestReader wrap(BatchReader input) {
+    buffer = input.getBuffer();
+    typeCode = input.getType();
+    bodyOffset = input.getBodyOffset();
+    endOffset = bodyOffset + input.getBodyLength();
+    RecordType type = getType();
+    idOffset = bodyOffset + type.getBlockLength();
+    orderIdOffset = skipString(idOffset);
+    clientOffset = type.hasOrderId() ? skipString(orderIdOffset) : orderIdOffset;
+    conditionOffset = skipString(clientOffset);
+    return this;
+  }
+
+  public RecordType getType() {
+    return RecordType.fromCode(typeCode);
+  }
+
+  public int getTradingDay() {
+    return buffer.getInt(bodyOffset + OrderDecoder.tradingDayEncodingOffset()) & ~UNDATED_FLAG;
+  }
+
+  public boolean isUndated() {
+    return (buffer.getInt(bodyOffset + OrderDecoder.tradingDayEncodingOffset()) & UNDATED_FLAG)
+        != 0;
+  }
+
+  public long getAccount() {
+    return getField(OrderDecoder.accountEncodingOffset());
+  }
+
+  public String getId() {
+    return getString(idOffset);
+  }
+
+  public String getOrderId() {
+    return getType().hasOrderId() ? getString(orderIdOffset) : "";
+  }
+
+  public String getClient() {
+    return getString(clientOffset);
+  }
+
+  /** Returns the {@link KillSwitchClient#hashName hash} of the client's name. */
+  public long getClientHash() {
+    return getStringLength(clientOffset) == 0 ? 0 : KillSwitchClient.hashName(buffer, clientOffset);
+  }
+
+  /** Returns the offset of the ID's length byte in the batch's buffer. */
+  public int getIdOffset() {
+    return idOffset;
+  }
+
+  public int getOrderIdOffset() {
+    return orderIdOffset;
+  }
+
+  public Side getSide() {
+    return Side.get(getSideCode());
+  }
+
+  /** Returns the symbol in the form of {@link FieldRules#encodeSymbol}. */
+  public long getSymbol() {
+    if (typeCode == OrderDecoder.TEMPLATE_ID) {
+      return getField(OrderDecoder.symbolEncodingOffset());
+    }
+    return conditionOffset < endOffset ? buffer.getLong(conditionOffset + 1) : 0;
+  }
+
+  public long getQuantity() {
+    return getOrderOrFillField(
+        OrderDecoder.quantityEncodingOffset(), FillDecoder.quantityEncodingOffset());
+  }
+
+  public long getPrice() {
+    return getOrderOrFillField(
+        OrderDecoder.priceEncodingOffset(), FillDecoder.priceEncodingOffset());
+  }
+
+  public long getAmount() {
+    return switch (getType()) {
+      case DEPOSIT, WITHDRAWAL, SETTLEMENT -> getField(DepositDecoder.amountEncodingOffset());
+      default -> 0;
+    };
+  }
+
+  /** Returns the trading day of a fill's order, or 0 for the fill's own day. */
+  public int getOrderDay() {
+    return typeCode == FillDecoder.TEMPLATE_ID
+        ? buffer.getInt(bodyOffset + FillDecoder.orderDayEncodingOffset())
+        : 0;
+  }
+
+  /** Returns whether the IDs and the optional fields are valid, and end with the record. */
+  boolean hasValidLayout() {
+    return isValidString(idOffset)
+        && (clientOffset == orderIdOffset || isValidString(orderIdOffset))
+        && (clientOffset == endOffset || hasValidOptionalFields());
+  }
+
+  boolean hasValidSide() {
+    short code = getSideCode();
+    return code >= Side.BUY.value() && code <= Side.SELL.value();
+  }
+
+  short getSideCode() {
+    if (typeCode == OrderDecoder.TEMPLATE_ID) {
+      return (short)
+          Byte.toUnsignedInt(buffer.getByte(bodyOffset + OrderDecoder.sideEncodingOffset()));
+    }
+    return conditionOffset < endOffset
+        ? (short) Byte.toUnsignedInt(buffer.getByte(conditionOffset))
+        : Side.NULL_VAL.value();
+  }
+
+  private boolean hasValidOptionalFields() {
+    if (conditionOffset == endOffset) {
+      return isValidString(clientOffset);
+    }
+    return typeCode == CancelDecoder.TEMPLATE_ID
+        && conditionOffset + CANCEL_CONDITION_BYTES == endOffset
+        && (getStringLength(clientOffset) == 0 || isValidString(clientOffset))
+        && (getSymbol() == 0 || FieldRules.isValidSymbol(getSymbol()))
+        && (hasValidSide() || (getSideCode() == Side.NULL_VAL.value() && getSymbol() != 0));
+  }
+
+  private long getOrderOrFillField(int offsetInOrder, int offsetInFill) {
+    if (typeCode == OrderDecoder.TEMPLATE_ID) {
+      return getField(offsetInOrder);
+    }
+    return typeCode == FillDecoder.TEMPLATE_ID ? getField(offsetInFill) : 0;
+  }
+
+  private long getField(int offsetInBody) {
+    return buffer.getLong(bodyOffset + offsetInBody);
+  }
+
+  private boolean isValidString(int offset) {
+    return skipString(offset) <= endOffset
+        && FieldRules.isValidId(buffer, offset + 1, getStringLength(offset));
+  }
+
+  private String getString(int offset) {
+    int length = getStringLength(offset);
+    return length == 0
+        ? ""
+        : new String(buffer.byteArray(), offset + 1, length, StandardCharsets.US_ASCII);
+  }
+
+  private int skipString(int offset) {
+    return offset + 1 + getStringLength(offset);
+  }
+
+  private int getStringLength(int offset) {
+    return offset < endOffset ? Byte.toUnsignedInt(buffer.getByte(offset)) : 0;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.orderpipe.stages.order;
+
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.storage.CorruptFileException;
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.StoredFileReader;
+import dev.orderpipe.storage.StoredFileWriter;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The part of the order stage's state that is not in the request index.
+ *
+ * @param dayStartSequence the sequence number at which {@code tradingDay} began, or 0 if that day
+ *     was loaded from a snapshot of format 2
+ */
+record OrderStageState(int tradingDay, long dayStartSequence, RequestHasher hasher) {
+  private static final String FILE_NAME = "order";
+  private static final long UNKNOWN_SEQUENCE = 0;
+
+  /** Returns the initial state if {@code snapshot} is empty. Blocking. */
+  static OrderStageState read(FileStore store, List<StoredFile> snapshot) throws IOException {
+    if (snapshot.isEmpty()) {
+      return new OrderStageState(1, 1, new RequestHasher(0, 0));
+    }
+    StoredFile file =
+        snapshot.stream()
+            .filter(candidate -> candidate.name().equals(FILE_NAME))
+            .findFirst()
+            .orElseThrow(
+                () -> new CorruptFileException(FILE_NAME, "the snapshot does not list it"));
+    try (StoredFileReader input = store.openReader(file)) {
+      int tradingDay = (int) input.readLong();
+      RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
+      return new OrderStageState(
+          tradingDay, input.getRemainingBytes() > 0 ? input.readLong() : UNKNOWN_SEQUENCE, hasher);
+    }
+  }
+
+  StoredFile write(FileStore store) throws IOException {
+    try (StoredFileWriter output = store.createWriter(FILE_NAME)) {
+      output.writeLong(tradingDay);
+      output.writeLong(hasher.getKeyHigh());
+      output.writeLong(hasher.getKeyLow());
+      output.writeLong(dayStartSequence);
+      return output.finish();
+    }
+  }
+
+  /** Returns the state after the valid record that {@code input} is on. */
+  OrderStageState applyRecord(BatchReader input) {
+    if (input.getRecordType() == RecordType.CONFIGURE) {
+      return new OrderStageState(tradingDay, dayStartSequence, hasher.configure(input));
+    }
+    if (input.getRecordType() == RecordType.END_OF_DAY && checkEndOfDay(input) == Reason.OK) {
+      return new OrderStageState(tradingDay + 1, input.getSequence(), hasher);
+    }
+    return this;
+  }
+
+  /** Returns {@code OK} if the {@code EndOfDay} that {@code input} is on names the current day. */
+  Reason checkEndOfDay(BatchReader input) {
+    int day =
+        input
+            .getBuffer()
+            .getInt(input.getBodyOffset() + EndOfDayDecoder.tradingDayEncodingOffset());
+    if (day == tradingDay) {
+      return Reason.OK;
+    }
+    return day < tradingDay ? Reason.DAY_CLOSED : Reason.MALFORMED;
+  }
+
+  /** Returns whether the risk stage may hold open orders under their sequence numbers. */
+  boolean hasMigratedOrders() {
+    return dayStartSequence == UNKNOWN_SEQUENCE;
+  }
+
+  /** Returns whether the previous day's entry at {@code sequence} certainly got DAY_CLOSED. */
+  boolean isAfterClose(long sequence) {
+    return dayStartSequence != UNKNOWN_SEQUENCE && sequence > dayStartSequence;
+  }
+
+  long getStateHash() {
+    return hasher.getKeyHash() + tradingDay + dayStartSequence;
+  }
+}

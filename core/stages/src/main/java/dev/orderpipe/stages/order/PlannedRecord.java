@@ -1,0 +1,36 @@
+package dev.orderpipe.stages.order;
+
+import dev.orderpipe.protocol.Reason;
+
+/** What a {@link BatchPlan} has computed for one record. It is reused. */
+final class PlannedRecord {
+  static final int NO_LOOKUP = -1;
+
+  Reason validationResult = Reason.OK;
+
+  // The other fields are set only for a valid record with a request ID.
+
+  /** The key of the request ID. */
+  long keyHigh;
+
+  int keyLow;
+
+  /** The key of the order ID, or else of the request ID. */
+  long orderKeyHigh;
+
+  int orderKeyLow;
+  long valueHash;
+  long clientHash;
+
+  /** The current day at this record. */
+  int currentDay;
+
+  /** Finds the request ID in the request's day, or in the current day if it is undated. */
+  int lookupIndex;
+
+  /** Finds an undated request's ID in the previous day. */
+  int previousDayLookupIndex;
+
+  /** Finds the order ID, if the risk stage may know that order only by its sequence number. */
+  int orderLookupIndex;
+}

@@ -1,0 +1,78 @@
+package dev.orderpipe.stages.risk;
+
+import static dev.orderpipe.stages.risk.RiskSettings.Column.FILL_TOTALS_INCOMPLETE;
+import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
+
+import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.stages.table.LongTable;
+
+/**
+ * The sums of the current day's fills, by order. Only status queries read them, so a full table
+ * omits further orders and affects no decision.
+ */
+final class FillTotals {
+  private static final int QUANTITY = 1;
+  private static final int VALUE = 2;
+  private static final int IS_COMPLETE = 3;
+  static final int COLUMN_COUNT = 4;
+
+  static final int OPEN_ORDERS_PER_ROW = 8;
+  private static final int MIN_CAPACITY = 1024;
+
+  private final LongTable table;
+  private final RiskSettings settings;
+
+  FillTotals(LongTable table, RiskSettings settings) {
+    this.table = table;
+    this.settings = settings;
+  }
+
+  void addFill(OrderKey key, long quantity, long value, boolean closesOrder) {
+    int row = key.findRow(table);
+    if (row == LongTable.ABSENT && hasCapacity()) {
+      row = key.insertRow(table);
+    }
+    if (row == LongTable.ABSENT) {
+      settings.setValue(FILL_TOTALS_INCOMPLETE, 1);
+      return;
+    }
+    addSaturating(row, QUANTITY, quantity);
+    addSaturating(row, VALUE, value);
+    if (closesOrder) {
+      table.setValue(row, IS_COMPLETE, 1);
+    }
+  }
+
+  long getQuantity(OrderKey key) {
+    return table.getValue(key.findRow(table), QUANTITY);
+  }
+
+  long getValue(OrderKey key) {
+    return table.getValue(key.findRow(table), VALUE);
+  }
+
+  /** Returns the status of an order that was accepted on the current day, and is not open. */
+  OrderStatus getClosedStatus(OrderKey key) {
+    int row = key.findRow(table);
+    if (row == LongTable.ABSENT && settings.getValue(FILL_TOTALS_INCOMPLETE) != 0) {
+      return OrderStatus.CLOSED;
+    }
+    return table.getValue(row, IS_COMPLETE) != 0 ? OrderStatus.FILLED : OrderStatus.CANCELLED;
+  }
+
+  void clear() {
+    table.clear();
+    settings.setValue(FILL_TOTALS_INCOMPLETE, 0);
+  }
+
+  private void addSaturating(int row, int column, long addend) {
+    table.addToValue(row, column, Math.min(addend, Long.MAX_VALUE - table.getValue(row, column)));
+  }
+
+  /** After an omitted fill, a new row could hold only a part of its order's fills. */
+  private boolean hasCapacity() {
+    return settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
+        && table.size()
+            < Math.max(MIN_CAPACITY, settings.getValue(MAX_OPEN_ORDERS) / OPEN_ORDERS_PER_ROW);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.orderpipe.stages.risk;
+
+import dev.orderpipe.protocol.AccountNumbers;
+import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.AccountQueryDecoder;
+import dev.orderpipe.protocol.record.AccountStateEncoder;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.ControlQueryDecoder;
+import dev.orderpipe.protocol.record.ControlStateEncoder;
+import dev.orderpipe.protocol.record.Instruments;
+import dev.orderpipe.protocol.record.OrderLookupDecoder;
+import dev.orderpipe.protocol.record.OrderStateEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
+
+/** Answers the queries that the risk stage receives. They change no state. */
+final class RiskQueries {
+  private final OrderLookupDecoder lookup = new OrderLookupDecoder();
+  private final AccountStateEncoder accountState = new AccountStateEncoder();
+  private final OrderStateEncoder orderState = new OrderStateEncoder();
+  private final ControlStateEncoder controlState = new ControlStateEncoder();
+  private final OrderKey key = new OrderKey();
+  private final RiskTables tables;
+
+  RiskQueries(RiskTables tables) {
+    this.tables = tables;
+  }
+
+  void answerAccountQuery(BatchReader input, BatchWriter output) {
+    int account =
+        AccountNumbers.narrow(
+            input
+                .getBuffer()
+                .getLong(input.getBodyOffset() + AccountQueryDecoder.accountEncodingOffset()),
+            input.getSessionId());
+    if (!tables.settings.hasAccount(account)) {
+      output.appendDecision(Reason.UNKNOWN_ACCOUNT);
+      return;
+    }
+    Accounts accounts = tables.accounts;
+    int row = accounts.findRow(account);
+    accountState
+        .wrap(output.getBuffer(), output.getBodyOffset())
+        .balance(accounts.getBalance(row))
+        .exposure(accounts.getExposure(row))
+        .openOrderCount(accounts.getOpenOrderCount(row))
+        .filledExposure(accounts.getFilledExposure(row));
+    output.endRecord(
+        AccountStateEncoder.TEMPLATE_ID,
+        accounts.getFilledExposure(row) == 0
+            ? AccountStateEncoder.filledExposureEncodingOffset()
+            : AccountStateEncoder.BLOCK_LENGTH);
+  }
+
+  void answerControlQuery(BatchReader input, BatchWriter output) {
+    long cursor =
+        input
+            .getBuffer()
+            .getLong(input.getBodyOffset() + ControlQueryDecoder.cursorEncodingOffset());
+    controlState.wrap(output.getBuffer(), output.getBodyOffset());
+    if (tables.controls.encodeNextControl(cursor, controlState)) {
+      output.endRecord(ControlStateEncoder.TEMPLATE_ID, controlState.encodedLength());
+    } else {
+      output.appendDecision(Reason.NOT_FOUND);
+    }
+  }
+
+  void answerOrderLookup(BatchReader input, BatchWriter output) {
+    lookup.wrap(
+        input.getBuffer(),
+        input.getBodyOffset(),
+        OrderLookupDecoder.BLOCK_LENGTH,
+        OrderLookupDecoder.SCHEMA_VERSION);
+    key.read(input);
+    orderState
+        .wrap(output.getBuffer(), output.getBodyOffset())
+        .sequence(lookup.orderSequence())
+        .tradingDay(lookup.orderDay())
+        .status(OrderStatus.CLOSED.code())
+        .decision(Reason.OK.code())
+        .side(Side.NULL_VAL)
+        .symbol(0)
+        .price(0)
+        .openQuantity(0)
+        .filledQuantity(0)
+        .filledValue(0);
+    if (lookup.orderDay() == tables.settings.getTradingDay()
+        && tables.settings.hasAccount(key.getAccount())) {
+      encodeOrderOfToday();
+    }
+    output.endRecord(RecordType.ORDER_STATE);
+  }
+
+  private void encodeOrderOfToday() {
+    OpenOrders orders = tables.orders;
+    long filledQuantity = tables.fills.getQuantity(key);
+    orderState.filledQuantity(filledQuantity).filledValue(tables.fills.getValue(key));
+    if (!orders.selectOrder(
+        key, lookup.orderSequence(), tables.accounts.findRow(key.getAccount()))) {
+      orderState.status(tables.fills.getClosedStatus(key).code());
+      return;
+    }
+    long instrument = orders.getInstrument();
+    boolean hasFill = instrument == 0 ? filledQuantity > 0 : orders.hasFill();
+    orderState.status((hasFill ? OrderStatus.PARTIALLY_FILLED : OrderStatus.OPEN).code());
+    if (instrument != 0) {
+      orderState
+          .side(Instruments.getSide(instrument))
+          .symbol(Instruments.getSymbol(instrument))
+          .price(orders.getPrice())
+          .openQuantity(orders.getOpenQuantity());
+    }
+  }
+}

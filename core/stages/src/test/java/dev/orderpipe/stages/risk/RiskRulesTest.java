@@ -1,0 +1,379 @@
+package dev.orderpipe.stages.risk;
+
+import static dev.orderpipe.stages.LoggedRecord.createCancel;
+import static dev.orderpipe.stages.LoggedRecord.createConfigure;
+import static dev.orderpipe.stages.LoggedRecord.createDecisionQuery;
+import static dev.orderpipe.stages.LoggedRecord.createDeposit;
+import static dev.orderpipe.stages.LoggedRecord.createEndOfDay;
+import static dev.orderpipe.stages.LoggedRecord.createFill;
+import static dev.orderpipe.stages.LoggedRecord.createKillSwitch;
+import static dev.orderpipe.stages.LoggedRecord.createOpenOrderLimit;
+import static dev.orderpipe.stages.LoggedRecord.createOrder;
+import static dev.orderpipe.stages.LoggedRecord.createOrderLimit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.ScratchAccounts;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.FillEncoder;
+import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.stages.LoggedRecord;
+import dev.orderpipe.stages.StageChain;
+import dev.orderpipe.stages.StageHost;
+import dev.orderpipe.storage.StorageSettings;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RiskRulesTest {
+  private final StageChain chain = new StageChain(new StorageSettings(8, 8, Long.MAX_VALUE));
+  private int day = 1;
+  private int idCount;
+
+  RiskRulesTest() throws IOException {
+    assertDecision(createConfigure(1), "ok");
+  }
+
+  @AfterEach
+  void closeChain() {
+    chain.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          balance,             quantity,            price,      reason,             exposure
+          100,                 10,                  10,         ok,                 100
+          99,                  10,                  10,         insufficient_funds, 0
+          9223372036854775807, 9223372036854775807, 1,          ok,                 9223372036854775807
+          9223372036854775807, 4611686018427387904, 2,          overflow,           0
+          9223372036854775807, 4294967296,          4294967297, overflow,           0
+          """)
+  void decidesOrder(long balance, long quantity, long price, String reason, long exposure) {
+    assertAmount(RecordType.DEPOSIT, 1, balance, "ok");
+    assertDecision(createOrder(1, 1, "A", quantity, price), reason);
+    assertThat(chain.queryAccount(1))
+        .containsExactly(balance, exposure, 0L, exposure == 0 ? 0L : 1L);
+  }
+
+  @Test
+  void rejectsDepositOnlyIfTheBalanceOverflows() {
+    assertAmount(RecordType.DEPOSIT, 1, Long.MAX_VALUE - 1, "ok");
+    assertAmount(RecordType.DEPOSIT, 1, 2, "overflow");
+    assertAmount(RecordType.DEPOSIT, 1, 1, "ok");
+  }
+
+  @Test
+  void cancelReleasesOnlyAnOpenOrderOfItsAccount() {
+    openOrder("A");
+    assertDecision(createOrder(1, 1, "B", 1, 901), "insufficient_funds");
+    assertCancel(1, "B", "unknown_order");
+    assertCancel(1, "unused", "unknown_order");
+    assertCancel(2, "A", "unknown_order");
+    assertCancel(1, "A", "ok");
+    assertCancel(1, "A", "unknown_order");
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 0L, 0L, 0L);
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("cancelled 0 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BRK.B, BUY, ok",
+    "BRK.B, NULL_VAL, ok",
+    "'', BUY, ok",
+    "BRK.B, SELL, order_mismatch",
+    "BRK, BUY, order_mismatch",
+    "MSFT, NULL_VAL, order_mismatch",
+    "'', SELL, order_mismatch"
+  })
+  void cancelChecksItsSymbolAndSide(String symbol, Side side, String reason) {
+    openOrder("A");
+    assertDecision(createCancel(1, 1, "C", "A").withClient("").withCondition(symbol, side), reason);
+    assertThat(chain.queryOrder(1, 1, "A"))
+        .isEqualTo(reason.equals("ok") ? "cancelled 0 0" : "open 10 0");
+  }
+
+  @Test
+  void cancelsAndFillsOfOldOrdersReadNoFile() {
+    openOrder("A");
+    openOrder("B");
+    for (int i = 0; i < 1500; i++) {
+      assertAmount(RecordType.DEPOSIT, 2, 1, "ok");
+    }
+    long readCount = countIndexReads();
+    assertCancel(1, "A", "ok");
+    assertFill("B", 10, 10, "ok");
+    assertThat(countIndexReads()).isEqualTo(readCount);
+    assertDecision(createOrder(1, 1, "A", 10, 10), "ok, duplicate");
+    assertThat(countIndexReads()).isGreaterThan(readCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          quantity, price,               reason,   exposure, filled, openOrders, status
+          4,        9,                   ok,       96,       36,     1,          partially_filled 6 4
+          10,       10,                  ok,       100,      100,    0,          filled 0 10
+          12,       100,                 ok,       1200,     1200,   0,          filled 0 12
+          2,        4611686018427387904, overflow, 100,      0,      1,          open 10 0
+          1,        9223372036854775800, overflow, 100,      0,      1,          open 10 0
+          """)
+  void fillMovesValueToTheFilledExposure(
+      long quantity,
+      long price,
+      String reason,
+      long exposure,
+      long filled,
+      long openOrders,
+      String status) {
+    openOrder("A");
+    assertFill("A", quantity, price, reason);
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, exposure, filled, openOrders);
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo(status);
+  }
+
+  @Test
+  void onlyASettlementReleasesFilledExposure() {
+    openOrder("A");
+    assertFill("A", 4, 10, "ok");
+    assertCancel(1, "A", "ok");
+    assertFill("A", 1, 1000, "late_fill");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("cancelled 0 5");
+    assertDecision(createEndOfDay(day++), "ok");
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 1040L, 1040L, 0L);
+    assertOrder(1, 1, 1, "insufficient_funds");
+    assertAmount(RecordType.WITHDRAWAL, 1, 1, "insufficient_funds");
+    assertAmount(RecordType.SETTLEMENT, 1, 1041, "excess_settlement");
+    assertAmount(RecordType.SETTLEMENT, 1, 1040, "ok");
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 0L, 0L, 0L);
+  }
+
+  @Test
+  void fillOfAnExpiredOrderLeavesTodaysOrderWithItsIdOpen() {
+    openOrder("A");
+    assertDecision(createEndOfDay(day++), "ok");
+    openOrder("A");
+    LoggedRecord fill = createFill(day, 1, "F", "A", 10, 10);
+    new FillEncoder().wrap(fill.body(), 0).orderDay(1);
+    assertDecision(fill, "late_fill");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
+    assertThat(chain.queryOrder(2, 1, "A")).isEqualTo("open 10 0");
+  }
+
+  @Test
+  void statusNamesNoCauseOnceFillTotalsAreOmitted() {
+    openOrder("A");
+    for (int i = 0; i < 1024; i++) {
+      assertFill("other-" + i, 1, 1, "late_fill");
+    }
+    assertFill("A", 1, 10, "ok");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("partially_filled 9 0");
+    assertFill("A", 9, 10, "ok");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
+  }
+
+  @Test
+  void statusQueryFindsOnlyOrders() {
+    assertDecision(createDeposit(1, 1, "D", 5), "ok");
+    assertThat(chain.queryOrder(1, 1, "D")).isEqualTo("not_found");
+    assertThat(chain.queryOrder(1, 1, "unused")).isEqualTo("not_found");
+  }
+
+  @Test
+  void withdrawalLeavesTheExposureCovered() {
+    openOrder("A");
+    assertAmount(RecordType.WITHDRAWAL, 1, 901, "insufficient_funds");
+    assertAmount(RecordType.WITHDRAWAL, 1, 900, "ok");
+    assertThat(chain.queryAccount(1)).containsExactly(100L, 100L, 0L, 1L);
+  }
+
+  @Test
+  void massCancelClosesOnlyTheEarlierOrdersOfItsAccount() {
+    openOrder("A");
+    openOrder("B");
+    assertAmount(RecordType.DEPOSIT, 2, 5, "ok");
+    assertDecision(createOrder(1, 2, "A", 1, 5), "ok");
+    assertFill("A", 1, 10, "ok");
+    applyMassCancel();
+    openOrder("C");
+    assertThat(chain.queryAccount(1)).containsExactly(3000L, 110L, 10L, 1L);
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("cancelled 0 1");
+    assertCancel(1, "A", "unknown_order");
+    assertFill("B", 1, 10, "late_fill");
+    assertCancel(1, "C", "ok");
+    assertCancel(2, "A", "ok");
+  }
+
+  @Test
+  void massCancelVisitsNoRowAndItsRowsStayBounded() throws IOException {
+    int limit = 1000;
+    assertDecision(createOpenOrderLimit(limit, 2), "ok");
+    assertAmount(RecordType.DEPOSIT, 1, 2L * limit, "ok");
+    for (int round = 0; round < 4; round++) {
+      for (int i = 0; i < limit; i++) {
+        assertOrder(1, 1, 1, "ok");
+        assertThat(getRiskMetric("risk_order_rows"))
+            .isLessThanOrEqualTo((long) (limit * OpenOrders.MAX_ROWS_PER_OPEN_ORDER));
+      }
+      assertOrder(1, 1, 1, "too_many_open_orders");
+      long rowCount = getRiskMetric("risk_order_rows");
+      applyMassCancel();
+      chain.reloadFromSnapshots();
+      assertThat(getRiskMetric("risk_order_rows")).isEqualTo(rowCount);
+      assertThat(getRiskMetric("risk_open_orders")).isZero();
+    }
+  }
+
+  @Test
+  void rejectionsOfAnUnfundedAccountTakeNoRow() {
+    assertDecision(createOpenOrderLimit(8, 1), "ok");
+    assertOrder(1, 1, 1, "insufficient_funds");
+    assertAmount(RecordType.WITHDRAWAL, 1, 1, "insufficient_funds");
+    assertAmount(RecordType.SETTLEMENT, 1, 1, "excess_settlement");
+    assertFill("A", 2, Long.MAX_VALUE, "overflow");
+    applyMassCancel();
+    assertAmount(RecordType.DEPOSIT, 2, 1, "ok");
+    assertAmount(RecordType.DEPOSIT, 1, 1, "too_many_accounts");
+    assertDecision(createOrderLimit(1, 5, 0), "ok");
+    assertDecision(createOrderLimit(3, 5, 0), "too_many_accounts");
+    assertDecision(createKillSwitch(KillScope.ACCOUNT, 2, true), "ok");
+  }
+
+  @Test
+  void knowsOnlyTheConfiguredAccountsOfItsPartition() {
+    LoggedRecord configure = createConfigure(1);
+    new ConfigureEncoder()
+        .wrap(configure.body(), 0)
+        .partition(1)
+        .partitionCount(2)
+        .accountCount(100);
+    assertDecision(configure, "ok");
+    for (long account = -1; account <= 110; account++) {
+      boolean exists = account >= 1 && account <= 100 && Partitions.getPartition(account, 2) == 1;
+      assertAmount(RecordType.DEPOSIT, account, 1, exists ? "ok" : "unknown_account");
+      assertAmount(RecordType.DEPOSIT, account + (1L << 32), 1, "unknown_account");
+    }
+    assertOrder(101, 1, 1, "unknown_account");
+    assertCancel(0, "A", "unknown_account");
+  }
+
+  @Test
+  void knowsTheScratchAccountsOnlyInOperatorSessions() {
+    assertAmount(RecordType.DEPOSIT, ScratchAccounts.FIRST, 1, "unknown_account");
+    assertDecision(
+        createDeposit(1, ScratchAccounts.FIRST, "D", 1).withSession(Sessions.FIRST_OPERATOR), "ok");
+    assertDecision(
+        createDeposit(1, ScratchAccounts.UNKNOWN, "D", 1).withSession(Sessions.FIRST_OPERATOR),
+        "unknown_account");
+  }
+
+  @Test
+  void endOfDayExpiresOrdersAndKeepsBalances() {
+    assertDecision(createOpenOrderLimit(1, 1), "ok");
+    openOrder("A");
+    assertOrder(1, 1, 10, "too_many_open_orders");
+    assertDecision(createEndOfDay(day++), "ok");
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 0L, 0L, 0L);
+    assertCancel(1, "A", "unknown_order");
+    assertOrder(1, 1, 1000, "ok");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIRM, 0, kill_switch", "GATEWAY, 1, ok", "ACCOUNT, 1, ok"})
+  void killSwitchBlocksOrdersAndNeverCancels(KillScope scope, long target, String otherReason) {
+    openOrder("A");
+    assertDecision(createKillSwitch(scope, target, true), "ok");
+    assertThat(chain.listControls()).containsExactly(scope + " " + target + " 1 0");
+    assertOrder(1, 1, 1, "kill_switch");
+    assertCancel(1, "A", "ok");
+    assertAmount(RecordType.DEPOSIT, 2, 100, "ok");
+    assertDecision(createOrder(1, 2, "B", 1, 1).withSession(2), otherReason);
+    assertDecision(createKillSwitch(scope, target, false), "ok");
+    assertOrder(1, 1, 1, "ok");
+    assertThat(chain.listControls()).isEmpty();
+  }
+
+  @Test
+  void clientKillSwitchAppliesOnEveryGateway() throws IOException {
+    String client = "c".repeat(Limits.MAX_ID_LENGTH);
+    openOrder("A");
+    assertDecision(createKillSwitch(KillScope.CLIENT, 0, true).withClient(client), "ok");
+    assertDecision(createKillSwitch(KillScope.CLIENT, 0, true).withClient("x"), "ok");
+    assertDecision(createOrderLimit(2, 7, 0), "ok");
+    chain.reloadFromSnapshots();
+    assertThat(chain.listControls())
+        .containsExactly("ACCOUNT 2 0 7", "CLIENT " + client + " 1 0", "CLIENT x 1 0");
+    assertDecision(createOrder(1, 1, "B", 1, 1).withClient(client).withSession(2), "kill_switch");
+    assertDecision(createOrder(1, 1, "C", 1, 1).withClient("desk-b"), "ok");
+    assertDecision(createKillSwitch(KillScope.CLIENT, 0, false).withClient(client), "ok");
+    assertDecision(createOrder(1, 1, "D", 1, 1).withClient(client), "ok");
+  }
+
+  @Test
+  void accountLimitOverridesTheFirmDefault() {
+    assertAmount(RecordType.DEPOSIT, 1, 10_000, "ok");
+    assertAmount(RecordType.DEPOSIT, 2, 10_000, "ok");
+    assertDecision(createOrderLimit(0, 10, 100), "ok");
+    assertDecision(createOrderLimit(2, 20, 0), "ok");
+    assertOrder(1, 10, 10, "ok");
+    assertOrder(1, 11, 1, "quantity_limit");
+    assertOrder(2, 20, 5, "ok");
+    assertOrder(2, 20, 6, "value_limit");
+  }
+
+  /** Deposits 1,000 to account 1, and opens an order of 10 times 10. */
+  private void openOrder(String id) {
+    assertAmount(RecordType.DEPOSIT, 1, 1000, "ok");
+    assertDecision(createOrder(day, 1, id, 10, 10), "ok");
+  }
+
+  private void applyMassCancel() {
+    assertDecision(
+        createDecisionQuery(day, 1, generateId()).withType(RecordType.MASS_CANCEL), "ok");
+  }
+
+  private void assertOrder(long account, long quantity, long price, String expected) {
+    assertDecision(createOrder(day, account, generateId(), quantity, price), expected);
+  }
+
+  private void assertCancel(long account, String orderId, String expected) {
+    assertDecision(createCancel(day, account, generateId(), orderId), expected);
+  }
+
+  private void assertFill(String orderId, long quantity, long price, String expected) {
+    assertDecision(createFill(day, 1, generateId(), orderId, quantity, price), expected);
+  }
+
+  private void assertAmount(RecordType type, long account, long amount, String expected) {
+    assertDecision(createDeposit(day, account, generateId(), amount).withType(type), expected);
+  }
+
+  private void assertDecision(LoggedRecord record, String expected) {
+    assertThat(chain.decideRecord(record)).isEqualTo(expected);
+  }
+
+  private String generateId() {
+    return "id-" + idCount++;
+  }
+
+  private long getRiskMetric(String name) {
+    return chain.getStage(Role.RISK).getMetric(name);
+  }
+
+  private long countIndexReads() {
+    StageHost order = chain.getStage(Role.ORDER);
+    return order.getMetric("index_cached_reads_total")
+        + order.getMetric("index_blocking_reads_total");
+  }
+}

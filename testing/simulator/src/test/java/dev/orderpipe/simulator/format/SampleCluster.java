@@ -50,7 +50,8 @@ final class SampleCluster {
   private final Queue<Result> results = new ArrayDeque<>();
   private final Gateway gateway;
 
-  private SampleCluster(long seed, @Nullable Path archive) throws IOException {
+  private SampleCluster(long seed, @Nullable Path archive, long[] capacitiesBySlot)
+      throws IOException {
     simulation = new Simulation(seed);
     Key nodeKey = Key.generate(simulation.createRandom());
     CONFIG.getNodes().forEach(node -> disksByNode.put(node.name(), simulation.createDisk()));
@@ -65,7 +66,13 @@ final class SampleCluster {
       }
       SimulatedProcess process = simulation.createProcess(node.name());
       NodeIdentity identity = new NodeIdentity(CONFIG, node, nodeKey, /* pid= */ 1);
-      process.start(Node.open(identity, createSettings(), process, disks, NodeHooks.NONE));
+      process.start(
+          Node.open(
+              identity,
+              createSettings(capacitiesBySlot[node.id().slot()]),
+              process,
+              disks,
+              NodeHooks.NONE));
       processes.add(process);
     }
     SimulatedProcess client = simulation.createProcess("operator");
@@ -80,12 +87,21 @@ final class SampleCluster {
   }
 
   static SampleCluster startEmpty() throws IOException {
-    return new SampleCluster(/* seed= */ 1, null);
+    return startEmpty(new long[NodeId.GROUP_SIZE]);
+  }
+
+  /** {@code capacitiesBySlot} is the memory that the replicas report, in open orders. */
+  static SampleCluster startEmpty(long... capacitiesBySlot) throws IOException {
+    return new SampleCluster(/* seed= */ 1, null, capacitiesBySlot);
   }
 
   /** The seed differs from that of {@link #startEmpty}, so that no boot ID or nonce repeats. */
   static SampleCluster startFromArchive(Path archive) throws IOException {
-    return new SampleCluster(/* seed= */ 2, archive);
+    return startFromArchive(archive, new long[NodeId.GROUP_SIZE]);
+  }
+
+  static SampleCluster startFromArchive(Path archive, long... capacitiesBySlot) throws IOException {
+    return new SampleCluster(/* seed= */ 2, archive, capacitiesBySlot);
   }
 
   Result submitRequest(Request request) {
@@ -122,12 +138,12 @@ final class SampleCluster {
     return ClusterConfig.createDefault(1, 10, 1, List.of(new PartitionConfig(addresses)));
   }
 
-  private static NodeSettings createSettings() {
+  private static NodeSettings createSettings(long openOrderCapacity) {
     NodeSettings defaults = NodeSettings.createDefault(CONFIG, 0);
     return new NodeSettings(
         LogSettings.createSmall(defaults.log().store().maxPayloadBytes()),
         defaults.sequencer(),
-        defaults.replica(),
+        defaults.replica().withOpenOrderCapacity(openOrderCapacity),
         new StorageSettings(4, 4, 0),
         defaults.profile());
   }

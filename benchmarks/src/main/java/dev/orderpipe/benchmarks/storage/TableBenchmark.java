@@ -1,0 +1,90 @@
+package dev.orderpipe.benchmarks.storage;
+
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.TableSet;
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Times the snapshots and the load of a table with rows like those of open orders. The arguments
+ * are an empty directory and the number of rows.
+ */
+public final class TableBenchmark {
+  private static final int[] COLUMN_BITS = {48, 26, 22, 10, 28};
+
+  /** The rows replaced before each snapshot, at random positions, in percent. */
+  private static final int[] CHANGED_PERCENTS = {0, 1, 1, 1, 10, 10, 1, 1};
+
+  private final SplittableRandom random = new SplittableRandom();
+  private final SystemEnvironment environment;
+  private final TableSet tables;
+  private final LongTable table;
+
+  private TableBenchmark(SystemEnvironment environment, FileStore store) {
+    this.environment = environment;
+    tables = new TableSet(environment, store);
+    table = tables.createTable(COLUMN_BITS.length);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    try (FileDisk disk = new FileDisk(Path.of(arguments[0]));
+        SystemEnvironment environment = new SystemEnvironment()) {
+      FileStore store = new FileStore(disk);
+      TableBenchmark source = new TableBenchmark(environment, store);
+      List<StoredFile> snapshot = source.writeSnapshots(Integer.parseInt(arguments[1]));
+      long startNs = System.nanoTime();
+      TableSet loaded = new TableBenchmark(environment, store).tables;
+      loaded.load(snapshot);
+      System.out.printf("load_ms=%d%n", (System.nanoTime() - startNs) / 1_000_000);
+      Invariants.check(
+          loaded.getContentHash() == source.tables.getContentHash(), "a load restores the hash");
+    }
+  }
+
+  private List<StoredFile> writeSnapshots(int rowCount) {
+    while (table.size() < rowCount) {
+      insertRow();
+    }
+    List<StoredFile> snapshot = List.of();
+    for (int percent : CHANGED_PERCENTS) {
+      for (int i = 0; i < rowCount / 100 * percent; i++) {
+        table.removeRow(random.nextInt(rowCount));
+        insertRow();
+      }
+      long startNs = System.nanoTime();
+      snapshot = writeSnapshot();
+      System.out.printf(
+          "changed_percent=%d write_ms=%d written_mb=%d file_count=%d total_mb=%d%n",
+          percent,
+          (System.nanoTime() - startNs) / 1_000_000,
+          snapshot.getLast().length() / 1_000_000,
+          snapshot.size(),
+          snapshot.stream().mapToLong(StoredFile::length).sum() / 1_000_000);
+    }
+    return snapshot;
+  }
+
+  private void insertRow() {
+    int row = table.insertRow(random.nextLong() | 1);
+    for (int column = 0; column < COLUMN_BITS.length; column++) {
+      table.setValue(row, column, random.nextLong(1L << COLUMN_BITS[column]));
+    }
+  }
+
+  private List<StoredFile> writeSnapshot() {
+    CompletableFuture<List<StoredFile>> result = new CompletableFuture<>();
+    tables.writeSnapshot(result::complete, result::completeExceptionally);
+    while (!result.isDone()) {
+      environment.runCycle(tables);
+    }
+    return result.join();
+  }
+}

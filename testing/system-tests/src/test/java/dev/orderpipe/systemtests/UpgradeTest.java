@@ -1,5 +1,6 @@
 package dev.orderpipe.systemtests;
 
+import org.junit.jupiter.api.Test;
 import static dev.orderpipe.systemtests.CsvRows.getValues;
 import static dev.orderpipe.systemtests.CsvRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,17 @@ class UpgradeTest {
         readRows(audit).stream().map(row -> getValues(row, "id", "reason", "sequence")).toList());
     assertThat(expectedAuditRows).as("decisions without an audit row").isEmpty();
   }
+
+/** After a failed copy and a restart, this release renamed the archive and began another. */
+@Test void auditsAnArchiveThatTheFirstReleaseRenamed() throws Exception {
+unpackRelease("4346c72");
+String expected = fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output();
+Path archive = Files.createDirectories(directory.resolve("cluster/archive/sequencer-1-until-1"));
+String segment = "log-000000000001.segment";
+Files.move(directory.resolve("cluster/data/sequencer-1").resolve(segment), archive.resolve(segment));
+
+assertThat(fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output()).contains(",deposit,").isEqualTo(expected);
+}
 
   private void unpackRelease(String release) throws Exception {
     Path archive = Path.of(getClass().getResource("/releases/" + release + ".tar.gz").toURI());

@@ -1,0 +1,141 @@
+package dev.orderpipe.recorder.store;
+
+import dev.orderpipe.protocol.record.BatchHeaderEncoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
+import java.io.IOException;
+import dev.orderpipe.io.Metrics;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class RecordStoreTest {
+  private static final long UNLIMITED = Long.MAX_VALUE / 2;
+
+  private final SimulatedDisk disk = new Simulation(1).createDisk();
+  private final Metrics metrics = new Metrics();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void keepsSyncedBlocksThroughAPowerLoss(long seed) throws IOException {
+    SimulatedDisk lossyDisk = new Simulation(seed).createDisk();
+    RecordAppender appender = new RecordAppender(RecordStore.open(lossyDisk, UNLIMITED), 4000);
+    appendEntries(appender, 1, 100, 1);
+    appender.sync();
+    appendEntries(appender, 101, 130, 1);
+
+    lossyDisk.losePower();
+    RecordStore store = RecordStore.open(lossyDisk, UNLIMITED);
+
+    assertThat(store.listGaps()).isEmpty();
+    assertThat(store.getLastSequence()).isBetween(100L, 130L);
+    for (RecordFile file : store.listFiles()) {
+      try (RecordFileReader reader = new RecordFileReader(lossyDisk, file.name())) {
+        assertThat(reader.scanBlocks(UNLIMITED)).isEqualTo(file);
+      }
+    }
+  }
+
+  @Test
+  void removesEntriesBeyondTheLogPermanently() throws IOException {
+    appendEntries(new RecordAppender(RecordStore.open(disk, UNLIMITED), 1000), 1, 50, 1);
+
+    assertThat(RecordStore.open(disk, 23).getLastSequence()).isEqualTo(23);
+    assertThat(RecordStore.open(disk, UNLIMITED).getLastSequence()).isEqualTo(23);
+  }
+
+  @Test
+  void turnsACorruptEndIntoAGapThatCanBeRefilled() throws IOException {
+    RecordStore store = RecordStore.open(disk, UNLIMITED);
+    RecordAppender appender = new RecordAppender(store, UNLIMITED);
+    appendEntries(appender, 1, 4, 1);
+    long fifthBlockPosition = store.listFiles().getFirst().length();
+    appendEntries(appender, 5, 9, 1);
+    RecordFile file = store.listFiles().getFirst();
+    disk.flipBit(file.name(), fifthBlockPosition + RecordBlocks.HEADER_BYTES + 3);
+
+    store.excludeCorruptBlocks(file);
+    assertThat(store.listGaps()).containsExactly(new RecordStore.Gap(5, 9));
+
+    appendEntries(appender, 5, 9, 1);
+    assertThat(store.listGaps()).isEmpty();
+    assertThat(RecordStore.open(disk, UNLIMITED).findFile(6)).isEqualTo(store.findFile(6));
+  }
+
+  @Test
+  void continuesAfterAFullDisk() throws IOException {
+    RecordStore store = RecordStore.open(disk, UNLIMITED);
+    RecordAppender appender = new RecordAppender(store, UNLIMITED);
+    appendEntries(appender, 1, 4, 1);
+    disk.setCapacityBytes(0);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> appendEntries(appender, 5, 5, 1)).isInstanceOf(IOException.class);
+    }
+
+    disk.setCapacityBytes(UNLIMITED);
+    appendEntries(appender, 5, 9, 1);
+
+    assertThat(RecordStore.open(disk, UNLIMITED).listFiles()).extracting(RecordFile::lastSequence).containsExactly(4L, 9L);
+  }
+
+  @Test
+  void discardsOlderDaysOnlyBeyondTheRetention() throws IOException {
+    RecordStore store = createFourDays();
+
+    applyRetention(store, new RecordLimits(UNLIMITED, UNLIMITED));
+    assertThat(metrics.getValues()).containsEntry("audit_first_sequence", 1L);
+
+    applyRetention(store, new RecordLimits(0, UNLIMITED));
+    assertThat(metrics.getValues()).containsEntry("audit_first_sequence", 40L).containsEntry("audit_complete", 1L);
+  }
+
+  @Test
+  void reportsRequiredDaysThatExceedTheLimit() throws IOException {
+    RecordStore store = createFourDays();
+    long maxBytes = 30 * store.listFiles().getFirst().length();
+
+    RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, maxBytes));
+
+    assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
+    assertThat(metrics.getValues().get("audit_required_bytes")).isBetween(maxBytes * 4 / 5, maxBytes);
+    assertThat(retention.needsOlderEntries(4)).isFalse();
+  }
+
+  /** Each day has 20 files of one entry. */
+  private RecordStore createFourDays() throws IOException {
+    RecordStore store = RecordStore.open(disk, UNLIMITED);
+    RecordAppender appender = new RecordAppender(store, 1);
+    for (int day = 1; day <= 4; day++) {
+      appendEntries(appender, 20L * day - 19, 20L * day, day);
+    }
+    return store;
+  }
+
+  private RecordRetention applyRetention(RecordStore store, RecordLimits limits) throws IOException {
+    RecordRetention retention = new RecordRetention(store, limits, metrics);
+    do {
+      retention.publishCoverage(4);
+    } while (retention.discardOldestFile(4));
+    return retention;
+  }
+
+  /** Appends one block per entry, whose index is also its only sequence number. */
+  private static void appendEntries(RecordAppender appender, long firstIndex, long lastIndex, int tradingDay) throws IOException {
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + BatchLayout.HEADER_BYTES);
+      new DecidedEntryHeaderEncoder().wrap(entry, 0).index(index).tradingDay(tradingDay).recordCount(1).payloadBytes(BatchLayout.HEADER_BYTES);
+      new BatchHeaderEncoder().wrap(entry, DecidedEntry.HEADER_BYTES).firstSequence(index);
+      BulkMessage entries = new BulkMessage();
+      entries.append(entry.byteArray());
+      appender.appendBlock(entries);
+    }
+  }
+}

@@ -1,28 +1,29 @@
 package dev.orderpipe.benchmarks.feed;
 
-import org.HdrHistogram.Histogram;
 import dev.orderpipe.client.ClusterAccess;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedSubscriber;
-import dev.orderpipe.client.GatewayClient;
-import dev.orderpipe.client.GatewaySettings;
-import java.util.HashMap;
 import java.io.IOException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import dev.orderpipe.protocol.Partitions;
 import java.nio.file.Path;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.client.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import dev.orderpipe.client.Result;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Histogram;
 
 /**
- * Measures the feed of a cluster that another process loads. First it follows live, and times how much later than a gateway it learns the decisions of its own probes. Then it reads the history.
+ * Measures the feed of a cluster that another process loads. First it follows live, and times how
+ * much later than a gateway it learns the decisions of its own probes. Then it reads the history.
  */
 public final class FeedBenchmark {
   /** It does not exist, so the probes change no state that the load checks. */
@@ -47,16 +48,22 @@ public final class FeedBenchmark {
   /** Takes the cluster directory, the seconds of warm-up and the measured seconds. */
   public static void main(String[] args) throws IOException {
     FeedBenchmark benchmark = new FeedBenchmark(Path.of(args[0]));
-    long lastSequence = benchmark.followLive(Duration.ofSeconds(Long.parseLong(args[1])), Duration.ofSeconds(Long.parseLong(args[2])));
+    long lastSequence =
+        benchmark.followLive(
+            Duration.ofSeconds(Long.parseLong(args[1])),
+            Duration.ofSeconds(Long.parseLong(args[2])));
     benchmark.printLag();
     benchmark.readHistory(lastSequence);
   }
 
   private long followLive(Duration warmUp, Duration duration) throws IOException {
     try (FeedSubscriber feed = FeedSubscriber.openAtOldest(access, partition);
-        GatewayClient client = GatewayClient.connect(ClusterAccess.readOperator(directory), GatewaySettings.DEFAULT)) {
+        GatewayClient client =
+            GatewayClient.connect(ClusterAccess.readOperator(directory), GatewaySettings.DEFAULT)) {
       long startNs = System.nanoTime() + warmUp.toNanos();
-      CompletableFuture<Long> lastProbe = CompletableFuture.supplyAsync(() -> sendProbes(client, startNs, startNs + duration.toNanos()));
+      CompletableFuture<Long> lastProbe =
+          CompletableFuture.supplyAsync(
+              () -> sendProbes(client, startNs, startNs + duration.toNanos()));
       long eventCount = 0;
       while (feed.getPosition().sequence() < lastProbe.getNow(Long.MAX_VALUE)) {
         int count = feed.poll(this::recordEvent);
@@ -76,7 +83,11 @@ public final class FeedBenchmark {
       LockSupport.parkNanos(dueNs - System.nanoTime());
       last = client.submit(new Request().setDeposit(PROBE_ACCOUNT, "FEED-" + dueNs, 1));
       if (dueNs >= startNs) {
-        last = last.whenComplete((result, _) -> atGateway.put(result.getSequence(), new Arrival(result.getReason(), System.nanoTime())));
+        last =
+            last.whenComplete(
+                (result, _) ->
+                    atGateway.put(
+                        result.getSequence(), new Arrival(result.getReason(), System.nanoTime())));
       }
     }
     return last.join().getSequence();
@@ -90,14 +101,22 @@ public final class FeedBenchmark {
 
   private void printLag() {
     Histogram lagsMicros = new Histogram(3);
-    atGateway.forEach((sequence, answer) -> {
-      Arrival event = atSubscriber.get(sequence);
-      if (event == null || event.reason() != answer.reason()) {
-        throw new IllegalStateException("at " + sequence + " the gateway got " + answer + ", and the feed " + event);
-      }
-      lagsMicros.recordValue(Math.max(0, event.timeNs() - answer.timeNs()) / 1000);
-    });
-    System.out.printf("feed_probes=%d lag_p50_us=%d lag_p99_us=%d lag_p999_us=%d lag_max_us=%d%n", lagsMicros.getTotalCount(), lagsMicros.getValueAtPercentile(50), lagsMicros.getValueAtPercentile(99), lagsMicros.getValueAtPercentile(99.9), lagsMicros.getMaxValue());
+    atGateway.forEach(
+        (sequence, answer) -> {
+          Arrival event = atSubscriber.get(sequence);
+          if (event == null || event.reason() != answer.reason()) {
+            throw new IllegalStateException(
+                "at " + sequence + " the gateway got " + answer + ", and the feed " + event);
+          }
+          lagsMicros.recordValue(Math.max(0, event.timeNs() - answer.timeNs()) / 1000);
+        });
+    System.out.printf(
+        "feed_probes=%d lag_p50_us=%d lag_p99_us=%d lag_p999_us=%d lag_max_us=%d%n",
+        lagsMicros.getTotalCount(),
+        lagsMicros.getValueAtPercentile(50),
+        lagsMicros.getValueAtPercentile(99),
+        lagsMicros.getValueAtPercentile(99.9),
+        lagsMicros.getMaxValue());
   }
 
   private void readHistory(long lastSequence) throws IOException {
@@ -107,7 +126,9 @@ public final class FeedBenchmark {
       while (feed.getPosition().sequence() < lastSequence) {
         eventCount += feed.poll(this::recordEvent);
       }
-      System.out.printf("feed_history_events=%d feed_history_rate=%.0f%n", eventCount, eventCount * 1e9 / (System.nanoTime() - startNs));
+      System.out.printf(
+          "feed_history_events=%d feed_history_rate=%.0f%n",
+          eventCount, eventCount * 1e9 / (System.nanoTime() - startNs));
     }
   }
 }

@@ -12,11 +12,11 @@ import java.time.temporal.ChronoUnit;
  */
 public final class FeedEvent {
   private final FeedPosition position;
+  private final EventType type;
   private final Reason reason;
   private final long originalSequence;
 
   // EventDecoder sets these before it returns the event.
-  EventType type = EventType.INVALID;
   long timestampMicros;
   int gatewayId;
   int tradingDay;
@@ -29,11 +29,13 @@ public final class FeedEvent {
   long price;
   long amount;
   String orderId = "";
+  int orderDay;
   String operator = "";
   String cause = "";
   String setting = "";
 
-  FeedEvent(FeedPosition position, Reason reason, long originalSequence) {
+  FeedEvent(FeedPosition position, EventType type, Reason reason, long originalSequence) {
+    this.type = type;
     this.position = position;
     this.reason = reason;
     this.originalSequence = originalSequence;
@@ -112,7 +114,7 @@ public final class FeedEvent {
     return symbol;
   }
 
-  /** Returns {@link Side#NULL_VAL} except for an order. */
+  /** Returns {@link Side#NULL_VAL} if the request names no side. */
   public Side getSide() {
     return side;
   }
@@ -132,6 +134,11 @@ public final class FeedEvent {
   /** Returns the ID of the order that a cancel or a fill names. */
   public String getOrderId() {
     return orderId;
+  }
+
+  /** Returns the trading day of the order that a fill names, or 0 for the day of the fill. */
+  public int getOrderDay() {
+    return orderDay;
   }
 
   public String getOperator() {

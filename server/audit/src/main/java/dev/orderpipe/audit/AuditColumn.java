@@ -31,7 +31,8 @@ enum AuditColumn {
   OPERATOR,
   CAUSE,
   SETTING,
-  CLIENT;
+  CLIENT,
+  ORDER_DAY;
 
   static final List<AuditColumn> ALL = List.of(values());
 
@@ -69,6 +70,7 @@ enum AuditColumn {
       case CAUSE -> omitEmpty(event.getCause());
       case SETTING -> omitEmpty(event.getSetting());
       case CLIENT -> omitEmpty(event.getClient());
+      case ORDER_DAY -> omitZero(event.getOrderDay());
     };
   }
 

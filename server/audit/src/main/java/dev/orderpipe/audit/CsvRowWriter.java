@@ -8,12 +8,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
 /** Writes a header, and one line for each event. */
 final class CsvRowWriter implements RowWriter {
-  static final CSVFormat FORMAT = CSVFormat.RFC4180.builder().setRecordSeparator('\n').get();
 
   /** Text that a spreadsheet may read as a formula, a number, a date or a truth value. */
   private static final Pattern CONVERTIBLE_TEXT =
@@ -24,7 +22,7 @@ final class CsvRowWriter implements RowWriter {
   private final CSVPrinter printer;
 
   CsvRowWriter(OutputStream output) throws IOException {
-    printer = FORMAT.print(new BufferedWriter(new OutputStreamWriter(output, UTF_8)));
+    printer = Exports.CSV_FORMAT.print(new BufferedWriter(new OutputStreamWriter(output, UTF_8)));
     printer.printRecord(AuditColumn.ALL);
   }
 

@@ -88,7 +88,7 @@ public final class OfflineStage implements Agent, AutoCloseable {
 
   /** Stores a snapshot of the current state. */
   public void writeCheckpoint() throws IOException {
-    StateMachine current = Objects.requireNonNull(machine);
+    StateMachine current = getMachine();
     AtomicReference<List<StoredFile>> files = new AtomicReference<>();
     current.writeSnapshot(
         files::set,
@@ -100,6 +100,10 @@ public final class OfflineStage implements Agent, AutoCloseable {
     }
     SnapshotCopies.writeManifest(
         snapshots, getApplier().getPosition(), current.getStateHash(), files.get());
+  }
+
+  public StateMachine getMachine() {
+    return Objects.requireNonNull(machine);
   }
 
   public BatchApplier getApplier() {

@@ -9,7 +9,6 @@ import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -33,12 +32,7 @@ public final class Backup {
       throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster);
     ConfigurationCopy.copyConfiguration(cluster.directory().path(), directory);
-    List<Long> requiredSequences = new ArrayList<>();
-    for (int partition = 0; partition < cluster.config().getPartitionCount(); partition++) {
-      try (LivePartition source = new LivePartition(cluster, partition)) {
-        requiredSequences.add(source.fetchPosition().lastChangeSequence());
-      }
-    }
+    List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       try (LivePartition source = new LivePartition(cluster, partition);
           PartitionBackup target = new PartitionBackup(directory, partition)) {

@@ -52,6 +52,19 @@ final class LivePartition implements AutoCloseable {
     feed = new FeedClient(environment, settings, keys.readFeedKey());
   }
 
+  /**
+   * Returns, by partition, the sequence number from which a checkpoint has every decision so far.
+   */
+  static List<Long> fetchRequiredSequences(Cluster cluster) throws IOException {
+    List<Long> sequences = new ArrayList<>();
+    for (int partition = 0; partition < cluster.config().getPartitionCount(); partition++) {
+      try (LivePartition source = new LivePartition(cluster, partition)) {
+        sequences.add(source.fetchPosition().lastChangeSequence());
+      }
+    }
+    return sequences;
+  }
+
   /** Returns the highest sequence number and the newest checkpoint that a majority reports. */
   RestorePointServer.Answer fetchPosition() throws IOException {
     List<RestorePointServer.Answer> answers = new ArrayList<>();

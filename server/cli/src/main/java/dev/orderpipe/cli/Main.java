@@ -13,6 +13,7 @@ import dev.orderpipe.cli.admin.UpCommand;
 import dev.orderpipe.cli.admin.WarmUpCommand;
 import dev.orderpipe.cli.audit.AuditCommand;
 import dev.orderpipe.cli.audit.FollowCommand;
+import dev.orderpipe.cli.backup.AccountsCommand;
 import dev.orderpipe.cli.backup.BackupCommand;
 import dev.orderpipe.cli.backup.RebuildCommand;
 import dev.orderpipe.cli.backup.RestoreCommand;
@@ -56,6 +57,7 @@ public final class Main {
           StatusCommand.class,
           SubmitCommand.class,
           AccountCommand.class,
+          AccountsCommand.class,
           ReplayCommand.class,
           GatewayCommand.class,
           AddClientCommand.class,

@@ -1,6 +1,5 @@
 package dev.orderpipe.systemtests;
 
-import org.junit.jupiter.api.Test;
 import static dev.orderpipe.systemtests.CsvRows.getValues;
 import static dev.orderpipe.systemtests.CsvRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,16 +70,22 @@ class UpgradeTest {
     assertThat(expectedAuditRows).as("decisions without an audit row").isEmpty();
   }
 
-/** After a failed copy and a restart, this release renamed the archive and began another. */
-@Test void auditsAnArchiveThatTheFirstReleaseRenamed() throws Exception {
-unpackRelease("4346c72");
-String expected = fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output();
-Path archive = Files.createDirectories(directory.resolve("cluster/archive/sequencer-1-until-1"));
-String segment = "log-000000000001.segment";
-Files.move(directory.resolve("cluster/data/sequencer-1").resolve(segment), archive.resolve(segment));
+  /** After a failed copy and a restart, this release renamed the archive and began another. */
+  @Test
+  void auditsAnArchiveThatTheFirstReleaseRenamed() throws Exception {
+    unpackRelease("4346c72");
+    String expected =
+        fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output();
+    Path archive =
+        Files.createDirectories(directory.resolve("cluster/archive/sequencer-1-until-1"));
+    String segment = "log-000000000001.segment";
+    Files.move(
+        directory.resolve("cluster/data/sequencer-1").resolve(segment), archive.resolve(segment));
 
-assertThat(fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output()).contains(",deposit,").isEqualTo(expected);
-}
+    assertThat(fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output())
+        .contains(",deposit,")
+        .isEqualTo(expected);
+  }
 
   private void unpackRelease(String release) throws Exception {
     Path archive = Path.of(getClass().getResource("/releases/" + release + ".tar.gz").toURI());

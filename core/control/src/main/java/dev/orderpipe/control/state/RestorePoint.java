@@ -1,5 +1,7 @@
 package dev.orderpipe.control.state;
 
+import java.util.Objects;
+
 /** A stable checkpoint as the start of a new log. Immutable. */
 public final class RestorePoint {
   private final byte[] encodedState;
@@ -29,6 +31,10 @@ public final class RestorePoint {
 
   public long getSequence() {
     return state.getLastSequence();
+  }
+
+  public long getAccountCount() {
+    return Objects.requireNonNull(state.getSettings()).accountCount();
   }
 
   public int getTradingDay() {

@@ -1,21 +1,22 @@
 package dev.orderpipe.recorder.store;
 
-import dev.orderpipe.protocol.record.BatchHeaderEncoder;
-import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
-import java.io.IOException;
-import dev.orderpipe.io.Metrics;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.orderpipe.feed.format.RecordBlocks;
-import dev.orderpipe.simulatedio.SimulatedDisk;
-import dev.orderpipe.simulatedio.Simulation;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.record.BatchHeaderEncoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordStoreTest {
   private static final long UNLIMITED = Long.MAX_VALUE / 2;
@@ -83,7 +84,9 @@ class RecordStoreTest {
     disk.setCapacityBytes(UNLIMITED);
     appendEntries(appender, 5, 9, 1);
 
-    assertThat(RecordStore.open(disk, UNLIMITED).listFiles()).extracting(RecordFile::lastSequence).containsExactly(4L, 9L);
+    assertThat(RecordStore.open(disk, UNLIMITED).listFiles())
+        .extracting(RecordFile::lastSequence)
+        .containsExactly(4L, 9L);
   }
 
   @Test
@@ -94,7 +97,9 @@ class RecordStoreTest {
     assertThat(metrics.getValues()).containsEntry("audit_first_sequence", 1L);
 
     applyRetention(store, new RecordLimits(0, UNLIMITED));
-    assertThat(metrics.getValues()).containsEntry("audit_first_sequence", 40L).containsEntry("audit_complete", 1L);
+    assertThat(metrics.getValues())
+        .containsEntry("audit_first_sequence", 40L)
+        .containsEntry("audit_complete", 1L);
   }
 
   @Test
@@ -105,7 +110,8 @@ class RecordStoreTest {
     RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, maxBytes));
 
     assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
-    assertThat(metrics.getValues().get("audit_required_bytes")).isBetween(maxBytes * 4 / 5, maxBytes);
+    assertThat(metrics.getValues().get("audit_required_bytes"))
+        .isBetween(maxBytes * 4 / 5, maxBytes);
     assertThat(retention.needsOlderEntries(4)).isFalse();
   }
 
@@ -119,7 +125,8 @@ class RecordStoreTest {
     return store;
   }
 
-  private RecordRetention applyRetention(RecordStore store, RecordLimits limits) throws IOException {
+  private RecordRetention applyRetention(RecordStore store, RecordLimits limits)
+      throws IOException {
     RecordRetention retention = new RecordRetention(store, limits, metrics);
     do {
       retention.publishCoverage(4);
@@ -128,10 +135,16 @@ class RecordStoreTest {
   }
 
   /** Appends one block per entry, whose index is also its only sequence number. */
-  private static void appendEntries(RecordAppender appender, long firstIndex, long lastIndex, int tradingDay) throws IOException {
+  private static void appendEntries(
+      RecordAppender appender, long firstIndex, long lastIndex, int tradingDay) throws IOException {
     for (long index = firstIndex; index <= lastIndex; index++) {
       Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + BatchLayout.HEADER_BYTES);
-      new DecidedEntryHeaderEncoder().wrap(entry, 0).index(index).tradingDay(tradingDay).recordCount(1).payloadBytes(BatchLayout.HEADER_BYTES);
+      new DecidedEntryHeaderEncoder()
+          .wrap(entry, 0)
+          .index(index)
+          .tradingDay(tradingDay)
+          .recordCount(1)
+          .payloadBytes(BatchLayout.HEADER_BYTES);
       new BatchHeaderEncoder().wrap(entry, DecidedEntry.HEADER_BYTES).firstSequence(index);
       BulkMessage entries = new BulkMessage();
       entries.append(entry.byteArray());

@@ -1,0 +1,73 @@
+package dev.orderpipe.examples.router;
+
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.subscriber.FeedEvent;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * An exchange in memory that prints what it does. It fills buy orders at once; sell orders rest.
+ */
+public final class DemoExchange implements Exchange {
+  private final List<FeedEvent> restingOrders = new ArrayList<>();
+  private final List<Execution> executions = new ArrayList<>();
+  private final PrintStream output;
+
+  public DemoExchange(PrintStream output) {
+    this.output = output;
+  }
+
+  @Override
+  public void sendOrder(FeedEvent order) {
+    if (order.getSide() == Side.BUY) {
+      executions.add(
+          new Execution(
+              "EXEC-" + order.getSequence(),
+              order.getTradingDay(),
+              order.getAccount(),
+              order.getId(),
+              order.getQuantity(),
+              order.getPrice()));
+      printAction("filled", order);
+    } else {
+      restingOrders.add(order);
+      printAction("resting", order);
+    }
+  }
+
+  @Override
+  public void cancelOrder(FeedEvent cancel) {
+    removeOrders(
+        "cancelled",
+        order ->
+            order.getAccount() == cancel.getAccount() && order.getId().equals(cancel.getOrderId()));
+  }
+
+  @Override
+  public void cancelAccountOrders(FeedEvent massCancel) {
+    removeOrders("cancelled", order -> order.getAccount() == massCancel.getAccount());
+  }
+
+  @Override
+  public void cancelAllOrders(FeedEvent endOfDay) {
+    removeOrders("expired", _ -> true);
+  }
+
+  @Override
+  public List<Execution> pollExecutions() {
+    List<Execution> polled = List.copyOf(executions);
+    executions.clear();
+    return polled;
+  }
+
+  private void removeOrders(String action, Predicate<FeedEvent> filter) {
+    restingOrders.stream().filter(filter).forEach(order -> printAction(action, order));
+    restingOrders.removeIf(filter);
+  }
+
+  private void printAction(String action, FeedEvent order) {
+    output.println(action + " account=" + order.getAccount() + " id=" + order.getId());
+  }
+}

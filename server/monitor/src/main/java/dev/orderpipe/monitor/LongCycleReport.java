@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /** The recent long cycles of a cluster's nodes, by second. */
@@ -26,10 +27,9 @@ public final class LongCycleReport {
   private static final int MAX_ENTRIES_PER_SECOND = 5;
 
   private record Entry(String node, LongCycle cycle) {
-    Instant getSecond() {
-      return Instant.EPOCH
-          .plus(cycle.endMicros(), ChronoUnit.MICROS)
-          .truncatedTo(ChronoUnit.SECONDS);
+    long getSecondsSince(Instant start) {
+      return Duration.between(start, Instant.EPOCH.plus(cycle.endMicros(), ChronoUnit.MICROS))
+          .toSeconds();
     }
 
     String formatText() {
@@ -65,7 +65,24 @@ public final class LongCycleReport {
     return new LongCycleReport(cluster.queryStatus(cluster.config().getNodes(), content));
   }
 
+  /** Labels each second with its time of day. */
   public void printText(PrintWriter output) {
+    printSeconds(
+        Instant.EPOCH, entries, second -> Instant.ofEpochSecond(second).toString(), output);
+  }
+
+  /**
+   * Labels the seconds like the progress lines of a run that was measured from {@code start} on.
+   */
+  public void printRun(Instant start, int secondCount, PrintWriter output) {
+    List<Entry> duringRun =
+        entries.stream().filter(entry -> entry.getSecondsSince(start) < secondCount).toList();
+    printSeconds(
+        start, duringRun, second -> String.format(Locale.ROOT, "%5d s", second + 1), output);
+  }
+
+  private void printSeconds(
+      Instant start, List<Entry> entries, LongFunction<String> formatSecond, PrintWriter output) {
     if (!silentNodes.isEmpty()) {
       output.println("No answer from " + String.join(", ", silentNodes) + ".");
     }
@@ -75,8 +92,11 @@ public final class LongCycleReport {
     }
     output.println("The longest delays of each second: node, cause, maximum in ms, count");
     entries.stream()
-        .collect(groupingBy(Entry::getSecond, TreeMap::new, Collectors.toList()))
-        .forEach((second, longest) -> output.println(second + "  " + formatEntries(longest)));
+        .collect(
+            groupingBy(entry -> entry.getSecondsSince(start), TreeMap::new, Collectors.toList()))
+        .forEach(
+            (second, longest) ->
+                output.println(formatSecond.apply(second) + "  " + formatEntries(longest)));
     Map<LongCycle.Cause, Integer> counts = new TreeMap<>();
     entries.forEach(
         entry -> counts.merge(entry.cycle().cause(), entry.cycle().count(), Integer::sum));

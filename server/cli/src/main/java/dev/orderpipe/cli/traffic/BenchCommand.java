@@ -2,7 +2,9 @@ package dev.orderpipe.cli.traffic;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
+import dev.orderpipe.monitor.LongCycleReport;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.generator.Range;
@@ -12,6 +14,8 @@ import dev.orderpipe.workload.load.LoadRun;
 import dev.orderpipe.workload.load.LoadScope;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,6 +59,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Sender threads. The default depends on rate and cores.")
   private @Nullable Integer threadCount;
 
+  @Option(
+      names = "--long-cycles",
+      description = "Also list the nodes' delays during the run, with their causes.")
+  private boolean printLongCycles;
+
   @ArgGroup(exclusive = false, heading = "From several machines, with the same other options:%n")
   private @Nullable ShareOptions shareOptions;
 
@@ -78,6 +87,12 @@ public final class BenchCommand implements Callable<Integer> {
           shareOptions == null
               ? run.execute()
               : shareOptions.executeRun(run, plan, config.clusterId());
+      if (printLongCycles) {
+        Instant start = progress.getMeasurementStart();
+        LongCycleReport.queryNodes(
+                Cluster.open(directory.getDirectory()), Duration.between(start, Instant.now()))
+            .printRun(start, result.latency().seconds().size(), output);
+      }
       output.println(result.formatText());
       output.println(settings + " " + progress.formatUsage() + " " + result.formatKeyValues());
       options.writeSeriesIfRequested(result.latency());

@@ -20,6 +20,7 @@ import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Arrays;
 import java.util.Objects;
@@ -227,6 +228,23 @@ public final class Request {
     command.account(account).maxQuantity(maxQuantity).maxValue(maxValue);
     command.operator(operator).cause(cause);
     return finishRecord(RecordType.ORDER_LIMIT, command.encodedLength(), account);
+  }
+
+  /**
+   * Makes this an operator command that adds accounts, or sets the ceiling of open orders, in one
+   * partition. A value of 0 changes nothing. {@code gatewayCount} is for the audit only: a gateway
+   * needs just its key.
+   */
+  public Request setResize(
+      long accountCount, int gatewayCount, long maxOpenOrders, String operator, String cause) {
+    checkAtLeast("accountCount", accountCount, 0);
+    checkAtLeast("gatewayCount", gatewayCount, 0);
+    checkAtLeast("maxOpenOrders", maxOpenOrders, 0);
+    Arguments.checkOperatorAndCause(operator, cause);
+    ResizeEncoder command = new ResizeEncoder().wrap(record, BODY_OFFSET);
+    command.accountCount(accountCount).gatewayCount(gatewayCount).maxOpenOrders(maxOpenOrders);
+    command.operator(operator).cause(cause);
+    return finishRecord(RecordType.RESIZE, command.encodedLength(), 0);
   }
 
   /**

@@ -18,8 +18,10 @@ import dev.orderpipe.cli.backup.BackupCommand;
 import dev.orderpipe.cli.backup.RebuildCommand;
 import dev.orderpipe.cli.backup.RestoreCommand;
 import dev.orderpipe.cli.chaos.ChaosCommand;
+import dev.orderpipe.cli.control.ControlsCommand;
 import dev.orderpipe.cli.control.KillSwitchCommand;
 import dev.orderpipe.cli.control.OrderLimitCommand;
+import dev.orderpipe.cli.control.ResizeCommand;
 import dev.orderpipe.cli.gateway.AddClientCommand;
 import dev.orderpipe.cli.gateway.GatewayCommand;
 import dev.orderpipe.cli.monitor.LongCyclesCommand;
@@ -66,6 +68,8 @@ public final class Main {
           EndOfDayCommand.class,
           KillSwitchCommand.class,
           OrderLimitCommand.class,
+          ControlsCommand.class,
+          ResizeCommand.class,
           AuditCommand.class,
           FollowCommand.class,
           BackupCommand.class,

@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Records which node uses a data directory, and the settings that its data depends on. It guards
@@ -18,6 +19,9 @@ import java.util.List;
 final class OwnerFile {
   static final String NAME = "owner-info";
   private static final int MAX_LENGTH = 4096;
+
+  /** The log holds these settings, and {@code resize} changes them. */
+  private static final Pattern INITIAL_SETTING = Pattern.compile("(accounts|max_open_orders) = .*");
 
   private final Disk disk;
   private final NodeConfig node;
@@ -39,7 +43,8 @@ final class OwnerFile {
   void checkOwner() throws IOException {
     List<String> lines = readLines();
     for (int i = 0; i < lines.size(); i++) {
-      if (!lines.get(i).equals(expectedLines.get(i))) {
+      if (!lines.get(i).equals(expectedLines.get(i))
+          && !INITIAL_SETTING.matcher(lines.get(i)).matches()) {
         throw new IOException(
             "the data directory of %s was written with %s, and cannot be used with %s"
                 .formatted(node.name(), lines.get(i), expectedLines.get(i)));

@@ -3,7 +3,12 @@ package dev.orderpipe.systemtests;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
 import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
@@ -38,6 +43,27 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void addsAccountsAndGatewaysWhileRunning() throws Exception {
+    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("resize --accounts 99 --cause typo", 2);
+    runCommand("resize --accounts 500000 --gateways 70000 --cause typo", 2);
+    assertThat(runCommand("submit deposit --account 500000 --amount 1", 0).output())
+        .contains("unknown_account");
+
+    runCommand("resize --accounts 500000 --gateways 25 --max-open-orders 5000 --cause growth", 0);
+    try (GatewayClient client =
+        GatewayClient.connect(
+            ClusterAccess.readGateway(clusterPath, 25), GatewaySettings.DEFAULT)) {
+      Request deposit = new Request().setDeposit(500_000, "D-1", 70_000);
+      assertThat(client.submit(deposit).join().getReason()).isEqualTo(Reason.OK);
+    }
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+    runCommand("up --no-restart --warm-up 0", 0);
+
+    assertThat(runCommand("account 500000", 0).output()).contains("7.0000");
+  }
+
+  @Test
   void controlsSurviveARestartAndAppearInTheAudit() throws Exception {
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 5 --amount 1000", 0);
@@ -48,6 +74,7 @@ class OperatorCommandsTest {
     assertThat(submitOrder("=A3", 11)).contains("accepted");
     runCommand("kill-switch engage --account 101 --cause typo", 2);
     runCommand("kill-switch engage --firm --cause runaway --operator alice", 0);
+    runCommand("kill-switch engage --client desk-a --cause runaway", 0);
 
     fixture.killNodes(fixture.openCluster().config().getNodes());
     runCommand("up --no-restart --warm-up 0", 0);
@@ -56,6 +83,11 @@ class OperatorCommandsTest {
         .contains("accepted");
     runCommand("kill-switch release --firm --cause resolved", 0);
     assertThat(submitOrder("A-6", 1)).contains("accepted");
+    assertThat(runCommand("controls", 0).output().replaceAll(" +", " "))
+        .contains("firm - 10 - all", "account 5 - 50 20.0000 all", "client desk-a engaged - - all");
+    runCommand("kill-switch release --client desk-a --cause resolved", 0);
+    assertThat(fixture.readJson("controls", "--json").findValuesAsText("scope"))
+        .containsExactly("firm", "account");
     runCommand("down", 0);
 
     assertThat(runCommand("audit", 0).output())

@@ -29,8 +29,8 @@ final class ConfigFormatter {
   private static String formatRoot(ClusterConfig config) {
     return """
     # Every node and gateway needs the same copy of this file. Nodes read it when they start.
-    # cluster_id, accounts, datagram_bytes, max_open_orders and the number of partitions are
-    # fixed once the cluster has started.
+    # cluster_id, datagram_bytes and the number of partitions are fixed once the cluster has
+    # started. Change accounts, gateways and max_open_orders with `orderpipe resize`.
     cluster_id = "%016x"
     accounts = %s
     gateways = %s

@@ -39,6 +39,20 @@ public final class KeyFiles {
     Directories.syncPath(clusterDirectory);
   }
 
+  /** Derives the missing keys of gateways 1 to {@code gatewayCount} from the node key. */
+  public void addGatewayKeys(int gatewayCount) throws IOException {
+    if (!Files.exists(getNodeKeyFile())) {
+      return; // A client's machine gets its key by copying.
+    }
+    Key nodeKey = readNodeKey();
+    for (int gatewayId = 1; gatewayId <= gatewayCount; gatewayId++) {
+      if (!Files.exists(getClientKeyFile(gatewayId))) {
+        writeKey(getClientKeyFile(gatewayId), nodeKey.deriveClientKey(gatewayId));
+      }
+    }
+    Directories.syncPath(directory);
+  }
+
   public Key readNodeKey() throws IOException {
     return readKey(getNodeKeyFile());
   }

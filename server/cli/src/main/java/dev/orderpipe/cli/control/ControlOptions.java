@@ -8,6 +8,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.List;
@@ -32,6 +33,10 @@ final class ControlOptions {
       defaultValue = "${sys:user.name}",
       description = "Who; recorded in the log. Default: ${DEFAULT-VALUE}.")
   private String operator;
+
+  ClusterDirectory getDirectory() {
+    return directory.getDirectory();
+  }
 
   ClusterConfig readConfig() throws IOException {
     return directory.getDirectory().readConfig();

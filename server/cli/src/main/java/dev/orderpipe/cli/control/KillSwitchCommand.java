@@ -18,7 +18,8 @@ import picocli.CommandLine.Spec;
 /** The {@code kill-switch} command. */
 @Command(
     name = "kill-switch",
-    description = "Reject, or allow again, the new orders of an account, a gateway or the firm.")
+    description =
+        "Reject, or allow again, the new orders of an account, client, gateway or the firm.")
 public final class KillSwitchCommand implements Callable<Integer> {
   private enum Action {
     ENGAGE,
@@ -31,6 +32,13 @@ public final class KillSwitchCommand implements Callable<Integer> {
 
     @Option(names = "--gateway", paramLabel = "ID", description = "One gateway's orders.")
     @Nullable Long gateway;
+
+    @Option(
+        names = "--client",
+        paramLabel = "NAME",
+        description =
+            "One FIX or HTTP client's orders, on every gateway. The name is case-sensitive.")
+    @Nullable String client;
 
     @Option(names = "--firm", description = "All orders.")
     boolean firm;
@@ -54,6 +62,8 @@ public final class KillSwitchCommand implements Callable<Integer> {
     } else if (scope.gateway != null) {
       OptionRanges.checkRange("--gateway", scope.gateway, 1, config.gatewayCount());
       setSwitch(KillScope.GATEWAY, scope.gateway, "gateway " + scope.gateway);
+    } else if (scope.client != null) {
+      setClientSwitch(scope.client);
     } else {
       setSwitch(KillScope.FIRM, 0, "the firm");
     }
@@ -66,8 +76,22 @@ public final class KillSwitchCommand implements Callable<Integer> {
         (operator, cause) ->
             new Request().setKillSwitch(killScope, target, engaged, operator, cause),
         killScope == KillScope.ACCOUNT);
+    printResult(description);
+  }
+
+  private void setClientSwitch(String client) throws IOException {
+    options.sendCommand(
+        (operator, cause) ->
+            new Request().setClientKillSwitch(client, action == Action.ENGAGE, operator, cause),
+        /* namesAccount= */ false);
+    printResult("client " + client);
+  }
+
+  private void printResult(String description) {
     spec.commandLine()
         .getOut()
-        .printf("The kill switch of %s is %s.%n", description, engaged ? "engaged" : "released");
+        .printf(
+            "The kill switch of %s is %s.%n",
+            description, action == Action.ENGAGE ? "engaged" : "released");
   }
 }

@@ -1,0 +1,78 @@
+package dev.orderpipe.protocol.config;
+
+import dev.orderpipe.io.system.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A change of sizes in a cluster directory. It keeps the other lines of {@code cluster.toml}. */
+public final class ClusterResize {
+  private final ClusterDirectory directory;
+  private final String text;
+  private final ClusterConfig config;
+
+  /**
+   * Validates the change, and writes nothing. A null value stays as it is.
+   *
+   * @throws IllegalArgumentException if a value is out of range, or a count would fall
+   */
+  public ClusterResize(
+      ClusterDirectory directory,
+      @Nullable Long accountCount,
+      @Nullable Integer gatewayCount,
+      @Nullable Long maxOpenOrders)
+      throws IOException {
+    if (accountCount == null && gatewayCount == null && maxOpenOrders == null) {
+      throw new IllegalArgumentException("pass --accounts, --gateways or --max-open-orders");
+    }
+    this.directory = directory;
+    ClusterConfig current = directory.readConfig();
+    String edited = Files.readString(directory.getConfigFile());
+    edited = replaceValue(edited, "accounts", accountCount, current.accountCount());
+    edited = replaceValue(edited, "gateways", gatewayCount, current.gatewayCount());
+    text = replaceValue(edited, "max_open_orders", maxOpenOrders, 1);
+    try {
+      config = ConfigParser.parseConfig("the new cluster.toml", text);
+    } catch (ConfigException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  /** Writes the keys of the new gateways, then replaces {@code cluster.toml} atomically. */
+  public ClusterConfig writeFiles() throws IOException {
+    directory.getKeyFiles().addGatewayKeys(config.gatewayCount());
+    Path temporary = directory.path().resolve("cluster.toml.tmp");
+    Files.copy(
+        directory.getConfigFile(),
+        temporary,
+        StandardCopyOption.COPY_ATTRIBUTES,
+        StandardCopyOption.REPLACE_EXISTING);
+    Files.writeString(temporary, text);
+    Directories.syncPath(temporary);
+    Files.move(temporary, directory.getConfigFile(), StandardCopyOption.ATOMIC_MOVE);
+    Directories.syncPath(directory.path());
+    return config;
+  }
+
+  private static String replaceValue(
+      String text, String key, @Nullable Number value, long minimum) {
+    if (value == null) {
+      return text;
+    }
+    if (value.longValue() < minimum) {
+      throw new IllegalArgumentException(
+          "%s must be at least %d, but is %s".formatted(key, minimum, value));
+    }
+    Matcher line =
+        Pattern.compile("(?m)^([ \\t]*" + key + "[ \\t]*=[ \\t]*)[^\\s#]+").matcher(text);
+    if (!line.find()) {
+      throw new IllegalArgumentException(
+          "cluster.toml has no line \"%s = N\"; add it with the current value".formatted(key));
+    }
+    return line.replaceFirst(Matcher.quoteReplacement(line.group(1) + value));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.orderpipe.cli.control;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.Control;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.operator.ControlListing;
+import dev.orderpipe.client.operator.OperatorException;
+import dev.orderpipe.protocol.Money;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code controls} command. */
+@Command(name = "controls", description = "List the engaged kill switches and the order limits.")
+public final class ControlsCommand implements Callable<Integer> {
+  private static final String ROW_FORMAT = "%-8s %-20s %-11s %12s %20s  %s%n";
+
+  @Spec private CommandSpec spec;
+  @Mixin private DirectoryParameter directory;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
+    try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
+      List<ControlListing> listings = ControlListing.readControls(client);
+      if (json) {
+        printJson(listings);
+      } else {
+        printTable(listings, client.getPartitionCount());
+      }
+      return 0;
+    } catch (OperatorException e) {
+      throw CommandException.forFailure(requireNonNull(e.getMessage()));
+    }
+  }
+
+  private void printJson(List<ControlListing> listings) {
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    ArrayNode controls = root.putArray("controls");
+    for (ControlListing listing : listings) {
+      Control control = listing.control();
+      ObjectNode fields =
+          controls
+              .addObject()
+              .put("scope", formatScope(control))
+              .put("target", formatTarget(control))
+              .put("kill_switch", control.engaged())
+              .put(
+                  "max_quantity",
+                  control.maxQuantity() == 0 ? null : Long.valueOf(control.maxQuantity()))
+              .put("max_value", control.maxValue() == 0 ? null : Money.format(control.maxValue()));
+      listing.partitions().forEach(fields.putArray("partitions")::add);
+    }
+    spec.commandLine().getOut().println(root.toPrettyString());
+  }
+
+  private void printTable(List<ControlListing> listings, int partitionCount) {
+    PrintWriter output = spec.commandLine().getOut();
+    if (listings.isEmpty()) {
+      output.println("No kill switch is engaged, and no order limit is set.");
+      return;
+    }
+    output.printf(
+        ROW_FORMAT, "SCOPE", "TARGET", "KILL SWITCH", "MAX QUANTITY", "MAX VALUE", "PARTITIONS");
+    for (ControlListing listing : listings) {
+      Control control = listing.control();
+      output.printf(
+          ROW_FORMAT,
+          formatScope(control),
+          formatTarget(control),
+          control.engaged() ? "engaged" : "-",
+          control.maxQuantity() == 0 ? "-" : Long.toString(control.maxQuantity()),
+          control.maxValue() == 0 ? "-" : Money.format(control.maxValue()),
+          listing.partitions().size() == partitionCount ? "all" : "only " + listing.partitions());
+    }
+  }
+
+  private static String formatScope(Control control) {
+    return control.scope().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String formatTarget(Control control) {
+    return control.target() == 0 ? control.client() : Long.toString(control.target());
+  }
+}

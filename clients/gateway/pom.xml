@@ -20,16 +20,30 @@
       <artifactId>orderpipe-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.quickfixj</groupId>
-      <artifactId>quickfixj-core</artifactId>
+      <groupId>com.paritytrading.philadelphia</groupId>
+      <artifactId>philadelphia-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.quickfixj</groupId>
-      <artifactId>quickfixj-messages-fix44</artifactId>
+      <groupId>com.paritytrading.philadelphia</groupId>
+      <artifactId>philadelphia-fix44</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-core</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-messages-fix44</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

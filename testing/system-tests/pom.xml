@@ -19,6 +19,16 @@
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-core</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-messages-fix44</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

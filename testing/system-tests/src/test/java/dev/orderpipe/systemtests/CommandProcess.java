@@ -42,6 +42,10 @@ final class CommandProcess implements AutoCloseable {
     return new Result(process.exitValue(), output, errorOutput);
   }
 
+  String readErrorOutput() throws IOException {
+    return Files.readString(errorFile);
+  }
+
   ProcessHandle getHandle() {
     return process.toHandle();
   }

@@ -21,10 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.Message;
 import quickfix.field.Account;
-import quickfix.field.ClOrdID;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
-import quickfix.fix44.OrderStatusRequest;
 
 /** The messages, permissions and limits of both front ends. */
 abstract class GatewayApiCases extends GatewayCases {
@@ -56,6 +54,9 @@ abstract class GatewayApiCases extends GatewayCases {
     "38, 1.5, OrderQty(38) must be an integer",
     "44, 1.00001, more than 4 decimals",
     "55, lower, symbol must be",
+    "167, OPT, unsupported SecurityType(167) OPT",
+    "231, 100, unsupported ContractMultiplier(231) 100",
+    "15, JPY, unsupported Currency(15) JPY; supported: USD",
     "1, 51, may not use account 51"
   })
   void fixRejectsAnInvalidOrderWithoutSubmittingIt(int tag, String value, String expectedText)
@@ -70,8 +71,7 @@ abstract class GatewayApiCases extends GatewayCases {
 
   @Test
   void fixRejectsAnUnsupportedMessageType() throws Exception {
-    Message request = new OrderStatusRequest(new ClOrdID("A"), new quickfix.field.Side('1'));
-    request.setString(Symbol.FIELD, "X");
+    Message request = new quickfix.fix44.OrderCancelReplaceRequest();
     assertFields(trader.requestReport(request), "35=j", "380=3");
   }
 
@@ -92,6 +92,7 @@ abstract class GatewayApiCases extends GatewayCases {
         HttpTestClient http = new HttpTestClient(gateway, wrong)) {
       assertThat(fix.awaitLogoutText()).contains("wrong Password(554)");
       http.getJson("/v1/accounts/1", 401);
+      http.awaitStatus("/health", 200);
       assertThat(http.sendRequest(http.createRequest("/openapi.yaml"), 200)).contains("/v1/orders");
     }
   }
@@ -114,6 +115,12 @@ abstract class GatewayApiCases extends GatewayCases {
         HttpTestClient http = new HttpTestClient(secure, fixture.getTreasury())) {
       http.postDeposit(3, "D", 10);
       assertFields(fix.requestReport(createOrder(3, "A", 10)), "150=0");
+      for (int index = 0; index < 1000; index++) {
+        fix.sendRequest(createOrder(3, "T" + index, 1));
+      }
+      for (int index = 0; index < 1000; index++) {
+        assertFields(fix.awaitReport(), "11=T" + index, "58=insufficient_funds");
+      }
     }
   }
 
@@ -131,6 +138,51 @@ abstract class GatewayApiCases extends GatewayCases {
     assertThat(treasury.getAccountField(4, "exposure")).isEqualTo("25.5000");
     treasury.postJson("/v1/cancels", "{'account':4,'id':'C','order_id':'a/b +?'}", 200);
     assertThat(treasury.getAccountField(4, "open_orders")).isEqualTo("0");
+  }
+
+  @Test
+  void httpRejectsQueryParametersOfAPost() throws Exception {
+    treasury.postJson("/v1/deposits?trading_day=1", "{'account':7,'id':'D','amount':1}", 400);
+    treasury.getJson("/v1/accounts/7?trading_day=1", 400);
+    assertThat(treasury.getAccountField(7, "balance")).isEqualTo("0.0000");
+  }
+
+  @Test
+  void httpAcceptsExactNumbersWithAnExponent() throws Exception {
+    treasury.postJson("/v1/deposits", "{'account':8,'id':'D','amount':1.0E7}", 200);
+    treasury.postJson(
+        "/v1/orders",
+        "{'account':8,'id':'A','symbol':'X','side':'buy','quantity':1e2,'price':25E-4}",
+        200);
+    assertThat(treasury.getAccountField(8, "balance")).isEqualTo("10000000.0000");
+    assertThat(treasury.getAccountField(8, "exposure")).isEqualTo("0.2500");
+  }
+
+  @Test
+  void anotherClientsUseOfAnIdIsAConflict() throws Exception {
+    treasury.postDeposit(9, "D", 100);
+    assertFields(trader.requestReport(createOrder(9, "A", 1)), "150=0");
+    String body = "{'account':9,'id':'A','symbol':'BRK.B','side':'buy','quantity':1,'price':1}";
+    try (FixTestClient other = new FixTestClient(gateway, fixture.getTreasury());
+        HttpTestClient same = new HttpTestClient(gateway, fixture.getTrader())) {
+      assertFields(other.requestReport(createOrder(9, "A", 1)), "150=8", "58=id_conflict");
+      assertThat(treasury.postJson("/v1/orders", body, 200).get("reason").asText())
+          .isEqualTo("id_conflict");
+      assertThat(same.postJson("/v1/orders", body, 200).get("duplicate").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
+  void aCancelWithAnotherSymbolOrSideCancelsNothing() throws Exception {
+    treasury.postDeposit(10, "D", 100);
+    trader.requestReport(createOrder(10, "A", 1));
+    Message otherSymbol = createCancel(10, "C1", "A");
+    otherSymbol.setString(Symbol.FIELD, "MSFT");
+    assertFields(trader.requestReport(otherSymbol), "35=9", "39=0", "58=order_mismatch");
+    Message otherSide = createCancel(10, "C2", "A");
+    otherSide.setChar(quickfix.field.Side.FIELD, quickfix.field.Side.SELL);
+    assertFields(trader.requestReport(otherSide), "35=9", "39=0", "58=order_mismatch");
+    assertThat(treasury.getAccountField(10, "open_orders")).isEqualTo("1");
   }
 
   @Test

@@ -31,7 +31,14 @@ final class GatewayFixture {
     this.cluster = cluster;
     this.directory = directory;
     cluster.initializeCluster("--accounts=100");
-    treasury = addClient("treasury", "--accounts=1-200", "--allow-deposits");
+    treasury =
+        addClient(
+            "treasury",
+            "--accounts=1-200",
+            "--allow-deposits",
+            "--allow-withdrawals",
+            "--allow-fills",
+            "--allow-settlements");
     trader = addClient("trader", "--accounts=1-50");
     cluster.runCommand("up", "--no-restart").assertExitCode(0);
   }
@@ -40,7 +47,7 @@ final class GatewayFixture {
     return cluster;
   }
 
-  /** Returns the client that may trade and deposit on accounts 1 to 200, of which 100 exist. */
+  /** Returns the client that has every privilege on accounts 1 to 200, of which 100 exist. */
   Credentials getTreasury() {
     return treasury;
   }
@@ -48,6 +55,10 @@ final class GatewayFixture {
   /** Returns the client that may only trade, on accounts 1 to 50. */
   Credentials getTrader() {
     return trader;
+  }
+
+  Path getClientFile(Credentials client) throws IOException {
+    return cluster.openCluster().directory().path().resolve("clients", client.name() + ".json");
   }
 
   GatewayProcess startGateway(int gatewayId, String... options) throws IOException {
@@ -79,7 +90,7 @@ final class GatewayFixture {
     return new GatewayProcess(process, fixPort, httpPort, keyStore);
   }
 
-  private Credentials addClient(String... arguments) throws Exception {
+  Credentials addClient(String... arguments) throws Exception {
     String output = cluster.runCommand("add-client", arguments).assertExitCode(0).output();
     return new Credentials(arguments[0], output.strip());
   }

@@ -7,6 +7,7 @@ import static dev.orderpipe.systemtests.FixTestClient.createOrder;
 import static dev.orderpipe.systemtests.FixTestClient.markAsResend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
 import quickfix.field.ExecType;
 import quickfix.field.TransactTime;
@@ -50,14 +53,16 @@ abstract class GatewayResendCases extends GatewayCases {
     List<Message> originals = sendAndKillGateway(orders, 2 * fundedOrderCount);
     assertThat(originals.size()).isLessThan(orders.size());
 
-    for (Message order : orders) {
-      trader.sendRequest(markAsResend(order));
-    }
-    for (int index = 0; index < orders.size(); index++) {
-      Message report = trader.awaitReport();
-      assertFields(report, "11=A" + index, index < fundedOrderCount ? "150=0" : "150=8");
-      if (index < originals.size()) {
-        assertSameDecision(report, originals.get(index));
+    try (FixTestClient client = new FixTestClient(gateway, fixture.getTreasury())) {
+      for (Message order : orders) {
+        client.sendRequest(markAsResend(order));
+      }
+      for (int index = 0; index < orders.size(); index++) {
+        Message report = client.awaitReport();
+        assertFields(report, "11=A" + index, index < fundedOrderCount ? "150=0" : "150=8");
+        if (index < originals.size()) {
+          assertSameDecision(report, originals.get(index));
+        }
       }
     }
     assertThat(treasury.getAccountField(11, "open_orders")).isEqualTo("%d", fundedOrderCount);
@@ -76,8 +81,9 @@ abstract class GatewayResendCases extends GatewayCases {
     assertFields(trader.requestReport(markAsResend(lostOrder)), "150=8", "58=day_closed");
     Message withLaterTime = markAsResend(createOrder(12, "A", 1));
     assertSameDecision(trader.requestReport(withLaterTime), original);
-    withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusHours(1)));
-    assertFields(trader.requestReport(withLaterTime), "150=A", "58=unknown: ambiguous_day");
+    withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusMinutes(10)));
+    assertThat(trader.requestReport(withLaterTime).toString())
+        .contains("150=A", "58=unknown: ambiguous_day");
     assertThat(treasury.getAccountField(12, "open_orders")).isEqualTo("0");
 
     closeTradingDay();
@@ -103,10 +109,17 @@ abstract class GatewayResendCases extends GatewayCases {
   }
 
   @Test
-  void anUndatedHttpRetryFindsThePreviousDaysDecision() throws Exception {
+  void anUndatedHttpRetryOfThePreviousDayIsAmbiguous() throws Exception {
     ObjectNode expected = ((ObjectNode) treasury.postDeposit(14, "D", 100)).put("duplicate", true);
     closeTradingDay();
-    assertThat(treasury.postDeposit(14, "D", 100)).isEqualTo(expected);
+    String fields = "{'account':14,'id':'D','amount':100";
+    JsonNode error = treasury.postJson("/v1/deposits", fields + "}", 409);
+    assertThat(error.get("reason").asText()).isEqualTo("ambiguous_day");
+    assertThat(error.get("error").asText()).contains("Set trading_day to");
+    assertThat(
+            treasury.postJson(
+                "/v1/deposits", fields + ",'trading_day':" + error.get("trading_day") + "}", 200))
+        .isEqualTo(expected);
     assertThat(treasury.getJson("/v1/accounts/14/requests/D", 200)).isEqualTo(expected);
 
     closeTradingDay();
@@ -118,10 +131,36 @@ abstract class GatewayResendCases extends GatewayCases {
   }
 
   @Test
+  void anUndatedHttpRequestIsNeverAcceptedWithoutAnEffect() throws Exception {
+    treasury.postDeposit(16, "D", 100);
+    String order = "{'account':16,'id':'A','symbol':'X','side':'buy','quantity':1,'price':%d}";
+    String cancel = "{'account':16,'id':'C','order_id':'A'}";
+    treasury.postJson("/v1/orders", order.formatted(1), 200);
+    treasury.postJson("/v1/cancels", cancel, 200);
+    closeTradingDay();
+
+    treasury.postJson("/v1/orders", order.formatted(1), 409);
+    treasury.postJson("/v1/orders", order.formatted(2), 200);
+    treasury.postJson("/v1/cancels", cancel, 409);
+    assertThat(treasury.getAccountField(16, "exposure")).isEqualTo("2.0000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5, 9})
+  void aTransactTimeInLocalTimeGetsAnErrorThatNamesTheClock(int offsetHours) throws Exception {
+    treasury.postDeposit(17, "D" + offsetHours, 100);
+    Message order = createOrder(17, "A" + offsetHours, 1);
+    order.setField(new TransactTime(LocalDateTime.now(ZoneOffset.ofHours(offsetHours))));
+    assertThat(trader.requestReport(order).toString())
+        .contains("150=8", "TransactTime(60) is", "the cluster's clock");
+    assertThat(treasury.getAccountField(17, "open_orders")).isEqualTo("0");
+  }
+
+  @Test
   void aResendDuringAnOutageIsNotRejected() throws Exception {
     treasury.postDeposit(15, "D", 100);
     Message order = createOrder(15, "A", 1);
-    Message original = trader.requestReport(order);
+    Message original = resendUntilDecided(order);
     GatewayProcess shortTimeout = fixture.startGateway(3, "--timeout=0.2");
     try (FixTestClient fix = new FixTestClient(shortTimeout, fixture.getTreasury());
         HttpTestClient http = new HttpTestClient(shortTimeout, fixture.getTreasury())) {
@@ -132,6 +171,7 @@ abstract class GatewayResendCases extends GatewayCases {
         assertFields(fix.requestReport(order), "150=A");
         assertFields(fix.requestReport(markAsResend(order)), "150=A");
         http.postJson("/v1/deposits", "{'account':15,'id':'D','amount':100}", 503);
+        http.awaitStatus("/health", 503);
       } finally {
         Signals.sendSignal("CONT", nodePids);
       }
@@ -162,12 +202,14 @@ abstract class GatewayResendCases extends GatewayCases {
   }
 
   private Message resendUntilDecided(Message order) throws Exception {
-    while (true) {
-      Message report = trader.requestReport(markAsResend(order));
-      if (report.getChar(ExecType.FIELD) != ExecType.PENDING_NEW) {
-        return report;
+    try (FixTestClient client = new FixTestClient(gateway, fixture.getTreasury())) {
+      while (true) {
+        Message report = client.requestReport(markAsResend(order));
+        if (report.getChar(ExecType.FIELD) != ExecType.PENDING_NEW) {
+          return report;
+        }
+        Polling.sleep(POLL_INTERVAL);
       }
-      Polling.sleep(POLL_INTERVAL);
     }
   }
 

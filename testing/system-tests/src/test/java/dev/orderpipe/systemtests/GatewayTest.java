@@ -41,6 +41,20 @@ class GatewayTest {
   }
 
   @Nested
+  class Sessions extends GatewaySessionCases {
+    Sessions() {
+      super(sharedFixture, process, httpClient, fixClient);
+    }
+  }
+
+  @Nested
+  class BackOffice extends GatewayBackOfficeCases {
+    BackOffice() {
+      super(sharedFixture, process, httpClient, fixClient);
+    }
+  }
+
+  @Nested
   class Resends extends GatewayResendCases {
     Resends() {
       super(sharedFixture, process, httpClient, fixClient);

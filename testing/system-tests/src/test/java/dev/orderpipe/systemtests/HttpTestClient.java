@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.systemtests.GatewayFixture.Credentials;
 import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -54,6 +56,20 @@ final class HttpTestClient implements AutoCloseable {
 
   String getAccountField(int account, String field) throws Exception {
     return getJson("/v1/accounts/" + account, 200).get(field).asText();
+  }
+
+  void awaitStatus(String path, int expectedStatus) throws IOException {
+    HttpRequest request = createRequest(path).build();
+    assertThat(
+            Polling.waitUntil(
+                CommandProcess.TIMEOUT,
+                () ->
+                    client
+                            .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                            .join()
+                            .statusCode()
+                        == expectedStatus))
+        .isTrue();
   }
 
   HttpRequest.Builder createRequest(String path) {

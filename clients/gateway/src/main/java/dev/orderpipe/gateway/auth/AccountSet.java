@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.auth;
 
 import dev.orderpipe.gateway.input.FieldParser;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,7 +39,20 @@ public final class AccountSet {
   }
 
   public boolean contains(long account) {
-    return ranges.stream().anyMatch(range -> account >= range.first && account <= range.last);
+    for (int index = 0; index < ranges.size(); index++) {
+      if (account >= ranges.get(index).first && account <= ranges.get(index).last) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the account if the set has exactly one. */
+  public OptionalLong findOnlyAccount() {
+    Range range = ranges.getFirst();
+    return ranges.size() == 1 && range.first == range.last
+        ? OptionalLong.of(range.first)
+        : OptionalLong.empty();
   }
 
   @Override

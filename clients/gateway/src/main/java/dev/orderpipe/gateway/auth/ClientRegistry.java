@@ -1,80 +1,137 @@
 package dev.orderpipe.gateway.auth;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.orderpipe.io.system.Directories;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The clients of the gateways: one file {@code clients/NAME.json} each in a cluster directory. */
+/**
+ * The clients of the gateways: one file {@code clients/NAME.json} each in a cluster directory. A
+ * client whose file is missing or malformed has no access. Thread-safe.
+ */
 public final class ClientRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final String SUFFIX = ".json";
 
-  private final Map<String, ClientEntry> entriesByName;
+  /** A file as it was last read. {@code client} is null if it is malformed or unreadable. */
+  private record Version(@Nullable ByteBuffer content, @Nullable Client client) {}
 
-  private ClientRegistry(Map<String, ClientEntry> entriesByName) {
-    this.entriesByName = Map.copyOf(entriesByName);
+  /** At most one entry per file. */
+  private final Map<String, Version> versionsByName = new ConcurrentHashMap<>();
+
+  private final Path directory;
+
+  public ClientRegistry(Path clusterDirectory) {
+    directory = clusterDirectory.resolve("clients");
   }
 
-  public static ClientRegistry readClients(Path clusterDirectory) throws IOException {
-    Map<String, ClientEntry> entries = new HashMap<>();
-    Path directory = getDirectory(clusterDirectory);
-    if (Files.exists(directory)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[!.]*" + SUFFIX)) {
-        for (Path file : files) {
-          String fileName = file.getFileName().toString();
-          entries.put(fileName.substring(0, fileName.length() - SUFFIX.length()), readEntry(file));
-        }
+  /** Returns the number of clients. Fails, with the file's name, if a file is malformed. */
+  public int checkFiles() throws IOException {
+    if (!Files.exists(directory)) {
+      return 0;
+    }
+    int clientCount = 0;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[!.]*" + SUFFIX)) {
+      for (Path file : files) {
+        checkFile(file);
+        clientCount++;
       }
     }
-    return new ClientRegistry(entries);
+    return clientCount;
   }
 
   /** Creates a client's file, and returns its password. Fails if the client exists. */
-  public static String addClient(Path clusterDirectory, String name, Permissions permissions)
-      throws IOException {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException("name must match " + NAME + ", but is '" + name + "'");
-    }
+  public String addClient(String name, Permissions permissions) throws IOException {
+    checkName(name);
     String password = Passwords.generatePassword();
-    String json = new ClientEntry(Passwords.hashPassword(password), permissions).formatJson();
-    Path directory = getDirectory(clusterDirectory);
+    String json = new Client(name, Passwords.hashPassword(password), permissions).formatJson();
     Directories.createDurably(directory);
-    Path file = directory.resolve(name + SUFFIX);
-    Files.writeString(file, json + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    Files.writeString(
+        getFile(name), json + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
     Directories.syncPath(directory);
     return password;
   }
 
-  public Set<String> getNames() {
-    return entriesByName.keySet();
+  /** Reads the file of client {@code name}, and returns that client if it has {@code password}. */
+  public Optional<Client> authenticateClient(String name, String password) {
+    return Optional.ofNullable(NAME.matcher(name).matches() ? reloadClient(name) : null)
+        .filter(client -> Passwords.matchesHash(password, client.passwordHash()));
   }
 
-  /** Returns the permissions of client {@code name}, if it exists and has {@code password}. */
-  public Optional<Permissions> authenticateClient(String name, String password) {
-    return Optional.ofNullable(entriesByName.get(name))
-        .filter(entry -> Passwords.matchesHash(password, entry.passwordHash()))
-        .map(ClientEntry::permissions);
+  /** Reads the files of all clients that have connected, for {@link #findLatestVersion}. */
+  public void reloadClients() {
+    versionsByName.keySet().forEach(this::reloadClient);
   }
 
-  private static ClientEntry readEntry(Path file) throws IOException {
+  /** Returns {@code client} as last read, unless its password is no longer valid. Does no I/O. */
+  public Optional<Client> findLatestVersion(Client client) {
+    return Optional.ofNullable(versionsByName.get(client.name()))
+        .map(Version::client)
+        .filter(latest -> latest.passwordHash().equals(client.passwordHash()));
+  }
+
+  private @Nullable Client reloadClient(String name) {
+    Version previous = versionsByName.get(name);
+    ByteBuffer content = null;
     try {
-      return ClientEntry.parseJson(new String(Files.readAllBytes(file), UTF_8));
+      byte[] json = Files.readAllBytes(getFile(name));
+      content = ByteBuffer.wrap(json);
+      if (previous != null && content.equals(previous.content)) {
+        return previous.client;
+      }
+      Client client = Client.parseJson(name, json);
+      versionsByName.put(name, new Version(content, client));
+      return client;
+    } catch (NoSuchFileException _) {
+      versionsByName.remove(name);
+    } catch (IOException | IllegalArgumentException e) {
+      recordInvalidFile(name, new Version(content, null), e);
+    }
+    return null;
+  }
+
+  private void recordInvalidFile(String name, Version version, Exception cause) {
+    // If the directory is unreadable, any name fails, and must not grow the map.
+    boolean isKnown = versionsByName.containsKey(name) || Files.exists(getFile(name));
+    if (isKnown && !version.equals(versionsByName.put(name, version))) {
+      LOG.warn(
+          "client {} has no access until {} is repaired: {}",
+          name,
+          getFile(name),
+          cause.toString());
+    }
+  }
+
+  private Path getFile(String name) {
+    return directory.resolve(name + SUFFIX);
+  }
+
+  private static void checkFile(Path file) throws IOException {
+    String fileName = file.getFileName().toString();
+    String name = fileName.substring(0, fileName.length() - SUFFIX.length());
+    try {
+      checkName(name);
+      Client.parseJson(name, Files.readAllBytes(file));
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
   }
 
-  private static Path getDirectory(Path clusterDirectory) {
-    return clusterDirectory.resolve("clients");
+  private static void checkName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException("name must match " + NAME + ", but is '" + name + "'");
+    }
   }
 }

@@ -1,7 +1,13 @@
 package dev.orderpipe.gateway.auth;
 
+import java.util.Set;
+
 /** What an authenticated client may do. */
-public record Permissions(AccountSet accounts, boolean allowDeposits) {
+public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
+  public Permissions {
+    privileges = Set.copyOf(privileges);
+  }
+
   /** Returns {@code account} if the client may use it. */
   public long checkAccount(long account) {
     if (!accounts.contains(account)) {
@@ -10,9 +16,9 @@ public record Permissions(AccountSet accounts, boolean allowDeposits) {
     return account;
   }
 
-  public void checkDeposits() {
-    if (!allowDeposits) {
-      throw new PermissionException("this client may not make deposits");
+  public void checkPrivilege(Privilege privilege) {
+    if (!privileges.contains(privilege)) {
+      throw new PermissionException("this client may not submit " + privilege);
     }
   }
 }

@@ -1,184 +1,144 @@
 package dev.orderpipe.gateway.dispatch;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.Gateway;
+import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
-import dev.orderpipe.gateway.dispatch.Answer.Decided;
-import dev.orderpipe.gateway.dispatch.Answer.Undecided;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Optional;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Chooses the trading day of requests, and submits them. A resend must get the day of its first
- * attempt, or it would be a new request. Gateways share no state, so the day follows only from the
- * request and from what the cluster has recorded. Thread-safe.
- */
-public final class Dispatcher {
-  /** The last step of a request. Only this step can execute it, so callers order these steps. */
-  public interface Submission {
-    CompletableFuture<Answer> submit();
+/** Shares one cluster session between the front ends, and routes each result to its listener. */
+public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, AutoCloseable {
+  private record Call(Request request, CompletableFuture<Answer> answer) {}
+
+  /** One entry per request that the library holds, which its queue capacity bounds. */
+  private final Long2ObjectHashMap<Listener> listenersByTag = new Long2ObjectHashMap<>();
+
+  /** One entry per blocked thread, so at most one per connection. */
+  private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+
+  private final Environment environment;
+  private final Gateway gateway;
+  private long nextTag;
+  private volatile boolean isAvailable;
+  private volatile boolean isClosed;
+
+  public Dispatcher(Environment environment, ClusterAccess access, GatewaySettings settings)
+      throws IOException {
+    this.environment = environment;
+    gateway =
+        new Gateway(
+            environment,
+            access,
+            settings,
+            (tag, result) -> listenersByTag.remove(tag).onResult(result));
   }
 
-  private final CompletableFuture<Void> fenced = new CompletableFuture<>();
-  private final GatewayClient client;
-
-  public Dispatcher(GatewayClient client) {
-    this.client = client;
+  /** See {@link Gateway#finishConnect}. */
+  public boolean finishConnect() throws ConnectException {
+    return gateway.finishConnect();
   }
 
-  /** Blocks until a request is refused because another process has taken the gateway ID. */
-  public void awaitFencing() {
-    fenced.join();
+  /** Returns why the session has ended for good, or null while it lasts. */
+  public @Nullable String findStopCause() {
+    if (gateway.hasLostDecisions()) {
+      return "the cluster lacks decisions that this gateway has received: its data was reverted or"
+          + " restored. Reconcile before starting the gateway again";
+    }
+    return gateway.isFenced() ? "another process has connected with this gateway ID" : null;
   }
 
+  @Override
+  public @Nullable Reason submitRequest(Request request, Listener listener) {
+    Reason refusal = gateway.submit(request, nextTag);
+    if (refusal == null) {
+      listenersByTag.put(nextTag++, listener);
+    }
+    return refusal;
+  }
+
+  @Override
+  public Answer awaitAnswer(Request request) {
+    Call call = new Call(request, new CompletableFuture<>());
+    calls.add(call);
+    environment.wakeUp();
+    // Read after the insertion, so that either this thread or close() finds the call.
+    if (isClosed) {
+      refuseCalls();
+    }
+    return call.answer.join();
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return isAvailable;
+  }
+
+  @Override
   public int getPartitionCount() {
-    return client.getPartitionCount();
+    return gateway.getPartitionCount();
   }
 
+  @Override
   public int getPartition(long account) {
-    return client.getPartition(account);
+    return gateway.getPartition(account);
   }
 
-  public CompletableFuture<Answer> submitDated(ClientRequest request, int tradingDay) {
-    return sendRequest(request.content().setTradingDay(tradingDay));
+  @Override
+  public @Nullable TradingCalendar getCalendar(int partition) {
+    return gateway.getCalendar(partition);
   }
 
-  /** Returns the decision of an equal request of the previous day, or else submits it for today. */
-  public CompletableFuture<Answer> submitUndated(ClientRequest request) {
-    TradingCalendar calendar = getCalendar(request.account());
-    if (calendar == null) {
-      return completedFuture(new Undecided(Reason.UNAVAILABLE));
+  @Override
+  public int doWork(long nowNs) {
+    for (Call call = calls.poll(); call != null; call = calls.poll()) {
+      submitCall(call);
     }
-    int today = calendar.currentDay();
-    return findPreviousDayAnswer(request, today)
-        .thenCompose(
-            answer ->
-                answer
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> submitOnOpenDay(request, today)));
+    int workCount = gateway.doWork(nowNs);
+    isAvailable = gateway.isAvailable();
+    return workCount;
   }
 
-  /** Dates a request on the day that was open at {@code creationTime}. */
-  public Submission prepareRequest(ClientRequest request, Instant creationTime) {
-    TradingCalendar calendar = getCalendar(request.account());
-    if (calendar == null) {
-      return () -> completedFuture(new Undecided(Reason.UNAVAILABLE));
+  @Override
+  public long getNextDeadlineNs() {
+    return gateway.getNextDeadlineNs();
+  }
+
+  /** Reports every pending request as unknown or refused. */
+  @Override
+  public void close() {
+    stopAcceptingCalls();
+    gateway.close();
+  }
+
+  /** Refuses the queued and all later calls of {@link #awaitAnswer}. */
+  public void stopAcceptingCalls() {
+    isClosed = true;
+    isAvailable = false;
+    refuseCalls();
+  }
+
+  private void submitCall(Call call) {
+    Reason refusal =
+        submitRequest(
+            call.request, result -> call.answer.complete(Answer.fromResult(result.copy())));
+    if (refusal != null) {
+      call.answer.complete(new Answer.Undecided(refusal));
     }
-    int day = calendar.findDay(creationTime);
-    return () ->
-        day == calendar.currentDay() ? submitOnOpenDay(request, day) : submitDated(request, day);
   }
 
-  /**
-   * Like {@link #prepareRequest}, but also searches the previous day if {@code creationTime} is in
-   * the current one, because the client's clock may be ahead by {@code maxClockSkew}.
-   */
-  public CompletableFuture<Submission> prepareResend(
-      ClientRequest request, Instant creationTime, Duration maxClockSkew) {
-    // Prepared before the calendar is read, so that its day is never later than the searched one.
-    Submission submission = prepareRequest(request, creationTime);
-    TradingCalendar calendar = getCalendar(request.account());
-    if (calendar == null || calendar.findDay(creationTime) < calendar.currentDay()) {
-      return completedFuture(submission);
+  private void refuseCalls() {
+    for (Call call = calls.poll(); call != null; call = calls.poll()) {
+      call.answer.complete(new Answer.Undecided(Reason.CLOSED));
     }
-    boolean exceedsSkew =
-        calendar.findDay(creationTime.minus(maxClockSkew)) == calendar.currentDay();
-    return findPreviousDayAnswer(request, calendar.currentDay())
-        .thenApply(
-            answer -> {
-              if (answer.isEmpty()) {
-                return submission;
-              }
-              boolean isAmbiguous = exceedsSkew && answer.get() instanceof Decided;
-              return () -> completedFuture(isAmbiguous ? Undecided.AMBIGUOUS_DAY : answer.get());
-            });
-  }
-
-  public CompletableFuture<Answer> queryAccount(long account) {
-    return sendRequest(new Request().setAccountQuery(account));
-  }
-
-  public CompletableFuture<Answer> queryDecision(long account, String id, int tradingDay) {
-    return sendRequest(new Request().setDecisionQuery(account, id).setTradingDay(tradingDay));
-  }
-
-  /** Searches the current day, and then the previous one. */
-  public CompletableFuture<Answer> queryLatestDecision(long account, String id) {
-    return queryDecision(account, id, Request.CURRENT_TRADING_DAY)
-        .thenCompose(
-            answer ->
-                answer instanceof Decided(Result result)
-                        && answer.hasReason(Reason.NOT_FOUND)
-                        && result.getTradingDay() > 1
-                    ? queryDecision(account, id, result.getTradingDay() - 1)
-                    : completedFuture(answer));
-  }
-
-  /**
-   * Returns the previous day's decision of {@code request}, or the failure of the search. The
-   * result is empty if the request belongs to {@code today}. Executes nothing.
-   */
-  private CompletableFuture<Optional<Answer>> findPreviousDayAnswer(
-      ClientRequest request, int today) {
-    if (today == 1) {
-      return completedFuture(Optional.empty());
-    }
-    return queryDecision(request.account(), request.id(), today - 1)
-        .thenCompose(
-            answer -> {
-              if (answer instanceof Undecided) {
-                return completedFuture(Optional.of(answer));
-              }
-              return answer.hasReason(Reason.NOT_FOUND)
-                  ? completedFuture(Optional.empty())
-                  : compareWithPreviousDay(request, today);
-            });
-  }
-
-  /** The previous day has the request's ID, but a client may use an ID again on every day. */
-  private CompletableFuture<Optional<Answer>> compareWithPreviousDay(
-      ClientRequest request, int today) {
-    return queryDecision(request.account(), request.id(), today)
-        .thenCompose(
-            answer -> {
-              if (answer.hasReason(Reason.NOT_FOUND)) {
-                return submitDated(request, today - 1)
-                    .thenApply(
-                        retry ->
-                            retry.hasReason(Reason.ID_CONFLICT)
-                                ? Optional.empty()
-                                : Optional.of(retry));
-              }
-              return completedFuture(
-                  answer instanceof Undecided ? Optional.of(answer) : Optional.empty());
-            });
-  }
-
-  private CompletableFuture<Answer> submitOnOpenDay(ClientRequest request, int today) {
-    return submitDated(request, today)
-        .thenApply(answer -> answer.hasReason(Reason.DAY_CLOSED) ? Undecided.DAY_CHANGED : answer);
-  }
-
-  private CompletableFuture<Answer> sendRequest(Request request) {
-    return client
-        .submit(request)
-        .thenApply(
-            result -> {
-              if (result.getReason() == Reason.FENCED) {
-                fenced.complete(null);
-              }
-              return Answer.fromResult(result);
-            });
-  }
-
-  private @Nullable TradingCalendar getCalendar(long account) {
-    return client.getCalendar(client.getPartition(account));
   }
 }

@@ -12,10 +12,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.PermissionException;
-import dev.orderpipe.gateway.auth.Permissions;
-import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.dispatch.BlockingPipeline;
+import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.net.Endpoint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,17 +34,19 @@ import org.slf4j.LoggerFactory;
 final class ApiHandler implements HttpHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
   private static final String DESCRIPTION_PATH = "/openapi.yaml";
+  private static final String HEALTH_PATH = "/health";
+  private static final String DAY_PARAMETER = Submission.TRADING_DAY + "=";
   private static final String BASIC_SCHEME = "Basic ";
   private static final Pattern QUERY_PATH =
-      Pattern.compile("/v1/accounts/([^/]+)(?:/requests/(.+))?");
+      Pattern.compile("/v1/accounts/([^/]+)(?:/(requests|orders)/(.+))?");
 
   private final ClientRegistry clients;
-  private final Dispatcher dispatcher;
+  private final BlockingPipeline pipeline;
   private final Response description;
 
-  ApiHandler(ClientRegistry clients, Dispatcher dispatcher) throws IOException {
+  ApiHandler(ClientRegistry clients, BlockingPipeline pipeline) throws IOException {
     this.clients = clients;
-    this.dispatcher = dispatcher;
+    this.pipeline = pipeline;
     try (InputStream input = ApiHandler.class.getResourceAsStream("openapi.yaml")) {
       String text = new String(Objects.requireNonNull(input).readAllBytes(), UTF_8);
       description = new Response(HTTP_OK, "application/yaml", text);
@@ -77,13 +81,18 @@ final class ApiHandler implements HttpHandler {
       checkMethod(exchange, "GET");
       return description;
     }
-    Operations operations = new Operations(dispatcher, authenticateClient(exchange));
-    return switch (path) {
-      case "/v1/orders" -> operations.submitOrder(readJsonBody(exchange));
-      case "/v1/cancels" -> operations.submitCancel(readJsonBody(exchange));
-      case "/v1/deposits" -> operations.submitDeposit(readJsonBody(exchange));
-      default -> routeQuery(exchange, operations);
-    };
+    if (path.equals(HEALTH_PATH)) {
+      checkMethod(exchange, "GET");
+      return Response.fromAvailability(pipeline.isAvailable());
+    }
+    Operations operations = new Operations(pipeline, authenticateClient(exchange));
+    Optional<Submission> submission = Submission.findByPath(path);
+    if (submission.isEmpty()) {
+      return routeQuery(exchange, operations);
+    }
+    byte[] body = readJsonBody(exchange);
+    checkNoParameters(exchange.getRequestURI(), "; put every field into the body");
+    return operations.submitRequest(submission.get(), body);
   }
 
   private static Response routeQuery(HttpExchange exchange, Operations operations) {
@@ -94,22 +103,50 @@ final class ApiHandler implements HttpHandler {
           HTTP_NOT_FOUND, "unknown path " + uri.getPath() + "; see " + DESCRIPTION_PATH);
     }
     checkMethod(exchange, "GET");
-    return path.group(2) == null
-        ? operations.getAccount(path.group(1))
-        : operations.getDecision(path.group(1), path.group(2), uri.getQuery());
+    if (path.group(2) == null) {
+      checkNoParameters(uri, "; an account has only its current state");
+      return operations.getAccount(path.group(1));
+    }
+    return path.group(2).equals("orders")
+        ? operations.getOrder(path.group(1), path.group(3), parseTradingDay(uri))
+        : operations.getDecision(path.group(1), path.group(3), parseTradingDay(uri));
   }
 
-  private Permissions authenticateClient(HttpExchange exchange) {
+  private static void checkNoParameters(URI uri, String advice) {
+    if (hasParameters(uri)) {
+      throw new IllegalArgumentException(
+          "unknown query parameter '" + uri.getQuery() + "'" + advice);
+    }
+  }
+
+  private static int parseTradingDay(URI uri) {
+    if (!hasParameters(uri)) {
+      return Request.CURRENT_TRADING_DAY;
+    }
+    String query = uri.getQuery();
+    if (!query.startsWith(DAY_PARAMETER) || query.contains("&")) {
+      throw new IllegalArgumentException(
+          "the query must be " + DAY_PARAMETER + "N, but is '" + query + "'");
+    }
+    return FieldParser.parsePositiveInt(
+        Submission.TRADING_DAY, query.substring(DAY_PARAMETER.length()));
+  }
+
+  private static boolean hasParameters(URI uri) {
+    return uri.getQuery() != null && !uri.getQuery().isEmpty();
+  }
+
+  private Client authenticateClient(HttpExchange exchange) {
     String[] credentials = decodeCredentials(getHeader(exchange, "Authorization")).split(":", 2);
-    Optional<Permissions> permissions =
+    Optional<Client> client =
         credentials.length == 2
             ? clients.authenticateClient(credentials[0], credentials[1])
             : Optional.empty();
-    if (permissions.isEmpty()) {
+    if (client.isEmpty()) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"orderpipe\"");
       throw new HttpError(HTTP_UNAUTHORIZED, "Basic credentials are missing or wrong");
     }
-    return permissions.get();
+    return client.get();
   }
 
   /** Returns {@code name:password}, or an empty string if {@code header} is malformed. */
@@ -125,7 +162,7 @@ final class ApiHandler implements HttpHandler {
     }
   }
 
-  private static String readJsonBody(HttpExchange exchange) throws IOException {
+  private static byte[] readJsonBody(HttpExchange exchange) throws IOException {
     checkMethod(exchange, "POST");
     // A cross-site form cannot send this type, so it cannot use a browser's cached credentials.
     if (!getHeader(exchange, "Content-Type")
@@ -139,7 +176,7 @@ final class ApiHandler implements HttpHandler {
       throw new HttpError(
           HTTP_ENTITY_TOO_LARGE, "the body exceeds " + Endpoint.MAX_MESSAGE_BYTES + " bytes");
     }
-    return new String(body, UTF_8);
+    return body;
   }
 
   private static void checkMethod(HttpExchange exchange, String expected) {

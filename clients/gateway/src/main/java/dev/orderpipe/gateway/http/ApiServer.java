@@ -4,7 +4,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.orderpipe.gateway.auth.ClientRegistry;
-import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.dispatch.BlockingPipeline;
 import dev.orderpipe.gateway.net.Endpoint;
 import java.io.IOException;
 import java.util.Map;
@@ -21,11 +21,11 @@ public final class ApiServer implements AutoCloseable {
     this.server = server;
   }
 
-  public static ApiServer start(Endpoint endpoint, ClientRegistry clients, Dispatcher dispatcher)
-      throws IOException {
+  public static ApiServer start(
+      Endpoint endpoint, ClientRegistry clients, BlockingPipeline pipeline) throws IOException {
     setServerProperties();
     HttpServer server = createServer(endpoint.tls());
-    server.createContext("/", new ApiHandler(clients, dispatcher));
+    server.createContext("/", new ApiHandler(clients, pipeline));
     server.setExecutor(Thread::startVirtualThread);
     try {
       server.bind(endpoint.address(), Endpoint.MAX_CONNECTIONS);

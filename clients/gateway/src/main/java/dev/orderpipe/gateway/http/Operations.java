@@ -1,106 +1,87 @@
 package dev.orderpipe.gateway.http;
 
+import static dev.orderpipe.gateway.http.Submission.TRADING_DAY;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 
+import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.dispatch.Answer;
-import dev.orderpipe.gateway.dispatch.ClientRequest;
-import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.dispatch.Answer.Decided;
+import dev.orderpipe.gateway.dispatch.BlockingPipeline;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.input.JsonFields;
 import dev.orderpipe.protocol.Reason;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The operations of {@code openapi.yaml} for one authenticated client. Each one blocks. */
-record Operations(Dispatcher dispatcher, Permissions permissions) {
-  private static final String TRADING_DAY = "trading_day";
-
-  Response submitOrder(String json) {
-    JsonFields body =
-        JsonFields.parse(json, "account", "id", "symbol", "side", "quantity", "price", TRADING_DAY);
-    return submitRequest(
-        body,
-        ClientRequest.createOrder(
-            readAccount(body),
-            body.getString("id"),
-            body.getString("symbol"),
-            FieldParser.parseSide(body.getString("side")),
-            body.getPositiveLong("quantity"),
-            body.getPositiveMoney("price")));
-  }
-
-  Response submitCancel(String json) {
-    JsonFields body = JsonFields.parse(json, "account", "id", "order_id", TRADING_DAY);
-    return submitRequest(
-        body,
-        ClientRequest.createCancel(
-            readAccount(body), body.getString("id"), body.getString("order_id")));
-  }
-
-  Response submitDeposit(String json) {
-    permissions.checkDeposits();
-    JsonFields body = JsonFields.parse(json, "account", "id", "amount", TRADING_DAY);
-    return submitRequest(
-        body,
-        ClientRequest.createDeposit(
-            readAccount(body), body.getString("id"), body.getPositiveMoney("amount")));
-  }
-
-  Response getAccount(String accountText) {
-    long account = parseAccount(accountText);
-    Answer answer = dispatcher.queryAccount(account).join();
-    if (answer.hasReason(Reason.UNKNOWN_ACCOUNT)) {
-      throw new HttpError(HTTP_NOT_FOUND, "account " + account + " does not exist");
+record Operations(BlockingPipeline pipeline, Client client) {
+  Response submitRequest(Submission submission, byte[] json) {
+    JsonFields body = submission.parseBody(json, client.permissions());
+    Request request = submission.createRequest(body, client);
+    if (body.hasField(TRADING_DAY)) {
+      return createDecisionResponse(
+          pipeline.awaitAnswer(request.setTradingDay(body.getPositiveInt(TRADING_DAY))));
     }
-    return answer instanceof Answer.Decided(Result state) && answer.hasReason(Reason.OK)
-        ? Response.fromAccountState(account, state)
-        : Response.fromAnswer(answer);
-  }
-
-  Response getDecision(String accountText, String id, @Nullable String query) {
-    long account = parseAccount(accountText);
-    Answer answer =
-        query == null
-            ? dispatcher.queryLatestDecision(account, id).join()
-            : dispatcher.queryDecision(account, id, parseTradingDay(query)).join();
-    if (answer.hasReason(Reason.NOT_FOUND)) {
-      throw new HttpError(HTTP_NOT_FOUND, "request '" + id + "' has not been decided");
+    Answer answer = pipeline.awaitAnswer(request);
+    if (answer instanceof Decided(Result result) && answer.reason() == Reason.DAY_CLOSED) {
+      // The day closed during this attempt, and the cluster has found the request on neither day.
+      answer = pipeline.awaitAnswer(request.setTradingDay(result.getTradingDay() + 1));
     }
     return createDecisionResponse(answer);
   }
 
-  private Response submitRequest(JsonFields body, ClientRequest request) {
-    CompletableFuture<Answer> answer =
-        body.hasField(TRADING_DAY)
-            ? dispatcher.submitDated(request, body.getPositiveInt(TRADING_DAY))
-            : dispatcher.submitUndated(request);
-    return createDecisionResponse(answer.join());
+  Response getAccount(String accountText) {
+    long account = parseAccount(accountText);
+    Answer answer = pipeline.awaitAnswer(new Request().setAccountQuery(account));
+    if (answer.reason() == Reason.UNKNOWN_ACCOUNT) {
+      throw new HttpError(HTTP_NOT_FOUND, "account " + account + " does not exist");
+    }
+    return answer instanceof Decided(Result state) && answer.reason() == Reason.OK
+        ? Response.fromAccountState(account, state)
+        : Response.fromAnswer(answer);
+  }
+
+  Response getDecision(String accountText, String id, int tradingDay) {
+    Request query = new Request().setDecisionQuery(parseAccount(accountText), id);
+    return createDecisionResponse(awaitSearch(query, tradingDay, "request '" + id + "'"));
+  }
+
+  Response getOrder(String accountText, String id, int tradingDay) {
+    Request query = new Request().setOrderStatusQuery(parseAccount(accountText), id);
+    Answer answer = awaitSearch(query, tradingDay, "order '" + id + "'");
+    return answer instanceof Decided(Result result) && result.getOrderState() != null
+        ? Response.fromOrderState(result.getOrderState(), result.getTradingDay())
+        : createDecisionResponse(answer);
+  }
+
+  private Answer awaitSearch(Request query, int tradingDay, String subject) {
+    Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
+    if (answer instanceof Decided(Result result) && answer.reason() == Reason.NOT_FOUND) {
+      int lastDay = result.getTradingDay();
+      boolean coversTwoDays = tradingDay == Request.CURRENT_TRADING_DAY && lastDay > 1;
+      throw new HttpError(
+          HTTP_NOT_FOUND,
+          subject
+              + " has no decision on trading day "
+              + (coversTwoDays ? (lastDay - 1) + " or " : "")
+              + lastDay
+              + (coversTwoDays && lastDay > 2
+                  ? "; earlier days are no longer kept, and were not searched"
+                  : ""));
+    }
+    return answer;
   }
 
   private static Response createDecisionResponse(Answer answer) {
     // The gateway has validated every other field.
-    if (answer.hasReason(Reason.MALFORMED)) {
-      throw new IllegalArgumentException(TRADING_DAY + " is later than the current trading day");
+    if (answer.reason() == Reason.MALFORMED) {
+      throw new IllegalArgumentException(
+          TRADING_DAY + " or order_day is later than the current trading day");
     }
     return Response.fromAnswer(answer);
   }
 
-  private long readAccount(JsonFields body) {
-    return permissions.checkAccount(body.getPositiveLong("account"));
-  }
-
   private long parseAccount(String text) {
-    return permissions.checkAccount(FieldParser.parsePositiveLong("account", text));
-  }
-
-  private static int parseTradingDay(String query) {
-    String prefix = TRADING_DAY + "=";
-    if (!query.startsWith(prefix)) {
-      throw new IllegalArgumentException(
-          "the query must be " + prefix + "N, but is '" + query + "'");
-    }
-    return FieldParser.parsePositiveInt(TRADING_DAY, query.substring(prefix.length()));
+    return client.permissions().checkAccount(FieldParser.parsePositiveLong("account", text));
   }
 }

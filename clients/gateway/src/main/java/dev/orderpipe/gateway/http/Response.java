@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.http;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -9,12 +10,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
+import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
+import java.util.Locale;
 
 /** The status and body of an HTTP response. */
 record Response(int status, String contentType, String body) {
@@ -30,20 +33,20 @@ record Response(int status, String contentType, String body) {
 
   static Response fromAnswer(Answer answer) {
     return switch (answer) {
+      case Answer.Decided(Result result) when result.getReason() == Reason.AMBIGUOUS_DAY ->
+          fromAmbiguousDay(result.getTradingDay());
       case Answer.Decided(Result result) ->
           new Response(
               HTTP_OK,
-              createObject()
-                  .put("outcome", result.getOutcome().toString())
-                  .put("reason", result.getReason().toString())
+              describeReason(result.getReason())
                   .put("partition", result.getPartition())
                   .put("sequence", result.getSequence())
                   .put("duplicate", result.isDuplicate())
                   .put("trading_day", result.getTradingDay()));
-      case Answer.Undecided(Outcome outcome, String reason) ->
+      case Answer.Undecided(Reason reason) ->
           new Response(
-              outcome == Outcome.REFUSED ? HTTP_UNAVAILABLE : selectUnknownStatus(answer),
-              createObject().put("outcome", outcome.toString()).put("reason", reason));
+              reason.outcome() == Outcome.REFUSED ? HTTP_UNAVAILABLE : selectUnknownStatus(reason),
+              describeReason(reason));
     };
   }
 
@@ -54,8 +57,32 @@ record Response(int status, String contentType, String body) {
             .put("account", account)
             .put("balance", Money.format(state.getBalance()))
             .put("exposure", Money.format(state.getExposure()))
+            .put("filled_exposure", Money.format(state.getFilledExposure()))
             .put("open_orders", state.getOpenOrderCount())
             .put("trading_day", state.getTradingDay()));
+  }
+
+  static Response fromOrderState(OrderState order, int tradingDay) {
+    ObjectNode body =
+        createObject()
+            .put("status", order.status().name().toLowerCase(Locale.ROOT))
+            .put("reason", order.decision().toString())
+            .put("sequence", order.sequence())
+            .put("trading_day", tradingDay)
+            .put("filled_quantity", order.filledQuantity())
+            .put("filled_value", Money.format(order.filledValue()));
+    if (order.side() != null) {
+      body.put("symbol", order.symbol())
+          .put("side", order.side().name().toLowerCase(Locale.ROOT))
+          .put("price", Money.format(order.price()))
+          .put("open_quantity", order.openQuantity());
+    }
+    return new Response(HTTP_OK, body);
+  }
+
+  static Response fromAvailability(boolean isAvailable) {
+    return new Response(
+        isAvailable ? HTTP_OK : HTTP_UNAVAILABLE, createObject().put("available", isAvailable));
   }
 
   void writeTo(HttpExchange exchange) throws IOException {
@@ -71,8 +98,24 @@ record Response(int status, String contentType, String body) {
   }
 
   /** Clients retry on 5xx, and no retry can resolve an expired day. */
-  private static int selectUnknownStatus(Answer answer) {
-    return answer.hasReason(Reason.DAY_EXPIRED) ? HTTP_GONE : HTTP_GATEWAY_TIMEOUT;
+  private static int selectUnknownStatus(Reason reason) {
+    return reason == Reason.DAY_EXPIRED ? HTTP_GONE : HTTP_GATEWAY_TIMEOUT;
+  }
+
+  /** Not status 200, because a client would take that for the rejection of its earlier attempt. */
+  private static Response fromAmbiguousDay(int previousDay) {
+    String error =
+        "trading day %s has a request with this ID and these values. Set trading_day to %s for its decision, or to %s to execute this one today"
+            .formatted(previousDay, previousDay, previousDay + 1);
+    return new Response(
+        HTTP_CONFLICT,
+        describeReason(Reason.AMBIGUOUS_DAY).put("trading_day", previousDay).put("error", error));
+  }
+
+  private static ObjectNode describeReason(Reason reason) {
+    return createObject()
+        .put("outcome", reason.outcome().toString())
+        .put("reason", reason.toString());
   }
 
   private static ObjectNode createObject() {

@@ -3,17 +3,13 @@ package dev.orderpipe.gateway.input;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Parses textual fields. Every error is an {@link IllegalArgumentException} naming the field. */
 public final class FieldParser {
-  /** FIX quantities are decimal numbers, so "10.0" is an integer. */
-  private static final Pattern POSITIVE_INTEGER = Pattern.compile("0*([1-9][0-9]{0,18})(\\.0*)?");
 
   private FieldParser() {}
 
-  public static long parsePositiveLong(String name, String text) {
+  public static long parsePositiveLong(String name, CharSequence text) {
     return parsePositive(name, text, Long.MAX_VALUE);
   }
 
@@ -21,10 +17,10 @@ public final class FieldParser {
     return (int) parsePositive(name, text, Integer.MAX_VALUE);
   }
 
-  public static long parsePositiveMoney(String name, String text) {
+  public static long parsePositiveMoney(String name, CharSequence text) {
     long money;
     try {
-      money = Money.parse(text);
+      money = Money.parseCharacters(text);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
     }
@@ -43,13 +39,30 @@ public final class FieldParser {
     };
   }
 
-  private static long parsePositive(String name, String text, long max) {
-    Matcher matcher = POSITIVE_INTEGER.matcher(text);
-    long value = matcher.matches() ? Long.parseUnsignedLong(matcher.group(1)) : 0;
+  private static long parsePositive(String name, CharSequence text, long max) {
+    long value = parseIntegerOrZero(text);
     if (value < 1 || value > max) {
       throw new IllegalArgumentException(
           name + " must be an integer from 1 to " + max + ", but is '" + text + "'");
     }
     return value;
+  }
+
+  /** FIX quantities are decimal numbers, so "10.0" is an integer. */
+  private static long parseIntegerOrZero(CharSequence text) {
+    int end = 0;
+    while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+      end++;
+    }
+    for (int index = end; index < text.length(); index++) {
+      if (text.charAt(index) != (index == end ? '.' : '0')) {
+        return 0;
+      }
+    }
+    try {
+      return Long.parseLong(text, 0, end, 10);
+    } catch (NumberFormatException _) {
+      return 0;
+    }
   }
 }

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -21,6 +23,9 @@ public final class JsonFields {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
+  /** Beyond it no number is valid, and the plain form of 1e999999999 would fill the heap. */
+  private static final int MAX_SCALE = 32;
+
   private final JsonNode object;
 
   private JsonFields(JsonNode object) {
@@ -28,21 +33,26 @@ public final class JsonFields {
   }
 
   /** Rejects other names than {@code validNames}, so that a misspelled field is not ignored. */
-  public static JsonFields parse(String json, String... validNames) {
+  public static JsonFields parse(byte[] json, List<String> validNames) {
     JsonNode object;
     try {
       object = MAPPER.readTree(json);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("malformed JSON: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("malformed JSON: " + e.getMessage(), e);
     }
     if (!object.isObject()) {
       throw new IllegalArgumentException("expected a JSON object");
     }
-    List<String> names = List.of(validNames);
+
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      if (!names.contains(field.getKey())) {
+      if (!validNames.contains(field.getKey())) {
         throw new IllegalArgumentException(
-            "unknown field '" + field.getKey() + "'; valid fields: " + String.join(", ", names));
+            "unknown field '"
+                + field.getKey()
+                + "'; valid fields: "
+                + String.join(", ", validNames));
       }
     }
     return new JsonFields(object);
@@ -73,7 +83,14 @@ public final class JsonFields {
   }
 
   private String getNumberText(String name) {
-    return getField(name, value -> value.isNumber() || value.isTextual(), "a number").asText();
+    JsonNode field = getField(name, value -> value.isNumber() || value.isTextual(), "a number");
+    if (field.isFloatingPointNumber()) {
+      BigDecimal number = field.decimalValue();
+      if (number.scale() >= -MAX_SCALE && number.scale() <= MAX_SCALE) {
+        return number.toPlainString();
+      }
+    }
+    return field.asText();
   }
 
   private JsonNode getField(String name, Predicate<JsonNode> hasType, String typeName) {

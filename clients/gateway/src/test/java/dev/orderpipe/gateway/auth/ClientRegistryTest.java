@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,27 +16,56 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientRegistryTest {
   private static final Permissions PERMISSIONS =
-      new Permissions(AccountSet.parse("17, 100-199"), false);
+      new Permissions(AccountSet.parse("17, 100-199"), Set.of(Privilege.FILLS));
 
   @TempDir private Path directory;
 
   @Test
   void storesOnlyAHashAndRestoresThePermissions() throws IOException {
-    String password = ClientRegistry.addClient(directory, "desk", PERMISSIONS);
+    String password = new ClientRegistry(directory).addClient("desk", PERMISSIONS);
     assertThat(directory.resolve("clients/desk.json")).content().doesNotContain(password);
 
     Permissions restored =
-        ClientRegistry.readClients(directory).authenticateClient("desk", password).orElseThrow();
+        new ClientRegistry(directory)
+            .authenticateClient("desk", password)
+            .orElseThrow()
+            .permissions();
     assertThat(IntStream.of(16, 17, 18, 99, 100, 199, 200).filter(restored.accounts()::contains))
         .containsExactly(17, 100, 199);
-    assertThatThrownBy(restored::checkDeposits).isInstanceOf(PermissionException.class);
+    assertThat(restored.privileges()).containsExactly(Privilege.FILLS);
+  }
+
+  @Test
+  void readsAFileThatHasOnlyTheDepositFlag() throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("clients")).resolve("desk.json"),
+        "{'password_sha256':'%s','accounts':'1','allow_deposits':true}"
+            .formatted(Passwords.hashPassword("secret"))
+            .replace('\'', '"'));
+    Client client =
+        new ClientRegistry(directory).authenticateClient("desk", "secret").orElseThrow();
+    assertThat(client.permissions().privileges()).containsExactly(Privilege.DEPOSITS);
+  }
+
+  @Test
+  void deniesAccessWhileAFileIsMalformed() throws IOException {
+    ClientRegistry clients = new ClientRegistry(directory);
+    String password = clients.addClient("desk", PERMISSIONS);
+    Path file = directory.resolve("clients/desk.json");
+    String content = Files.readString(file);
+    assertThat(clients.authenticateClient("desk", password)).isPresent();
+    assertThat(clients.authenticateClient("../clients/desk", password)).isEmpty();
+    Files.writeString(file, "{");
+    assertThat(clients.authenticateClient("desk", password)).isEmpty();
+    Files.writeString(file, "\uFEFF" + content);
+    assertThat(clients.authenticateClient("desk", password)).isPresent();
   }
 
   @Test
   void rejectsAnotherClientsPassword() throws IOException {
-    ClientRegistry.addClient(directory, "desk", PERMISSIONS);
-    String otherPassword = ClientRegistry.addClient(directory, "other", PERMISSIONS);
-    ClientRegistry clients = ClientRegistry.readClients(directory);
+    new ClientRegistry(directory).addClient("desk", PERMISSIONS);
+    String otherPassword = new ClientRegistry(directory).addClient("other", PERMISSIONS);
+    ClientRegistry clients = new ClientRegistry(directory);
     assertThat(clients.authenticateClient("desk", otherPassword)).isEmpty();
     assertThat(clients.authenticateClient("desk", "")).isEmpty();
     assertThat(clients.authenticateClient("absent", otherPassword)).isEmpty();
@@ -43,22 +73,22 @@ class ClientRegistryTest {
 
   @Test
   void neverOverwritesAClient() throws IOException {
-    ClientRegistry.addClient(directory, "desk", PERMISSIONS);
-    assertThatThrownBy(() -> ClientRegistry.addClient(directory, "desk", PERMISSIONS))
+    new ClientRegistry(directory).addClient("desk", PERMISSIONS);
+    assertThatThrownBy(() -> new ClientRegistry(directory).addClient("desk", PERMISSIONS))
         .isInstanceOf(FileAlreadyExistsException.class);
   }
 
   @Test
   void namesAMalformedFile() throws IOException {
     Files.writeString(Files.createDirectory(directory.resolve("clients")).resolve("a.json"), "{}");
-    assertThatThrownBy(() -> ClientRegistry.readClients(directory))
+    assertThatThrownBy(() -> new ClientRegistry(directory).checkFiles())
         .hasMessageEndingWith("a.json: accounts is missing");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "../desk", "a:b", ".hidden"})
   void rejectsAnInvalidName(String name) {
-    assertThatThrownBy(() -> ClientRegistry.addClient(directory, name, PERMISSIONS))
+    assertThatThrownBy(() -> new ClientRegistry(directory).addClient(name, PERMISSIONS))
         .hasMessageStartingWith("name must match");
   }
 

@@ -1,8 +1,10 @@
 package dev.orderpipe.gateway.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,9 @@ class JsonFieldsTest {
     "\"412.50\",4125000",
     "5000.00,50000000",
     "0.0001,1",
+    "1.0E7,100000000000",
+    "1e2,1000000",
+    "1E-4,1",
     "922337203685477.5807,9223372036854775807"
   })
   void readsMoneyExactly(String value, long expected) {
@@ -42,11 +47,11 @@ class JsonFieldsTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "[]", "{", "{} {}", "{\"other\":1}", "{\"field\":1,\"field\":2}"})
   void rejectsAMalformedObject(String json) {
-    assertThatThrownBy(() -> JsonFields.parse(json, "field"))
+    assertThatThrownBy(() -> JsonFields.parse(json.getBytes(UTF_8), List.of("field")))
         .isInstanceOf(IllegalArgumentException.class);
   }
 
   private static JsonFields parseValue(String value) {
-    return JsonFields.parse("{\"field\":" + value + "}", "field");
+    return JsonFields.parse(("{\"field\":" + value + "}").getBytes(UTF_8), List.of("field"));
   }
 }

@@ -4,11 +4,14 @@ import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.auth.Privilege;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,15 +43,36 @@ public final class AddClientCommand implements Callable<Integer> {
   @Option(names = "--allow-deposits", description = "Permit deposits into those accounts.")
   private boolean allowDeposits;
 
+  @Option(names = "--allow-withdrawals", description = "Permit withdrawals from those accounts.")
+  private boolean allowWithdrawals;
+
+  @Option(names = "--allow-fills", description = "Permit reports of fills on those accounts.")
+  private boolean allowFills;
+
+  @Option(names = "--allow-settlements", description = "Permit settlements on those accounts.")
+  private boolean allowSettlements;
+
   @Override
   public Integer call() throws IOException {
     Path path = Cluster.open(directory.getDirectory()).directory().path();
     try {
-      Permissions permissions = new Permissions(AccountSet.parse(accounts), allowDeposits);
-      spec.commandLine().getOut().println(ClientRegistry.addClient(path, name, permissions));
+      Permissions permissions =
+          new Permissions(
+              AccountSet.parse(accounts),
+              Stream.of(Privilege.values()).filter(this::isAllowed).collect(Collectors.toSet()));
+      spec.commandLine().getOut().println(new ClientRegistry(path).addClient(name, permissions));
       return 0;
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }
+  }
+
+  private boolean isAllowed(Privilege privilege) {
+    return switch (privilege) {
+      case DEPOSITS -> allowDeposits;
+      case WITHDRAWALS -> allowWithdrawals;
+      case FILLS -> allowFills;
+      case SETTLEMENTS -> allowSettlements;
+    };
   }
 }

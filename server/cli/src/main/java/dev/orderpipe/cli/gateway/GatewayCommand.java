@@ -3,18 +3,18 @@ package dev.orderpipe.cli.gateway;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.traffic.TimeoutOption;
 import dev.orderpipe.client.ClusterAccess;
-import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.gateway.GatewayServer;
 import dev.orderpipe.gateway.auth.ClientRegistry;
-import dev.orderpipe.gateway.dispatch.Dispatcher;
-import dev.orderpipe.gateway.fix.FixServer;
-import dev.orderpipe.gateway.http.ApiServer;
+import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +37,13 @@ public final class GatewayCommand implements Callable<Integer> {
       description = "The gateway ID. It fences any other process that uses this ID.")
   private int gatewayId;
 
+  @Option(
+      names = "--ignore-fix-tags",
+      paramLabel = "TAG",
+      split = ",",
+      description = "FIX fields to accept and ignore, beyond the informational ones.")
+  private Set<Integer> ignoredTags = new HashSet<>();
+
   @Override
   public Integer call() throws IOException {
     Endpoint fix = listenOptions.createFixEndpoint();
@@ -47,21 +54,29 @@ public final class GatewayCommand implements Callable<Integer> {
     GatewaySettings settings =
         GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
     ClusterAccess access = readAccess();
-    ClientRegistry clients = readClients();
-    try (GatewayClient client = GatewayClient.connect(access, settings)) {
-      Dispatcher dispatcher = new Dispatcher(client);
-      try (var _ = fix == null ? null : FixServer.start(fix, clients, dispatcher);
-          var _ = http == null ? null : ApiServer.start(http, clients, dispatcher)) {
-        Logging.logEventsToConsole();
-        spec.commandLine()
-            .getOut()
-            .printf(
-                "Gateway %d is ready. FIX: %s. HTTP: %s.%n",
-                gatewayId, Objects.toString(fix, "off"), Objects.toString(http, "off"));
-        dispatcher.awaitFencing();
-      }
+    var frontEnds =
+        new GatewayServer.FrontEnds(fix, http, readClients(), createFieldPolicy(access));
+    throw CommandException.forFencedNode(
+        GatewayServer.serveClients(access, settings, frontEnds, () -> reportReadiness(frontEnds)));
+  }
+
+  private void reportReadiness(GatewayServer.FrontEnds frontEnds) {
+    Logging.logEventsToConsole();
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Gateway %d is ready. FIX: %s. HTTP: %s.%n",
+            gatewayId,
+            Objects.toString(frontEnds.fix(), "off"),
+            Objects.toString(frontEnds.http(), "off"));
+  }
+
+  private FieldPolicy createFieldPolicy(ClusterAccess access) {
+    try {
+      return new FieldPolicy(access.config().currency(), ignoredTags);
+    } catch (IllegalArgumentException e) {
+      throw CommandException.forBadInput("invalid --ignore-fix-tags: " + e.getMessage());
     }
-    throw CommandException.forFailure("another process has connected as gateway " + gatewayId);
   }
 
   private ClusterAccess readAccess() throws IOException {
@@ -74,8 +89,8 @@ public final class GatewayCommand implements Callable<Integer> {
 
   private ClientRegistry readClients() throws IOException {
     Path path = directory.getDirectory().path();
-    ClientRegistry clients = ClientRegistry.readClients(path);
-    if (clients.getNames().isEmpty()) {
+    ClientRegistry clients = new ClientRegistry(path);
+    if (clients.checkFiles() == 0) {
       throw CommandException.forBadInput(
           path + " has no clients; add one with 'orderpipe add-client'");
     }

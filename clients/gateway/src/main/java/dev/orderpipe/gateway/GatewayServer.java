@@ -1,0 +1,104 @@
+package dev.orderpipe.gateway;
+
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.fix.order.FieldPolicy;
+import dev.orderpipe.gateway.fix.order.OrderApplication;
+import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.http.ApiServer;
+import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.TcpServer;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.SystemEnvironment;
+import java.io.IOException;
+import java.nio.channels.Selector;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway process. One thread polls the FIX connections and the cluster session. */
+public final class GatewayServer {
+  /**
+   * The front ends of a gateway.
+   *
+   * @param fix null to disable FIX
+   * @param http null to disable HTTP
+   */
+  public record FrontEnds(
+      @Nullable Endpoint fix,
+      @Nullable Endpoint http,
+      ClientRegistry clients,
+      FieldPolicy fieldPolicy) {}
+
+  /** Bounds the time for which an open FIX session outlives a change of its client's file. */
+  private static final long CLIENT_RELOAD_MILLIS = 250;
+
+  private GatewayServer() {}
+
+  /**
+   * Serves clients on the calling thread until the cluster session has ended for good.
+   *
+   * @param readyListener called once all front ends listen
+   * @return the cause of the end
+   */
+  public static String serveClients(
+      ClusterAccess access, GatewaySettings settings, FrontEnds frontEnds, Runnable readyListener)
+      throws IOException {
+    Selector selector = Selector.open();
+    try (SystemEnvironment environment =
+            new SystemEnvironment(PollingSettings.createBlocking(), selector);
+        Dispatcher dispatcher = new Dispatcher(environment, access, settings);
+        ScheduledExecutorService diskExecutor = Executors.newSingleThreadScheduledExecutor()) {
+      while (!dispatcher.finishConnect()) {
+        environment.runCycle(dispatcher);
+      }
+      ClientRegistry clients = frontEnds.clients;
+      var _ =
+          diskExecutor.scheduleWithFixedDelay(
+              clients::reloadClients, 0, CLIENT_RELOAD_MILLIS, TimeUnit.MILLISECONDS);
+      Clock clock = environment.getClock();
+      SessionContext sessions =
+          new SessionContext(
+              clock,
+              clients,
+              diskExecutor,
+              output -> new OrderApplication(dispatcher, frontEnds.fieldPolicy, clock, output));
+      try (TcpServer fix =
+              frontEnds.fix == null
+                  ? null
+                  : new TcpServer(frontEnds.fix, selector, sessions::createConnection);
+          var _ =
+              frontEnds.http == null
+                  ? null
+                  : ApiServer.start(frontEnds.http, clients, dispatcher)) {
+        readyListener.run();
+        Agent agent = fix == null ? dispatcher : new PollingCycle(fix, dispatcher, clock);
+        String stopCause;
+        while ((stopCause = dispatcher.findStopCause()) == null) {
+          environment.runCycle(agent);
+        }
+        // Answers the waiting HTTP requests while their connections are open.
+        dispatcher.stopAcceptingCalls();
+        return stopCause;
+      }
+    }
+  }
+
+  /** Forwards requests, and then reports, in the cycle in which they arrive. */
+  private record PollingCycle(TcpServer fix, Dispatcher dispatcher, Clock clock) implements Agent {
+    @Override
+    public int doWork(long nowNs) {
+      return fix.doWork(nowNs) + dispatcher.doWork(clock.getMonotonicNs()) + fix.doWork(nowNs);
+    }
+
+    @Override
+    public long getNextDeadlineNs() {
+      return Math.min(fix.getNextDeadlineNs(), dispatcher.getNextDeadlineNs());
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.orderpipe.gateway.auth;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.orderpipe.gateway.input.JsonFields;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One version of a client's file. */
+public record Client(String name, String passwordHash, Permissions permissions) {
+  private static final String PASSWORD_HASH = "password_sha256";
+  private static final String ACCOUNTS = "accounts";
+  private static final List<String> FIELD_NAMES =
+      Stream.concat(
+              Stream.of(PASSWORD_HASH, ACCOUNTS),
+              Stream.of(Privilege.values()).map(Privilege::getFieldName))
+          .toList();
+
+  static Client parseJson(String name, byte[] json) {
+    JsonFields fields = JsonFields.parse(json, FIELD_NAMES);
+    AccountSet accounts = AccountSet.parse(fields.getString(ACCOUNTS));
+    Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
+    for (Privilege privilege : Privilege.values()) {
+      if (fields.hasField(privilege.getFieldName())
+          && fields.getBoolean(privilege.getFieldName())) {
+        privileges.add(privilege);
+      }
+    }
+    return new Client(name, fields.getString(PASSWORD_HASH), new Permissions(accounts, privileges));
+  }
+
+  String formatJson() {
+    ObjectNode object =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put(PASSWORD_HASH, passwordHash)
+            .put(ACCOUNTS, permissions.accounts().toString());
+    for (Privilege privilege : Privilege.values()) {
+      object.put(privilege.getFieldName(), permissions.privileges().contains(privilege));
+    }
+    return object.toPrettyString();
+  }
+}

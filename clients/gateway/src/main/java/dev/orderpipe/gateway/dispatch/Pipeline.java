@@ -1,0 +1,26 @@
+package dev.orderpipe.gateway.dispatch;
+
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster, as a front end on the polling thread sees it. */
+public interface Pipeline {
+  /** Receives the result of one request, which is valid only during the call. */
+  @FunctionalInterface
+  interface Listener {
+    void onResult(Result result);
+  }
+
+  /** Returns null if {@code listener} will get a result, and otherwise the reason of a refusal. */
+  @Nullable Reason submitRequest(Request request, Listener listener);
+
+  int getPartitionCount();
+
+  int getPartition(long account);
+
+  /** Returns the latest known calendar, or null before {@code partition} has responded. */
+  @Nullable TradingCalendar getCalendar(int partition);
+}

@@ -1,0 +1,154 @@
+package dev.orderpipe.gateway.fix.order;
+
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains the decision of one request at a time. A resend must get the trading day of its first
+ * attempt, or it would be a new request. Gateways share no state, so the day follows only from the
+ * message and from what the cluster has recorded.
+ *
+ * <p>Only the submission in {@link #startSearch} can execute the request. Every later one is a
+ * query, is dated on a closed day, or repeats a recorded ID. So requests execute in their order of
+ * arrival.
+ */
+final class DecisionSearch {
+  private static final String DAY_CHANGED = "unknown: day_changed";
+  private static final String AMBIGUOUS_DAY =
+      "unknown: ambiguous_day: the previous day has an equal request. For its decision, resend with"
+          + " its TransactTime(60) and PossResend(97)=Y; to execute this one, with the current time"
+          + " and without that flag";
+
+  private final Pipeline.Listener firstResultListener = this::onFirstResult;
+  private final Pipeline pipeline;
+  private final FixRequest request;
+  private final FixAnswer answer;
+  private final Runnable completionListener;
+  private int submittedDay;
+
+  DecisionSearch(
+      Pipeline pipeline, FixRequest request, FixAnswer answer, Runnable completionListener) {
+    this.pipeline = pipeline;
+    this.request = request;
+    this.answer = answer;
+    this.completionListener = completionListener;
+  }
+
+  void startSearch(long nowMillis) {
+    TradingCalendar calendar = findCalendar();
+    if (calendar == null) {
+      finishUndecided(Reason.UNAVAILABLE);
+      return;
+    }
+    answer.error = DayRules.findClockError(request, calendar);
+    if (answer.error != null) {
+      searchCurrentDay();
+      return;
+    }
+    submittedDay = DayRules.selectDay(request, calendar, nowMillis);
+    boolean isClosedDay =
+        submittedDay != Request.CURRENT_TRADING_DAY && submittedDay < calendar.currentDay();
+    submitContent(submittedDay, isClosedDay ? this::onClosedDayResult : firstResultListener);
+  }
+
+  private void onFirstResult(Result result) {
+    if (submittedDay != Request.CURRENT_TRADING_DAY
+        && result.isDuplicate()
+        && result.getOutcome() == Outcome.ACCEPTED) {
+      // The calendar may be stale, and this the acceptance of a day that has just closed.
+      submitContent(Request.CURRENT_TRADING_DAY, this::onCurrentDayResult);
+    } else {
+      onCurrentDayResult(result);
+    }
+  }
+
+  private void onCurrentDayResult(Result result) {
+    if (result.getReason() == Reason.DAY_CLOSED) {
+      finishPending(DAY_CHANGED);
+    } else if (result.getReason() != Reason.AMBIGUOUS_DAY) {
+      finishWithResult(result);
+    } else if (isResendOf(result.getTradingDay())) {
+      submitContent(result.getTradingDay(), this::finishWithResult);
+    } else {
+      finishPending(AMBIGUOUS_DAY);
+    }
+  }
+
+  private void onClosedDayResult(Result result) {
+    Reason reason = result.getReason();
+    answer.setResult(result);
+    if (reason == Reason.DAY_CLOSED
+        || reason == Reason.ID_CONFLICT
+        || reason == Reason.DAY_EXPIRED) {
+      searchCurrentDay();
+    } else if (result.getOutcome().isDecision() && !isResendOf(submittedDay)) {
+      answer.pendingText = AMBIGUOUS_DAY;
+      searchCurrentDay();
+    } else {
+      completionListener.run();
+    }
+  }
+
+  /** Keeps the answer so far, unless an earlier attempt of the request was decided today. */
+  private void searchCurrentDay() {
+    int today = Objects.requireNonNull(findCalendar()).currentDay();
+    submitRequest(
+        new Request().setDecisionQuery(request.account, request.id).setTradingDay(today),
+        result -> {
+          if (!result.getOutcome().isDecision()) {
+            finishWithResult(result);
+          } else if (result.isDuplicate()) {
+            submitContent(today, this::onComparisonResult);
+          } else {
+            completionListener.run();
+          }
+        });
+  }
+
+  private void onComparisonResult(Result result) {
+    if (result.getReason() != Reason.ID_CONFLICT) {
+      answer.setResult(result);
+    }
+    completionListener.run();
+  }
+
+  private boolean isResendOf(int closedDay) {
+    return DayRules.isResendOf(closedDay, request, Objects.requireNonNull(findCalendar()));
+  }
+
+  private @Nullable TradingCalendar findCalendar() {
+    return pipeline.getCalendar(pipeline.getPartition(request.account));
+  }
+
+  private void submitContent(int day, Pipeline.Listener listener) {
+    submitRequest(request.content.setTradingDay(day), listener);
+  }
+
+  private void submitRequest(Request content, Pipeline.Listener listener) {
+    Reason refusal = pipeline.submitRequest(content, listener);
+    if (refusal != null) {
+      finishUndecided(refusal);
+    }
+  }
+
+  private void finishWithResult(Result result) {
+    answer.setResult(result);
+    completionListener.run();
+  }
+
+  private void finishUndecided(Reason cause) {
+    answer.setUndecided(cause);
+    completionListener.run();
+  }
+
+  private void finishPending(String text) {
+    answer.pendingText = text;
+    completionListener.run();
+  }
+}

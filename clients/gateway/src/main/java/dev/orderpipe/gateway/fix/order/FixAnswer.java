@@ -1,0 +1,63 @@
+package dev.orderpipe.gateway.fix.order;
+
+import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** What is known so far about one request, and finally its report's content. Reusable. */
+final class FixAnswer {
+  /** Why the gateway rejects the request by itself. The decision's fields are then unused. */
+  @Nullable RuntimeException error;
+
+  /** Why the request has no decision. It takes precedence over all other fields. */
+  @Nullable String pendingText;
+
+  Reason reason = Reason.OK;
+  int partition;
+  int tradingDay;
+  long sequence;
+  boolean isDuplicate;
+
+  /** The order that the request is about, if a status query has found it. */
+  @Nullable OrderState order;
+
+  /** Whether the status query after a rejection got no answer. */
+  boolean isStatusUnknown;
+
+  void reset() {
+    error = null;
+    pendingText = null;
+    reason = Reason.OK;
+    isDuplicate = false;
+    order = null;
+    isStatusUnknown = false;
+  }
+
+  void setResult(Result result) {
+    reset();
+    if (result.getOutcome().isDecision()) {
+      reason = result.getReason();
+      partition = result.getPartition();
+      tradingDay = result.getTradingDay();
+      sequence = result.getSequence();
+      isDuplicate = result.isDuplicate();
+    } else {
+      setUndecided(result.getReason());
+    }
+  }
+
+  /** A refusal is pending too, because an earlier attempt may have been accepted. */
+  void setUndecided(Reason cause) {
+    pendingText = cause.outcome() + ": " + cause;
+  }
+
+  boolean isRejected() {
+    return pendingText == null && (error != null || reason.outcome() == Outcome.REJECTED);
+  }
+
+  String getRejectionText() {
+    return error == null ? reason.toString() : String.valueOf(error.getMessage());
+  }
+}

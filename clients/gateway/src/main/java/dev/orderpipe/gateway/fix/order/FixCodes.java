@@ -1,0 +1,71 @@
+package dev.orderpipe.gateway.fix.order;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import dev.orderpipe.gateway.auth.PermissionException;
+
+/** Maps the pipeline's reasons and statuses to FIX codes. Text(58) has the exact reason. */
+final class FixCodes {
+  private FixCodes() {}
+
+  /** Returns the OrdStatus(39) of a rejection or a status report. */
+  static char getOrderStatus(FixAnswer answer) {
+    if (answer.order == null) {
+      return answer.isStatusUnknown ? OrdStatusValues.PendingNew : OrdStatusValues.Rejected;
+    }
+    return switch (answer.order.status()) {
+      case OPEN -> OrdStatusValues.New;
+      case PARTIALLY_FILLED -> OrdStatusValues.PartiallyFilled;
+      case FILLED -> OrdStatusValues.Filled;
+      case CANCELLED -> OrdStatusValues.Canceled;
+      case REJECTED -> OrdStatusValues.Rejected;
+      case CLOSED -> OrdStatusValues.DoneForDay;
+    };
+  }
+
+  static int getOrderRejectReason(FixAnswer answer) {
+    if (answer.error != null) {
+      return switch (answer.error) {
+        case UnsupportedFieldException _ -> OrdRejReasonValues.UnsupportedOrderCharacteristic;
+        case PermissionException _ -> OrdRejReasonValues.UnknownAccount;
+        default -> OrdRejReasonValues.Other;
+      };
+    }
+    return switch (answer.reason) {
+      case INSUFFICIENT_FUNDS, OVERFLOW, QUANTITY_LIMIT, VALUE_LIMIT, TOO_MANY_OPEN_ORDERS ->
+          OrdRejReasonValues.OrderExceedsLimit;
+      case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
+      case ID_CONFLICT -> OrdRejReasonValues.DuplicateOrder;
+      case DAY_CLOSED -> OrdRejReasonValues.TooLateToEnter;
+      default -> OrdRejReasonValues.Other;
+    };
+  }
+
+  static int getCancelRejectReason(FixAnswer answer) {
+    return switch (answer.reason) {
+      case UNKNOWN_ORDER -> CxlRejReasonValues.UnknownOrder;
+      case ID_CONFLICT -> CxlRejReasonValues.DuplicateClOrdID;
+      case DAY_CLOSED -> CxlRejReasonValues.TooLateToCancel;
+      default -> CxlRejReasonValues.Other;
+    };
+  }
+
+  /** Returns no code for "other": 99 does not fit the field's type, and dictionaries reject it. */
+  static String getMassCancelRejectReason(FixAnswer answer) {
+    return answer.error instanceof UnsupportedFieldException
+        ? MassCancelRejectReasonValues.MassCancelNotSupported
+        : "";
+  }
+
+  static int getBusinessRejectReason(FixAnswer answer) {
+    if (answer.pendingText != null) {
+      return BusinessRejectReasonValues.ApplicationNotAvailable;
+    }
+    return answer.error instanceof PermissionException
+        ? BusinessRejectReasonValues.NotAuthorized
+        : BusinessRejectReasonValues.Other;
+  }
+}

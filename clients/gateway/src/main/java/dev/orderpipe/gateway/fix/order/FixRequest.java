@@ -1,0 +1,165 @@
+package dev.orderpipe.gateway.fix.order;
+
+import com.paritytrading.philadelphia.FIXValue;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.gateway.auth.Client;
+import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.codec.TagNames;
+import dev.orderpipe.gateway.input.FieldParser;
+import dev.orderpipe.protocol.record.Side;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable copy of an application message: what to submit, and what its report repeats. */
+final class FixRequest {
+  static final String NO_ORDER_ID = "NONE";
+
+  private static final String FIX_SIDES = "123456789ABCDEFG";
+  private static final String FIX_MASS_CANCEL_TYPES = "1234567";
+
+  // The received texts. An absent field is empty.
+  final StringBuilder accountText = new StringBuilder();
+  final StringBuilder id = new StringBuilder();
+  final StringBuilder originalId = new StringBuilder();
+  final StringBuilder symbol = new StringBuilder();
+  final StringBuilder quantity = new StringBuilder();
+  final StringBuilder price = new StringBuilder();
+
+  final Request content = new Request();
+  RequestType type = RequestType.ORDER;
+  long sequenceNumber;
+  char side;
+  char massCancelType;
+  boolean isMarkedAsResend;
+  long transactMillis;
+  long sendingMillis;
+
+  /** An account that the client may use, or else 0. */
+  long account;
+
+  /** The trading day in OrderID(37), or 0 if there is none. */
+  int orderDay;
+
+  /** Throws {@link FieldException} if {@code message} violates FIX itself. */
+  void copyFields(RequestType type, InboundMessage message) {
+    this.type = type;
+    account = 0;
+    orderDay = 0;
+    sequenceNumber = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
+    isMarkedAsResend =
+        message.getFlag(FIX44Tags.PossResend) || message.getFlag(FIX44Tags.PossDupFlag);
+    sendingMillis = message.getEpochMillis(FIX44Tags.SendingTime);
+    transactMillis =
+        type == RequestType.STATUS_QUERY
+            ? sendingMillis
+            : message.getEpochMillis(FIX44Tags.TransactTime);
+    copyText(message.getValue(FIX44Tags.ClOrdID), id);
+    copyText(message.findValue(FIX44Tags.Account), accountText);
+    copyText(
+        type == RequestType.CANCEL ? message.getValue(FIX44Tags.OrigClOrdID) : null, originalId);
+    copyText(type == RequestType.ORDER ? message.findValue(FIX44Tags.OrderQty) : null, quantity);
+    copyText(type == RequestType.ORDER ? message.findValue(FIX44Tags.Price) : null, price);
+    if (type == RequestType.MASS_CANCEL) {
+      massCancelType = message.getCode(FIX44Tags.MassCancelRequestType, FIX_MASS_CANCEL_TYPES);
+    } else {
+      copyText(message.getValue(FIX44Tags.Symbol), symbol);
+      side = message.getCode(FIX44Tags.Side, FIX_SIDES);
+    }
+    if (type == RequestType.ORDER) {
+      // FIX requires the field. FieldPolicy checks its value.
+      message.getValue(FIX44Tags.OrdType);
+    }
+  }
+
+  /**
+   * Sets {@link #account} and {@link #content}, after {@link #copyFields}.
+   *
+   * @throws IllegalArgumentException if a field is missing, malformed or unsupported
+   * @throws PermissionException if {@code client} may not use the account
+   */
+  void parseContent(InboundMessage message, Client client, FieldPolicy policy) {
+    account = parseAccount(client.permissions());
+    policy.checkFields(type, message);
+    orderDay = parseOrderDay(message.findValue(FIX44Tags.OrderID));
+    Request parsed =
+        switch (type) {
+          case ORDER ->
+              content.setOrder(
+                  account,
+                  id,
+                  symbol,
+                  parseSide(),
+                  parseLong(FIX44Tags.OrderQty, quantity),
+                  FieldParser.parsePositiveMoney(checkPresent(FIX44Tags.Price, price), price));
+          case CANCEL -> content.setCancel(account, id, originalId, symbol, parseSide());
+          case MASS_CANCEL -> parseMassCancel();
+          case STATUS_QUERY -> content.setOrderStatusQuery(account, id);
+        };
+    parsed.setClient(client.name());
+  }
+
+  /** Returns the ClOrdID of the order that this request is about. */
+  CharSequence getOrderClOrdId() {
+    return type == RequestType.CANCEL ? originalId : id;
+  }
+
+  private long parseAccount(Permissions permissions) {
+    // FIX 4.4 defines no Account in this message, so not every engine can send one.
+    if (type == RequestType.MASS_CANCEL && accountText.isEmpty()) {
+      return permissions
+          .accounts()
+          .findOnlyAccount()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "Account(1) is missing, and this client has several accounts"));
+    }
+    return permissions.checkAccount(parseLong(FIX44Tags.Account, accountText));
+  }
+
+  private Request parseMassCancel() {
+    if (massCancelType != MassCancelRequestTypeValues.CancelAllOrders) {
+      throw new UnsupportedFieldException(
+          FIX44Tags.MassCancelRequestType, String.valueOf(massCancelType), "7 (all orders)");
+    }
+    return content.setMassCancel(account, id);
+  }
+
+  private Side parseSide() {
+    return switch (side) {
+      case SideValues.Buy -> Side.BUY;
+      case SideValues.Sell -> Side.SELL;
+      default ->
+          throw new UnsupportedFieldException(
+              FIX44Tags.Side, String.valueOf(side), "1 (buy), 2 (sell)");
+    };
+  }
+
+  private int parseOrderDay(@Nullable FIXValue orderId) {
+    return orderId == null || orderId.contentEquals(NO_ORDER_ID)
+        ? 0
+        : OrderIds.parseDay(orderId, account, getOrderClOrdId());
+  }
+
+  private static long parseLong(int tag, CharSequence text) {
+    return FieldParser.parsePositiveLong(checkPresent(tag, text), text);
+  }
+
+  /** Returns the name of {@code tag}. */
+  private static String checkPresent(int tag, CharSequence text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException(TagNames.getName(tag) + " is missing");
+    }
+    return TagNames.getName(tag);
+  }
+
+  private static void copyText(@Nullable FIXValue value, StringBuilder target) {
+    target.setLength(0);
+    if (value != null) {
+      target.append(value);
+    }
+  }
+}

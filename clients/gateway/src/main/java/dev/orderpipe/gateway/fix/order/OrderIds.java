@@ -1,0 +1,38 @@
+package dev.orderpipe.gateway.fix.order;
+
+/** OrderID(37) has the form {@code DAY-ACCOUNT-CLORDID}, so it is equal on every gateway. */
+final class OrderIds {
+  private OrderIds() {}
+
+  static StringBuilder appendOrderId(
+      StringBuilder target, int day, long account, CharSequence clOrdId) {
+    return target.append(day).append('-').append(account).append('-').append(clOrdId);
+  }
+
+  /** Returns the day of {@code orderId}, which must name {@code account} and {@code clOrdId}. */
+  static int parseDay(CharSequence orderId, long account, CharSequence clOrdId) {
+    int dayEnd = findSeparator(orderId, 0);
+    int accountEnd = findSeparator(orderId, dayEnd + 1);
+    boolean matches = accountEnd + 1 + clOrdId.length() == orderId.length();
+    for (int index = 0; matches && index < clOrdId.length(); index++) {
+      matches = orderId.charAt(accountEnd + 1 + index) == clOrdId.charAt(index);
+    }
+    try {
+      if (matches && Long.parseLong(orderId, dayEnd + 1, accountEnd, 10) == account) {
+        return Integer.parseInt(orderId, 0, dayEnd, 10);
+      }
+    } catch (NumberFormatException _) {
+      // Reported below.
+    }
+    throw new IllegalArgumentException(
+        "OrderID(37) " + orderId + " is not that of order '" + clOrdId + "' of account " + account);
+  }
+
+  private static int findSeparator(CharSequence text, int start) {
+    int index = start;
+    while (index < text.length() && text.charAt(index) != '-') {
+      index++;
+    }
+    return index;
+  }
+}

@@ -1,0 +1,158 @@
+package dev.orderpipe.gateway.fix.order;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejResponseToValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelResponseValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.session.SessionOutput;
+import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Reason;
+
+/** Sends the one message that answers a request. */
+final class ReportWriter {
+  private final SessionOutput output;
+  private final ReportBuilder report;
+
+  ReportWriter(SessionOutput output) {
+    this.output = output;
+    report = new ReportBuilder(output);
+  }
+
+  void sendUnsupportedType(InboundMessage message) {
+    buildBusinessReject(
+        message.getUnsignedLong(FIX44Tags.MsgSeqNum),
+        message.getTypeText(),
+        BusinessRejectReasonValues.UnsupportedMessageType);
+    report.addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, H, q");
+    output.sendMessage();
+  }
+
+  void sendReport(FixRequest request, FixAnswer answer) {
+    if (answer.pendingText != null) {
+      buildPendingReport(request, answer);
+      report.addText(FIX44Tags.Text, answer.pendingText);
+    } else if (answer.isRejected()) {
+      buildRejection(request, answer);
+      report.addText(FIX44Tags.Text, answer.getRejectionText());
+    } else {
+      buildAcceptance(request, answer);
+    }
+    output.sendMessage();
+  }
+
+  private void buildAcceptance(FixRequest request, FixAnswer answer) {
+    switch (request.type) {
+      case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.New, request.quantity);
+      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.Canceled, "0");
+      case MASS_CANCEL -> buildMassCancelReport(request, answer);
+      case STATUS_QUERY -> buildStatusReport(request, answer);
+    }
+  }
+
+  private void buildRejection(FixRequest request, FixAnswer answer) {
+    switch (request.type) {
+      case ORDER -> buildOrderReject(request, answer);
+      case CANCEL -> buildCancelReject(request, answer);
+      case MASS_CANCEL -> buildMassCancelReport(request, answer);
+      case STATUS_QUERY -> buildRequestReject(request, answer);
+    }
+  }
+
+  private void buildPendingReport(FixRequest request, FixAnswer answer) {
+    switch (request.type) {
+      case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, "0");
+      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, "0");
+      case MASS_CANCEL, STATUS_QUERY -> buildRequestReject(request, answer);
+    }
+  }
+
+  /** ExecType and OrdStatus have the same code for every {@code status} that is used here. */
+  private void buildExecutionReport(
+      FixRequest request, FixAnswer answer, char status, CharSequence openQuantity) {
+    boolean isDecided = answer.pendingText == null;
+    report.beginReport(FIX44MsgTypes.ExecutionReport, isDecided && answer.isDuplicate);
+    report.addRequestIds(request);
+    report.addOrderId(request, answer, isDecided);
+    report.addExecId(answer);
+    report.addStatus(status, status);
+    report.addRequestedOrder(request);
+    report.addUnfilledQuantities(openQuantity);
+  }
+
+  private void buildOrderReject(FixRequest request, FixAnswer answer) {
+    beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
+    report.addExecId(answer);
+    // An invalid order whose ID is not known to be in use would otherwise stay pending for good.
+    boolean isOnlyInvalid = answer.error != null && answer.order == null;
+    report.addStatus(
+        ExecTypeValues.Rejected,
+        isOnlyInvalid ? OrdStatusValues.Rejected : FixCodes.getOrderStatus(answer));
+    report.addRequestedOrder(request);
+    report.addRecordedQuantities(answer.order);
+    report.addField(FIX44Tags.OrdRejReason).setInt(FixCodes.getOrderRejectReason(answer));
+  }
+
+  private void buildCancelReject(FixRequest request, FixAnswer answer) {
+    beginOrderReport(FIX44MsgTypes.OrderCancelReject, request, answer);
+    report.addField(FIX44Tags.OrdStatus).setChar(FixCodes.getOrderStatus(answer));
+    report.addField(FIX44Tags.CxlRejResponseTo).setChar(CxlRejResponseToValues.OrderCancelRequest);
+    report.addField(FIX44Tags.CxlRejReason).setInt(FixCodes.getCancelRejectReason(answer));
+  }
+
+  private void buildStatusReport(FixRequest request, FixAnswer answer) {
+    beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
+    report.addField(FIX44Tags.ExecID).setInt(0);
+    report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
+    report.addRecordedOrder(request, answer.order);
+    report.addRecordedQuantities(answer.order);
+    if (answer.order == null) {
+      report.addField(FIX44Tags.OrdRejReason).setInt(OrdRejReasonValues.UnknownOrder);
+      report.addText(FIX44Tags.Text, Reason.NOT_FOUND.toString());
+    } else if (answer.order.status() == OrderStatus.REJECTED) {
+      report.addText(FIX44Tags.Text, answer.order.decision().toString());
+    }
+  }
+
+  private void beginOrderReport(char type, FixRequest request, FixAnswer answer) {
+    report.beginReport(type, answer.isDuplicate);
+    report.addRequestIds(request);
+    report.addOrderId(request, answer, answer.order != null);
+  }
+
+  private void buildMassCancelReport(FixRequest request, FixAnswer answer) {
+    report.beginReport(FIX44MsgTypes.OrderMassCancelReport, answer.isDuplicate);
+    report.addText(FIX44Tags.ClOrdID, request.id);
+    report.addOrderId(request, answer, !answer.isRejected());
+    report.addField(FIX44Tags.MassCancelRequestType).setChar(request.massCancelType);
+    if (answer.isRejected()) {
+      report
+          .addField(FIX44Tags.MassCancelResponse)
+          .setChar(MassCancelResponseValues.CancelRequestRejected);
+      report.addText(FIX44Tags.MassCancelRejectReason, FixCodes.getMassCancelRejectReason(answer));
+    } else {
+      report
+          .addField(FIX44Tags.MassCancelResponse)
+          .setChar(MassCancelResponseValues.CancelAllOrders);
+    }
+  }
+
+  private void buildRequestReject(FixRequest request, FixAnswer answer) {
+    buildBusinessReject(
+        request.sequenceNumber,
+        String.valueOf(request.type.messageType),
+        FixCodes.getBusinessRejectReason(answer));
+    report.addText(FIX44Tags.BusinessRejectRefID, request.id);
+  }
+
+  private void buildBusinessReject(long sequenceNumber, CharSequence messageType, int reason) {
+    report.beginReport(FIX44MsgTypes.BusinessMessageReject, /* isRepeated= */ false);
+    report.addField(FIX44Tags.RefSeqNum).setInt(sequenceNumber);
+    report.addText(FIX44Tags.RefMsgType, messageType);
+    report.addField(FIX44Tags.BusinessRejectReason).setInt(reason);
+  }
+}

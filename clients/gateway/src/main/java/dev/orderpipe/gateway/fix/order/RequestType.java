@@ -1,0 +1,29 @@
+package dev.orderpipe.gateway.fix.order;
+
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import org.jspecify.annotations.Nullable;
+
+/** The supported application messages. */
+enum RequestType {
+  ORDER(FIX44MsgTypes.NewOrderSingle),
+  CANCEL(FIX44MsgTypes.OrderCancelRequest),
+  MASS_CANCEL(FIX44MsgTypes.OrderMassCancelRequest),
+  STATUS_QUERY(FIX44MsgTypes.OrderStatusRequest);
+
+  private static final RequestType[] ALL = values();
+
+  final char messageType;
+
+  RequestType(char messageType) {
+    this.messageType = messageType;
+  }
+
+  static @Nullable RequestType findType(char messageType) {
+    for (RequestType type : ALL) {
+      if (type.messageType == messageType) {
+        return type;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,17 @@
+package dev.orderpipe.gateway.fix.session;
+
+import dev.orderpipe.gateway.auth.Client;
+import dev.orderpipe.gateway.fix.codec.InboundMessage;
+
+/** Receives one session's application messages, in sequence. */
+public interface Application {
+  /**
+   * Handles {@code message}, which is valid only during the call.
+   *
+   * @param client who authenticated the connection, with the current permissions
+   */
+  void onMessage(InboundMessage message, Client client);
+
+  /** Returns false to pause the input, until {@link SessionOutput#resumeInput}. */
+  boolean hasCapacity();
+}

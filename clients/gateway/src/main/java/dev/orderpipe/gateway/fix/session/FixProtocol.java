@@ -1,0 +1,94 @@
+package dev.orderpipe.gateway.fix.session;
+
+import dev.orderpipe.gateway.fix.codec.FieldException;
+import dev.orderpipe.gateway.fix.codec.FramingException;
+import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.codec.MessageReader.Status;
+import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.Protocol;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** One FIX connection. Its first message starts a logon, and all others go to its own session. */
+final class FixProtocol implements Protocol {
+  private final SessionContext context;
+  private final SessionOutput output;
+  private final long logonDeadlineNs;
+  private @Nullable PendingLogon logon;
+  private @Nullable Session session;
+
+  FixProtocol(SessionContext context, Peer peer) {
+    this.context = context;
+    output = new SessionOutput(context, peer);
+    logonDeadlineNs = context.clock.getMonotonicNs() + Endpoint.READ_TIMEOUT.toNanos();
+  }
+
+  @Override
+  public void processInput(ByteBuffer input) {
+    if (session == null && logon != null && !isFinished()) {
+      session = logon.tryOpenSession();
+    }
+    try {
+      boolean hasInput = true;
+      while (hasInput && isReading()) {
+        ByteBuffer queuedMessage = session == null ? null : session.pollQueuedMessage();
+        hasInput = processMessage(queuedMessage == null ? input : queuedMessage);
+      }
+    } catch (FramingException | FieldException e) {
+      output.logOut(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public boolean isReading() {
+    return !isFinished() && (session == null ? logon == null : session.hasCapacity());
+  }
+
+  @Override
+  public void checkTimers() {
+    if (session != null) {
+      session.checkTimers();
+    } else if (context.clock.getMonotonicNs() >= logonDeadlineNs) {
+      output.close("no logon within " + Endpoint.READ_TIMEOUT.toSeconds() + " s");
+    } else if (logon != null) {
+      output.resumeInput();
+    }
+  }
+
+  @Override
+  public boolean isFinished() {
+    return output.isClosed();
+  }
+
+  @Override
+  public void onDisconnect(String cause) {
+    output.close(cause);
+  }
+
+  @Override
+  public void onShutdown() {
+    output.logOut("the gateway is stopping");
+  }
+
+  /** Returns false if {@code input} is incomplete. */
+  private boolean processMessage(ByteBuffer input) throws FramingException {
+    int start = input.position();
+    Status status = context.reader.readMessage(input);
+    if (status == Status.INCOMPLETE) {
+      return false;
+    }
+    InboundMessage message = context.reader.getMessage();
+    if (session != null) {
+      if (status == Status.COMPLETE) {
+        session.onMessage(message, input, start);
+      }
+    } else if (status == Status.COMPLETE) {
+      logon = new PendingLogon(context, output, message);
+    } else {
+      output.logOut(
+          "the first message must be a FIX.4.4 Logon with a correct BodyLength(9) and"
+              + " CheckSum(10)");
+    }
+    return true;
+  }
+}

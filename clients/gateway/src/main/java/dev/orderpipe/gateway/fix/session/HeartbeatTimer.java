@@ -1,0 +1,36 @@
+package dev.orderpipe.gateway.fix.session;
+
+import java.util.concurrent.TimeUnit;
+
+/** Sends Heartbeats and TestRequests, and ends a session whose client stays silent. */
+final class HeartbeatTimer {
+  private final SessionOutput output;
+  private final long intervalNs;
+  private long receiveDeadlineNs;
+  private boolean isTestRequestSent;
+
+  HeartbeatTimer(SessionOutput output, long intervalSeconds, long nowNs) {
+    this.output = output;
+    intervalNs = TimeUnit.SECONDS.toNanos(intervalSeconds);
+    recordActivity(nowNs);
+  }
+
+  void recordActivity(long nowNs) {
+    receiveDeadlineNs = nowNs + intervalNs + intervalNs / 2;
+    isTestRequestSent = false;
+  }
+
+  void checkDeadlines(long nowNs) {
+    if (nowNs < receiveDeadlineNs) {
+      if (nowNs - output.getLastSendNs() >= intervalNs) {
+        output.sendHeartbeat(null);
+      }
+    } else if (isTestRequestSent) {
+      output.logOut("the client has not answered a TestRequest");
+    } else {
+      output.sendTestRequest();
+      isTestRequestSent = true;
+      receiveDeadlineNs = nowNs + intervalNs;
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.orderpipe.gateway.fix.session;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.fix.codec.FieldException;
+import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.codec.MessageReader;
+import dev.orderpipe.gateway.fix.codec.MessageWriter;
+import dev.orderpipe.gateway.net.Protocol;
+import dev.orderpipe.io.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** What the sessions of one polling thread share. */
+public final class SessionContext {
+  /** The CompID of every gateway. */
+  public static final String GATEWAY_COMP_ID = "ORDERPIPE";
+
+  /** A client whose SendingTime(52) is further from the gateway's clock is disconnected. */
+  public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(2);
+
+  final MessageReader reader = new MessageReader();
+  final MessageWriter writer = new MessageWriter(GATEWAY_COMP_ID);
+
+  /** One entry per session that is logged on. */
+  final Map<String, SessionOutput> outputsByClient = new HashMap<>();
+
+  final Clock clock;
+  final SessionLog log;
+  final ClientRegistry clients;
+  final Executor diskExecutor;
+  final Function<SessionOutput, Application> applicationFactory;
+
+  /** {@code diskExecutor} reads the clients' files, which the polling thread must not wait for. */
+  public SessionContext(
+      Clock clock,
+      ClientRegistry clients,
+      Executor diskExecutor,
+      Function<SessionOutput, Application> applicationFactory) {
+    this.clock = clock;
+    this.clients = clients;
+    this.diskExecutor = diskExecutor;
+    this.applicationFactory = applicationFactory;
+    log = new SessionLog(clock);
+  }
+
+  public Protocol createConnection(Protocol.Peer peer) {
+    return new FixProtocol(this, peer);
+  }
+
+  long getEpochMillis() {
+    return clock.getEpochMicros() / 1000;
+  }
+
+  void checkSendingTime(InboundMessage message) {
+    long skewMillis = message.getEpochMillis(FIX44Tags.SendingTime) - getEpochMillis();
+    if (Math.abs(skewMillis) > MAX_CLOCK_SKEW.toMillis()) {
+      throw new FieldException(
+          FIX44Tags.SendingTime,
+          SessionRejectReasonValues.SendingTimeAccuracyProblem,
+          "differs from the gateway's clock by "
+              + skewMillis / 1000
+              + " s; the maximum is "
+              + MAX_CLOCK_SKEW.toSeconds()
+              + " s");
+    }
+  }
+}

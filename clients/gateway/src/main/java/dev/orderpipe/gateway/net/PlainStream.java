@@ -1,0 +1,25 @@
+package dev.orderpipe.gateway.net;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+
+/** An unencrypted connection. */
+record PlainStream(SocketChannel channel) implements ByteStream {
+  @Override
+  public boolean readBytes(ByteBuffer target) throws IOException {
+    if (channel.read(target) < 0) {
+      throw new EOFException("the client has closed the connection");
+    }
+    return false;
+  }
+
+  @Override
+  public boolean writeBytes(ByteBuffer source) throws IOException {
+    if (source.hasRemaining()) {
+      channel.write(source);
+    }
+    return !source.hasRemaining();
+  }
+}

@@ -1,0 +1,36 @@
+package dev.orderpipe.gateway.net;
+
+import java.nio.ByteBuffer;
+
+/** The logic of one TCP connection, without I/O. All methods run on the polling thread. */
+public interface Protocol {
+  /** The other end of the connection. */
+  interface Peer {
+    /** Returns the remote address, for the log. */
+    String getAddress();
+
+    /** Returns the bytes to send, and has them sent after the current call. */
+    OutputBuffer getOutput();
+
+    /** Causes a call of {@link Protocol#processInput}. Thread-safe. */
+    void resumeInput();
+  }
+
+  /** Consumes the complete messages of {@code input}, for as long as {@link #isReading}. */
+  void processInput(ByteBuffer input);
+
+  /** Returns false to apply backpressure. */
+  boolean isReading();
+
+  /** Called about ten times a second. */
+  void checkTimers();
+
+  /** Returns true to close the connection, after one more attempt to send the output. */
+  boolean isFinished();
+
+  /** Called once, if the connection ends before {@link #isFinished}. */
+  void onDisconnect(String cause);
+
+  /** The server stops. The output gets one more attempt to be sent. */
+  void onShutdown();
+}

@@ -1,0 +1,141 @@
+package dev.orderpipe.gateway.net;
+
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves bytes between one socket and its {@link Protocol}. */
+final class TcpConnection implements Protocol.Peer {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
+
+  /** An incomplete message and the next read fit. */
+  private final ByteBuffer input =
+      ByteBuffer.allocate(Endpoint.MAX_MESSAGE_BYTES + ByteStream.MIN_READ_BYTES);
+
+  private final OutputBuffer output = new OutputBuffer();
+  private final TcpServer server;
+  private final String address;
+  private final ByteStream stream;
+  private final SelectionKey key;
+  private final Protocol protocol;
+  private boolean isReadable;
+  private boolean isScheduled;
+
+  TcpConnection(TcpServer server, SocketChannel channel, @Nullable SSLContext tls)
+      throws IOException {
+    this.server = server;
+    address = String.valueOf(channel.getRemoteAddress());
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    stream =
+        tls == null
+            ? new PlainStream(channel)
+            : new TlsStream(new PlainStream(channel), tls, this::resumeInput);
+    key = server.registerChannel(channel, SelectionKey.OP_READ, this::onSelection);
+    protocol = server.createProtocol(this);
+  }
+
+  @Override
+  public String getAddress() {
+    return address;
+  }
+
+  @Override
+  public OutputBuffer getOutput() {
+    scheduleTransfer();
+    return output;
+  }
+
+  @Override
+  public void resumeInput() {
+    server.resumeConnection(this);
+  }
+
+  boolean isClosed() {
+    return !key.isValid();
+  }
+
+  void scheduleTransfer() {
+    if (!isScheduled) {
+      isScheduled = true;
+      server.scheduleConnection(this);
+    }
+  }
+
+  void checkTimers() {
+    protocol.checkTimers();
+    if (protocol.isFinished()) {
+      scheduleTransfer();
+    }
+  }
+
+  void shutDown() {
+    protocol.onShutdown();
+    transferBytes();
+  }
+
+  /** Reads at most once, so that one busy client cannot starve the others. */
+  void transferBytes() {
+    if (isClosed()) {
+      return;
+    }
+    try {
+      receiveInput();
+      isScheduled = false;
+      sendOutput();
+    } catch (IOException e) {
+      abortConnection(String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.error("cannot serve {}", address, e);
+      abortConnection("an internal error occurred");
+    }
+  }
+
+  private void onSelection() {
+    isReadable = true;
+    scheduleTransfer();
+  }
+
+  private void receiveInput() throws IOException {
+    processInput();
+    if (isReadable && protocol.isReading() && !stream.isBusy()) {
+      isReadable = stream.readBytes(input);
+      processInput();
+    }
+  }
+
+  private void processInput() {
+    protocol.processInput(input.flip());
+    input.compact();
+  }
+
+  private void sendOutput() throws IOException {
+    boolean isUsable = !stream.isBusy();
+    boolean isWriting = isUsable && !output.writeTo(stream);
+    if (protocol.isFinished()) {
+      if (isUsable) {
+        stream.finishOutput();
+      }
+      key.channel().close();
+      return;
+    }
+    boolean isReading = isUsable && protocol.isReading();
+    key.interestOps(
+        (isReading ? SelectionKey.OP_READ : 0) | (isWriting ? SelectionKey.OP_WRITE : 0));
+    if (isReading && isReadable) {
+      scheduleTransfer();
+    }
+  }
+
+  private void abortConnection(String cause) {
+    if (!protocol.isFinished()) {
+      protocol.onDisconnect(cause);
+    }
+    TcpServer.closeChannel(key.channel());
+  }
+}

@@ -1,0 +1,60 @@
+package dev.orderpipe.gateway.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.LibraryInternals;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.protocol.Reason;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+
+/** Holds submissions until a test answers them. */
+final class FakePipeline implements Pipeline {
+  record Call(int tradingDay, String recordText, Listener listener) {}
+
+  final Queue<Call> calls = new ArrayDeque<>();
+  final Set<Long> routedAccounts = new HashSet<>();
+  TradingCalendar calendar;
+  Reason refusal;
+  int partitionCount = 1;
+
+  /** Answers the oldest submission, which must be dated on {@code expectedDay}, or 0 if undated. */
+  void answerCall(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
+    Call call = calls.remove();
+    assertThat(call.tradingDay).as("the submitted day").isEqualTo(expectedDay);
+    call.listener.onResult(LibraryInternals.createResult(reason, resultDay, isDuplicate));
+  }
+
+  @Override
+  public Reason submitRequest(Request request, Listener listener) {
+    if (refusal == null) {
+      calls.add(
+          new Call(
+              LibraryInternals.getTradingDay(request),
+              new String(LibraryInternals.copyRecord(request), ISO_8859_1),
+              listener));
+    }
+    return refusal;
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  @Override
+  public int getPartition(long account) {
+    routedAccounts.add(account);
+    return (int) (account % partitionCount);
+  }
+
+  @Override
+  public TradingCalendar getCalendar(int partition) {
+    return calendar;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.orderpipe.gateway.fix;
+
+import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.gateway.auth.AccountSet;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.fix.order.FieldPolicy;
+import dev.orderpipe.gateway.fix.order.OrderApplication;
+import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.io.Clock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The FIX front end without sockets, on a manual clock. Client desk-a may use accounts 1 and 2, and
+ * desk-b account 3. Trading day 2 began an hour before {@link #START}.
+ */
+final class FixFixture implements Clock {
+  static final Instant START = Instant.parse("2027-01-08T12:00:00Z");
+  static final String NOW = "20270108-12:00:00.000";
+  static final String ORDER = "1=1|11=A|55=IBM|54=1|38=10|40=2|44=2.5|60=" + NOW;
+
+  final FakePipeline pipeline = new FakePipeline();
+  final ClientRegistry clients;
+  final String password;
+  private final SessionContext context;
+  private long elapsedNs;
+
+  FixFixture(Path directory) throws IOException {
+    clients = new ClientRegistry(directory);
+    password = clients.addClient("desk-a", new Permissions(AccountSet.parse("1-2"), Set.of()));
+    clients.addClient("desk-b", new Permissions(AccountSet.parse("3"), Set.of()));
+    FieldPolicy policy = new FieldPolicy("EUR", Set.of(7001));
+    context =
+        new SessionContext(
+            this,
+            clients,
+            Runnable::run,
+            output -> new OrderApplication(pipeline, policy, this, output));
+    setDayAge(Duration.ofHours(1));
+  }
+
+  void setDayAge(Duration age) {
+    pipeline.calendar =
+        new TradingCalendar(
+            2, START.minus(age), START.minus(Duration.ofDays(1)), LocalDate.of(2027, 1, 8), START);
+  }
+
+  TestConnection openConnection() {
+    return new TestConnection(context);
+  }
+
+  String formatLogon() {
+    return "35=A|49=desk-a|56=ORDERPIPE|34=1|52=" + NOW + "|98=0|108=30|141=Y|554=" + password;
+  }
+
+  TestConnection logOn() {
+    TestConnection connection = openConnection();
+    connection.sendFields(formatLogon());
+    connection.expectMessage("35=A", "34=1", "108=30", "141=Y");
+    return connection;
+  }
+
+  void advanceTime(Duration duration, TestConnection... connections) {
+    for (long step = 0; step < duration.toMillis() / 100; step++) {
+      elapsedNs += TimeUnit.MILLISECONDS.toNanos(100);
+      Stream.of(connections).forEach(TestConnection::checkTimers);
+    }
+  }
+
+  @Override
+  public long getMonotonicNs() {
+    return elapsedNs;
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return START.toEpochMilli() * 1000;
+  }
+}

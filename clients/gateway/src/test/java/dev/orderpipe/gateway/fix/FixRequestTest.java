@@ -1,0 +1,152 @@
+package dev.orderpipe.gateway.fix;
+
+import static dev.orderpipe.gateway.fix.FixFixture.NOW;
+import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.Reason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FixRequestTest {
+  private static final String CANCEL = "1=1|11=C|41=A|55=IBM|54=1|38=10|60=" + NOW;
+  private static final String MASS_CANCEL = "1=1|11=M|530=7|60=" + NOW;
+  private static final int MAX_UNANSWERED_REQUESTS = 16_384;
+
+  private FakePipeline pipeline;
+  private FixFixture fixture;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) throws IOException {
+    fixture = new FixFixture(directory);
+    pipeline = fixture.pipeline;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "167=CS",
+        "15=EUR",
+        "231=1.00",
+        "59=0",
+        "21=1|58=note",
+        "453=2|448=a|452=3|448=b|452=11",
+        "115=desk-b",
+        "7001=x"
+      })
+  void acceptsNeutralAndInformationalFields(String fields) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER + "|" + fields);
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    connection.expectMessage("150=0", "39=0", "37=2-1-A", "17=0-7", "151=10", "44=2.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "167=OPT, SecurityType(167) OPT; supported: CS",
+    "231=100, ContractMultiplier(231) 100; supported: 1",
+    "231=1.5, ContractMultiplier(231) 1.5; supported: 1",
+    "15=USD, Currency(15) USD; supported: EUR",
+    "99=3, StopPx(99)",
+    "18=G, ExecInst(18)",
+    "7002=x, tag 7002"
+  })
+  void rejectsAnyOtherFieldByName(String field, String expectedText) {
+    pipeline.refusal = Reason.UNAVAILABLE;
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER + "|" + field);
+    connection.expectMessage("150=8", "39=8", "103=11", "58=unsupported " + expectedText);
+    connection.sendMessage('F', 3, CANCEL + "|" + field);
+    connection.expectMessage("35=9", "39=A", "58=unsupported " + expectedText);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2-1-B", "2-2-A", "x-1-A", "A"})
+  void rejectsACancelWhoseOrderIdNamesAnotherOrder(String orderId) {
+    pipeline.refusal = Reason.UNAVAILABLE;
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('F', 2, CANCEL + "|37=" + orderId);
+    assertThat(connection.expectMessage("35=9")).contains("OrderID(37)");
+  }
+
+  @Test
+  void datesACancelByItsOrderId() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('F', 2, CANCEL + "|37=1-1-A");
+    connection.sendMessage('F', 3, CANCEL + "|37=2-1-A");
+    assertThat(pipeline.calls).map(FakePipeline.Call::tradingDay).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"530=1", "530=7|54=1", "530=7|55=IBM"})
+  void rejectsAMassCancelOfSomeOrders(String scope) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('q', 2, MASS_CANCEL.replace("530=7", scope));
+    connection.expectMessage("35=r", "531=0", "532=0");
+    assertThat(pipeline.calls).isEmpty();
+  }
+
+  @Test
+  void submitsNothingForAnotherClientsAccount() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('F', 2, CANCEL.replace("1=1|", "1=3|"));
+    connection.expectMessage("35=9", "39=8");
+    connection.sendMessage('q', 3, MASS_CANCEL.replace("1=1|", "1=3|"));
+    connection.expectMessage("35=r", "531=0");
+    connection.sendMessage('H', 4, "1=3|11=A|55=IBM|54=1");
+    connection.expectMessage("35=j", "380=6");
+    assertThat(pipeline.calls).isEmpty();
+  }
+
+  @Test
+  void reportsEveryUndecidedRequestAsPending() {
+    TestConnection connection = fixture.logOn();
+    int number = 2;
+    for (Reason reason : Reason.values()) {
+      if (!reason.outcome().isDecision()) {
+        pipeline.refusal = reason;
+        String text = "58=" + reason.outcome() + ": " + reason;
+        connection.sendMessage('D', number++, ORDER);
+        connection.expectMessage("150=A", text);
+        connection.sendMessage('F', number++, CANCEL);
+        connection.expectMessage("150=6", text);
+        connection.sendMessage('q', number++, MASS_CANCEL);
+        connection.expectMessage("35=j", "380=4", "379=M", text);
+      }
+    }
+  }
+
+  @Test
+  void pausesReadingWhileTheOnlyPartitionIsFull() {
+    TestConnection connection = fillPartition();
+    assertThat(connection.protocol.isReading()).isFalse();
+    fixture.advanceTime(Duration.ofSeconds(100), connection);
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    assertThat(connection.protocol.isReading()).isTrue();
+  }
+
+  @Test
+  void aFullPartitionDoesNotDelayAnother() {
+    pipeline.partitionCount = 2;
+    TestConnection connection = fillPartition();
+    connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 2, ORDER);
+    connection.expectMessage("150=A", "58=refused: overloaded");
+    connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 3, ORDER.replace("1=1|", "1=2|"));
+    assertThat(pipeline.calls).hasSize(MAX_UNANSWERED_REQUESTS + 1);
+  }
+
+  private TestConnection fillPartition() {
+    TestConnection connection = fixture.logOn();
+    for (int index = 0; index < MAX_UNANSWERED_REQUESTS; index++) {
+      connection.sendMessage('D', index + 2, ORDER);
+    }
+    return connection;
+  }
+}

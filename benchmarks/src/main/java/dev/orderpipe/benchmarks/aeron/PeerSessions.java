@@ -79,6 +79,9 @@ final class PeerSessions {
     message.putInt(
         offset + Messages.TYPE_OFFSET,
         switch (request.getType()) {
+          case WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL ->
+              throw new IllegalArgumentException(
+                  "the peer has no request type " + request.getType());
           case ORDER -> Messages.TYPE_ORDER;
           case CANCEL -> Messages.TYPE_CANCEL;
           case DEPOSIT -> Messages.TYPE_DEPOSIT;

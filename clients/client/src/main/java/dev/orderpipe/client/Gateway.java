@@ -203,6 +203,11 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions[partition].getTradingDay();
   }
 
+  /** Returns the latest known limit of open orders in {@code partition}, or 0. Thread-safe. */
+  public long getOpenOrderLimit(int partition) {
+    return partitions[partition].getOpenOrderLimit();
+  }
+
   /**
    * Closes sessions and sockets without waiting. Pending requests are reported as unknown if they
    * were transmitted, and otherwise as refused. Called from the handler, it takes effect at the end

@@ -9,8 +9,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.DepositEncoder;
-import dev.orderpipe.protocol.record.OrderEncoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
@@ -37,6 +36,7 @@ final class PartitionClient implements MessageHandler {
   private Session session;
   private RequestSender sender;
 
+  private volatile long openOrderLimit;
   private long nowNs;
 
   PartitionClient(GatewayContext context, DatagramSocket socket, int partition) {
@@ -63,7 +63,7 @@ final class PartitionClient implements MessageHandler {
     if (isRefusing()) {
       return Reason.UNAVAILABLE;
     }
-    if (sequencers.hasLowDisk() && isOrderOrDeposit(record)) {
+    if (sequencers.hasLowDisk() && needsFreeDisk(record)) {
       return Reason.LOW_DISK;
     }
     // Retries queued behind timed-out requests would time out too, and so sustain the overload.
@@ -164,6 +164,10 @@ final class PartitionClient implements MessageHandler {
     return calendar.getCalendar();
   }
 
+  long getOpenOrderLimit() {
+    return openOrderLimit;
+  }
+
   int getTradingDay() {
     return reporter.getTradingDay();
   }
@@ -214,6 +218,7 @@ final class PartitionClient implements MessageHandler {
     } else if (status.fromLeader() != 0
         && session.matches(status.sessionId(), status.sessionNumber())) {
       sender.applyStatus(status, nowNs);
+      openOrderLimit = status.openOrderLimit();
     }
   }
 
@@ -246,9 +251,13 @@ final class PartitionClient implements MessageHandler {
     }
   }
 
-  private static boolean isOrderOrDeposit(Buffer record) {
-    int type = BatchLayout.getRecordType(record, 0);
-    return type == OrderEncoder.TEMPLATE_ID || type == DepositEncoder.TEMPLATE_ID;
+  /** The disk reserve is for cancels, for fills, which report facts, and for queries. */
+  private static boolean needsFreeDisk(Buffer record) {
+    RecordType type = RecordType.fromCode(BatchLayout.getRecordType(record, 0));
+    return type == RecordType.ORDER
+        || type == RecordType.DEPOSIT
+        || type == RecordType.WITHDRAWAL
+        || type == RecordType.SETTLEMENT;
   }
 
   private boolean isAwaitingAnswer() {

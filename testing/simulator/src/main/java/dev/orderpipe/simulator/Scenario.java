@@ -3,6 +3,7 @@ package dev.orderpipe.simulator;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.workload.generator.BackOfficeMix;
 import dev.orderpipe.workload.generator.Bursts;
 import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.workload.generator.RequestMix;
@@ -24,7 +25,15 @@ interface Scenario {
 
   /** Returns a load that lasts until it is stopped, with far more retries than real traffic has. */
   static LoadPlan drawLoadPlan(RandomGenerator random, int rate) {
-    RequestMix mix = new RequestMix(48, 38, 4, 10, 1, Draws.drawLogUniform(random, 10, 2000));
+    RequestMix mix =
+        new RequestMix(
+            43,
+            33,
+            3,
+            10,
+            1,
+            Draws.drawLogUniform(random, 10, 2000),
+            new BackOfficeMix(8, 1, 2, 4));
     Bursts bursts = new Bursts(250, 1, Draws.drawLogUniform(random, 1, 200));
     Traffic traffic = new Traffic(mix, 0, random.nextInt(100), bursts);
     return LoadPlan.of(random.nextLong(), traffic, 0, new Phase(rate, /* seconds= */ 600));

@@ -78,8 +78,31 @@ class RequestCommandsTest {
 
     fixture.runCommand("end-of-day").assertExitCode(0);
     assertAccount(1, "5.0000", "0.0000");
-    assertThat(replayFile(requests)).noneMatch(ResultRow::duplicate);
+    assertThat(replayFile(requests)).map(ResultRow::reason).containsOnly("ambiguous_day");
+    CommandProcess.Result repetition = submitRequest("deposit --account 1 --id D-1 --amount 5", 0);
+    assertThat(repetition.output()).contains("rejected", "ambiguous_day");
+    assertThat(repetition.errorOutput()).contains("--trading-day 1 for", "--trading-day 2 to");
+    assertThat(replayFile(addTradingDay(requests, 1))).allMatch(ResultRow::duplicate);
+    assertAccount(1, "5.0000", "0.0000");
+
+    assertThat(replayFile(addTradingDay(requests, 2))).noneMatch(ResultRow::duplicate);
     assertAccount(1, "10.0000", "10.0000");
+  }
+
+  @Test
+  void submitFillsSettlesAndWithdraws() throws Exception {
+    submitRequest("deposit --account 7 --amount 100", 0);
+    submitRequest("order --account 7 --id A --symbol X --side buy --quantity 5 --price 10", 0);
+    assertThat(submitRequest("cancel --account 7 --order-id A --side sell", 0).output())
+        .contains("order_mismatch");
+    assertThat(submitRequest("fill --account 7 --order-id A --price 9", 2).errorOutput())
+        .contains("fill needs --quantity");
+    submitRequest("fill --account 7 --order-id A --quantity 2 --price 9", 0);
+    submitRequest("mass-cancel --account 7", 0);
+    submitRequest("settlement --account 7 --amount 15", 0);
+    submitRequest("withdrawal --account 7 --amount 97", 0);
+
+    assertAccount(7, "3.0000", "3.0000");
   }
 
   @Test
@@ -202,6 +225,14 @@ class RequestCommandsTest {
       lines.add("%d,1,order,%d,A-%d,BRK.B,buy,1,1,,".formatted(i * intervalUs, account, i));
     }
     return Files.write(Files.createTempFile(directory, "requests", ".csv"), lines);
+  }
+
+  private static Path addTradingDay(Path requests, int day) throws IOException {
+    String text =
+        Files.readString(requests)
+            .replace("\n", "," + day + "\n")
+            .replace("order_id," + day, "order_id,trading_day");
+    return Files.writeString(directory.resolve("dated.csv"), text);
   }
 
   private static List<ResultRow> replayFile(Path requests) throws Exception {

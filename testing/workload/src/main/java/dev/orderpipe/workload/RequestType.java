@@ -6,7 +6,11 @@ import java.util.Locale;
 public enum RequestType {
   ORDER,
   CANCEL,
-  DEPOSIT;
+  DEPOSIT,
+  WITHDRAWAL,
+  FILL,
+  SETTLEMENT,
+  MASS_CANCEL;
 
   @Override
   public String toString() {

@@ -42,6 +42,7 @@ public final class AccountCommand implements Callable<Integer> {
             .put("account", account)
             .put("balance", Money.format(result.getBalance()))
             .put("exposure", Money.format(result.getExposure()))
+            .put("filled_exposure", Money.format(result.getFilledExposure()))
             .put("open_orders", result.getOpenOrderCount())
             .put("partition", result.getPartition())
             .put("sequence", result.getSequence());

@@ -3,6 +3,7 @@ package dev.orderpipe.cli.traffic;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.history.AnswerCounts;
 import dev.orderpipe.workload.replay.MalformedFileException;
@@ -111,6 +112,12 @@ public final class ReplayCommand implements Callable<Integer> {
         counts.getCount(Outcome.UNKNOWN));
     if (counts.getCount(Outcome.ACCEPTED) < counts.getTotalCount()) {
       output.println("Reasons: " + counts.formatReasons());
+    }
+    if (counts.getCount(Reason.AMBIGUOUS_DAY) > 0) {
+      output.println(
+          "The ambiguous_day rows were not executed: they were decided on the previous day, which"
+              + " their results name. Set their trading_day to that day for those decisions, or to"
+              + " the next day to execute them again.");
     }
   }
 }

@@ -11,34 +11,59 @@ import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.workload.replay.Column;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 /** The {@code submit} command. Its options are named after the columns of a request file. */
 @Command(
     name = "submit",
-    description = "Send one order, cancel or deposit, and print its decision.",
+    description = "Send one request, and print its decision.",
     sortOptions = false,
     footer = {
       "%nExamples:",
       "  submit DIR deposit --account 17 --amount 5000",
       "  submit DIR order --account 17 --id A-1 --symbol BRK.B --side buy \\",
       "      --quantity 10 --price 412.5",
+      "  submit DIR fill --account 17 --order-id A-1 --quantity 4 --price 412",
       "  submit DIR cancel --account 17 --order-id A-1",
+      "  submit DIR mass-cancel --account 17",
       "%nExit code: 0 if accepted or rejected, 1 if refused or unknown, 2 for bad input."
     })
 public final class SubmitCommand implements Callable<Integer> {
+  /** Takes the spelling of the command line, and that of request files. */
+  static final class TypeConverter implements ITypeConverter<RequestType> {
+    @Override
+    public RequestType convert(String text) {
+      return Arrays.stream(RequestType.values())
+          .filter(type -> type.name().equalsIgnoreCase(text.replace('-', '_')))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new TypeConversionException(
+                      "expected one of " + List.of(RequestType.values()) + ", but found " + text));
+    }
+  }
+
   @Spec private CommandSpec spec;
 
-  @Parameters(index = "1", paramLabel = "TYPE", description = "One of: ${COMPLETION-CANDIDATES}.")
+  @Parameters(
+      index = "1",
+      paramLabel = "TYPE",
+      converter = TypeConverter.class,
+      description = "order, cancel, deposit, withdrawal, fill, settlement or mass-cancel.")
   private RequestType type;
 
   @Option(
@@ -54,31 +79,46 @@ public final class SubmitCommand implements Callable<Integer> {
       description = "The request ID; random by default. Repeat it to retry.")
   private String id = UUID.randomUUID().toString();
 
-  @Option(names = "--symbol", paramLabel = "SYMBOL", description = "For an order: the instrument.")
+  @Option(
+      names = "--symbol",
+      paramLabel = "SYMBOL",
+      description = "For an order, and optionally a cancel: the instrument.")
   private String symbol;
 
-  @Option(names = "--side", paramLabel = "SIDE", description = "For an order: buy or sell.")
+  @Option(
+      names = "--side",
+      paramLabel = "SIDE",
+      description = "For an order, and optionally a cancel: buy or sell.")
   private String side;
 
-  @Option(names = "--quantity", paramLabel = "N", description = "For an order: a positive integer.")
+  @Option(
+      names = "--quantity",
+      paramLabel = "N",
+      description = "For an order or fill: a positive integer.")
   private long quantity;
 
   @Option(
       names = "--price",
       paramLabel = "MONEY",
-      description = "For an order: at most 4 decimals.")
+      description = "For an order or fill: at most 4 decimals.")
   private String price;
 
   @Option(
       names = "--order-id",
       paramLabel = "ID",
-      description = "For a cancel: the ID of the open order.")
+      description = "For a cancel or fill: the ID of the order.")
   private String orderId;
+
+  @Option(
+      names = "--order-day",
+      paramLabel = "DAY",
+      description = "For a fill of an earlier day's order: that day.")
+  private int orderDay;
 
   @Option(
       names = "--amount",
       paramLabel = "MONEY",
-      description = "For a deposit: at most 4 decimals.")
+      description = "For a deposit, withdrawal or settlement: at most 4 decimals.")
   private String amount;
 
   @Option(
@@ -94,33 +134,37 @@ public final class SubmitCommand implements Callable<Integer> {
     checkOptionsMatchType();
     Result result = options.sendRequest(account, createRequest());
     spec.commandLine().getOut().println(options.formatFields(describeResult(result)));
-    if (result.getOutcome() == Outcome.UNKNOWN && result.getReason() != Reason.DAY_EXPIRED) {
-      spec.commandLine()
-          .getErr()
-          .printf(
-              "The request may have been applied. Retry with --id '%s' --trading-day %d.%n",
-              id, result.getTradingDay());
-    }
+    printAdvice(result, spec.commandLine().getErr());
     return result.getOutcome().isDecision() ? 0 : CommandException.FAILURE;
   }
 
-  private void checkOptionsMatchType() {
-    for (RequestType owner : RequestType.values()) {
-      for (String option : getOptionNames(owner)) {
-        if (spec.commandLine().getParseResult().hasMatchedOption(option) != (owner == type)) {
-          throw CommandException.forBadInput(
-              type + (owner == type ? " needs " : " does not take ") + option);
-        }
-      }
+  private void printAdvice(Result result, PrintWriter output) {
+    int day = result.getTradingDay();
+    if (result.getReason() == Reason.AMBIGUOUS_DAY) {
+      output.printf(
+          "Nothing was executed: this request was decided on the previous day. Pass --trading-day"
+              + " %d for that decision, or --trading-day %d to execute it again today.%n",
+          day, day + 1);
+    } else if (result.getOutcome() == Outcome.UNKNOWN && result.getReason() != Reason.DAY_EXPIRED) {
+      // Dating an ID that the user chose would skip the search of the previous day.
+      String retry =
+          hasOption("--id") ? "the same options" : "--id %s --trading-day %d".formatted(id, day);
+      output.println("The request may have been applied. Retry with " + retry + ".");
     }
   }
 
-  private static List<String> getOptionNames(RequestType type) {
-    return switch (type) {
-      case ORDER -> List.of("--symbol", "--side", "--quantity", "--price");
-      case CANCEL -> List.of("--order-id");
-      case DEPOSIT -> List.of("--amount");
-    };
+  private boolean hasOption(String option) {
+    return spec.commandLine().getParseResult().hasMatchedOption(option);
+  }
+
+  private void checkOptionsMatchType() {
+    for (Column column : Column.TYPE_SPECIFIC) {
+      String option = "--" + column.toString().replace('_', '-');
+      if (hasOption(option) != column.isRequiredFor(type) && !column.isOptionalFor(type)) {
+        throw CommandException.forBadInput(
+            type + (hasOption(option) ? " does not take " : " needs ") + option);
+      }
+    }
   }
 
   private Request createRequest() {
@@ -136,7 +180,23 @@ public final class SubmitCommand implements Callable<Integer> {
                         parseSide(side),
                         quantity,
                         parsePositiveMoney("--price", price));
-            case CANCEL -> new Request().setCancel(account, id, orderId);
+            case CANCEL ->
+                new Request()
+                    .setCancel(account, id, orderId, symbol, side == null ? null : parseSide(side));
+            case FILL ->
+                new Request()
+                    .setFill(
+                        account,
+                        id,
+                        orderId,
+                        quantity,
+                        parsePositiveMoney("--price", price),
+                        orderDay);
+            case MASS_CANCEL -> new Request().setMassCancel(account, id);
+            case WITHDRAWAL ->
+                new Request().setWithdrawal(account, id, parsePositiveMoney("--amount", amount));
+            case SETTLEMENT ->
+                new Request().setSettlement(account, id, parsePositiveMoney("--amount", amount));
             case DEPOSIT ->
                 new Request().setDeposit(account, id, parsePositiveMoney("--amount", amount));
           };

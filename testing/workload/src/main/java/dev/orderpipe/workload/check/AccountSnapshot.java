@@ -1,4 +1,5 @@
 package dev.orderpipe.workload.check;
 
 /** The state of one account, as the cluster reported it or as the model has it. */
-public record AccountSnapshot(long balance, long exposure, long openOrderCount) {}
+public record AccountSnapshot(
+    long balance, long exposure, long filledExposure, long openOrderCount) {}

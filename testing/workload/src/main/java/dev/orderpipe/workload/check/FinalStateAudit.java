@@ -45,7 +45,7 @@ public final class FinalStateAudit {
   public void checkDeferredAccount(int index, int probeDay, Reason probeReason) {
     int provenDay =
         switch (probeReason) {
-          case DAY_CLOSED -> probeDay + 1;
+          case DAY_CLOSED, AMBIGUOUS_DAY -> probeDay + 1;
           case DAY_EXPIRED -> probeDay + 2;
           default -> probeDay;
         };

@@ -74,6 +74,11 @@ public final class HistoryChecker {
     model.setInitialState(account, tradingDay, state);
   }
 
+  /** Takes a limit of open orders that the log of {@code partition} had during the run. */
+  public void observeOpenOrderLimit(int partition, long limit) {
+    model.observeOpenOrderLimit(partition, limit);
+  }
+
   /** Passes a bounded number of new answers to {@code listener}, and returns that number. */
   public int collectAnswers(AnswerListener listener) {
     int count = 0;
@@ -147,7 +152,7 @@ public final class HistoryChecker {
   private void checkAnswer() {
     counts.countAnswer(answer);
     if (answer.isResubmitted()) {
-      retries.recordUnknownAttempt(request);
+      retries.recordUnknownAttempt(request, answer.getTradingDay());
     }
     switch (answer.getReason().outcome()) {
       case ACCEPTED, REJECTED -> addDecision();
@@ -161,7 +166,9 @@ public final class HistoryChecker {
     int partition = Partitions.getPartition(account, sorters.length);
     model.prefetchAccount(account);
     gatewayOrder.checkDecision(partition, request, answer);
-    if (answer.getReason() == Reason.ID_CONFLICT || retries.recordDecision(request, answer)) {
+    if (answer.getReason() == Reason.ID_CONFLICT
+        || answer.getReason() == Reason.AMBIGUOUS_DAY
+        || retries.recordDecision(request, answer)) {
       sorters[partition].addDecision(nextNumber, answer.getSequence());
     }
   }
@@ -170,7 +177,7 @@ public final class HistoryChecker {
   private void addExpiry() {
     Invariants.check(answer.getReason() == Reason.DAY_EXPIRED, "other unknowns are resubmitted");
     lastExpiredDay = Math.max(lastExpiredDay, answer.getTradingDay());
-    if (answer.isResubmitted() && !retries.hasDecision(request)) {
+    if (answer.isResubmitted() && !retries.hasDecision(request, answer.getTradingDay())) {
       model.markIndeterminate(request.getAccount());
     }
   }
@@ -186,9 +193,8 @@ public final class HistoryChecker {
 
   private void checkSortedDecision(long number) {
     loadRequest(number);
-    if (answer.getReason() == Reason.ID_CONFLICT) {
-      retries.checkConflict(request, answer);
-    } else {
+    retries.checkEarlierUses(request, answer);
+    if (answer.getReason() != Reason.ID_CONFLICT) {
       model.checkDecision(request, answer);
     }
   }

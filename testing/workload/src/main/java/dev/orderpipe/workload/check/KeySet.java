@@ -21,14 +21,17 @@ final class KeySet {
     getPage(key)[getWordIndex(key)] |= 1L << key;
   }
 
-  /** Returns whether the set contained {@code key}, which may be negative. */
-  boolean remove(long key) {
-    if (key < 0 || key >= pages.size() * KEYS_PER_PAGE) {
-      return false;
+  /** {@code key} may be negative. */
+  boolean contains(long key) {
+    return key >= 0
+        && key < pages.size() * KEYS_PER_PAGE
+        && (getPage(key)[getWordIndex(key)] & (1L << key)) != 0;
+  }
+
+  void remove(long key) {
+    if (contains(key)) {
+      getPage(key)[getWordIndex(key)] ^= 1L << key;
     }
-    long bit = getPage(key)[getWordIndex(key)] & (1L << key);
-    getPage(key)[getWordIndex(key)] ^= bit;
-    return bit != 0;
   }
 
   void clear() {

@@ -41,6 +41,10 @@ final class ModelChecker {
     getPartition(account).addAccount(getAccount(account), state);
   }
 
+  void observeOpenOrderLimit(int partition, long limit) {
+    partitions[partition].observeOpenOrderLimit(limit);
+  }
+
   /** Loads accounts into the cache in batches, so that their cache misses overlap. */
   void prefetchAccount(long account) {
     if (accountRange.contains(account)) {

@@ -9,23 +9,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The business rules, applied to one partition. Shares no code with the stages. */
 final class PartitionModel {
-  private final long maxOpenOrders;
+
   private final List<ModelAccount> accounts = new ArrayList<>();
 
-  /** The orders of this run only: those of earlier runs are never cancelled. */
-  private final KeySet openOrders = new KeySet();
+  private final ModelOrders openOrders = new ModelOrders();
+
+  // The range of the limits of open orders that were in effect during the run.
+  private long lowestLimit;
+  private long highestLimit;
+  private boolean hasObservedLimit;
 
   private long openOrderCount;
   private boolean isOpenOrderCountExact = true;
   private int tradingDay;
 
   PartitionModel(long maxOpenOrders) {
-    this.maxOpenOrders = maxOpenOrders;
+    lowestLimit = maxOpenOrders;
+    highestLimit = maxOpenOrders;
+  }
+
+  /** The first logged limit replaces the configured one, and later ones widen the range. */
+  void observeOpenOrderLimit(long limit) {
+    lowestLimit = hasObservedLimit ? Math.min(lowestLimit, limit) : limit;
+    highestLimit = hasObservedLimit ? Math.max(highestLimit, limit) : limit;
+    hasObservedLimit = true;
   }
 
   void addAccount(ModelAccount account, AccountSnapshot state) {
     account.balance = state.balance();
     account.exposure = state.exposure();
+    account.filledExposure = state.filledExposure();
     account.openOrderCount = state.openOrderCount();
     accounts.add(account);
     openOrderCount += state.openOrderCount();
@@ -46,10 +59,7 @@ final class PartitionModel {
       tradingDay = day;
       openOrderCount = 0;
       openOrders.clear();
-      for (ModelAccount account : accounts) {
-        account.exposure = 0;
-        account.openOrderCount = 0;
-      }
+      accounts.forEach(ModelAccount::closeAllOrders);
     }
   }
 
@@ -63,6 +73,11 @@ final class PartitionModel {
    */
   Reason applyRequest(GeneratedRequest request, @Nullable ModelAccount account, Answer answer) {
     int requestDay = answer.getTradingDay();
+    if (answer.getReason() == Reason.AMBIGUOUS_DAY) {
+      // This answer names the previous day.
+      advanceTradingDay(requestDay + 1);
+      return requestDay + 1 == tradingDay ? Reason.AMBIGUOUS_DAY : Reason.DAY_EXPIRED;
+    }
     advanceTradingDay(answer.getReason() == Reason.DAY_CLOSED ? requestDay + 1 : requestDay);
     if (requestDay < tradingDay) {
       return Reason.DAY_CLOSED;
@@ -76,7 +91,11 @@ final class PartitionModel {
     return switch (request.getType()) {
       case ORDER -> applyOrder(request, account, answer);
       case CANCEL -> applyCancel(request, account);
-      case DEPOSIT -> applyDeposit(request.getAmount(), account);
+      case DEPOSIT -> account.applyDeposit(request.getAmount());
+      case WITHDRAWAL -> account.applyWithdrawal(request.getAmount());
+      case SETTLEMENT -> account.applySettlement(request.getAmount());
+      case FILL -> applyFill(request, account);
+      case MASS_CANCEL -> applyMassCancel(account);
     };
   }
 
@@ -90,14 +109,15 @@ final class PartitionModel {
     if (value > account.balance - account.exposure) {
       return Reason.INSUFFICIENT_FUNDS;
     }
+    boolean isLimitKnown = openOrderCount < lowestLimit || openOrderCount >= highestLimit;
     boolean isFull =
-        isOpenOrderCountExact
-            ? openOrderCount >= maxOpenOrders
+        (isOpenOrderCountExact && isLimitKnown)
+            ? openOrderCount >= highestLimit
             : answer.getReason() == Reason.TOO_MANY_OPEN_ORDERS;
     if (isFull) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    openOrders.add(order.getKey());
+    openOrders.addOrder(order.getKey(), account);
     account.exposure += value;
     account.openOrderCount++;
     openOrderCount++;
@@ -105,20 +125,47 @@ final class PartitionModel {
   }
 
   private Reason applyCancel(GeneratedRequest cancel, ModelAccount account) {
-    if (!openOrders.remove(cancel.getOrderKey())) {
+    long openQuantity = openOrders.getOpenQuantity(cancel, account);
+    if (openQuantity == 0) {
+      openOrders.removeOrder(cancel.getOrderKey());
       return Reason.UNKNOWN_ORDER;
     }
-    account.exposure -= cancel.getQuantity() * cancel.getPrice();
-    account.openOrderCount--;
-    openOrderCount--;
+    if (cancel.hasWrongSymbol()) {
+      return Reason.ORDER_MISMATCH;
+    }
+    account.exposure -= openQuantity * cancel.getPrice();
+    closeOrder(cancel.getOrderKey(), account);
     return Reason.OK;
   }
 
-  private static Reason applyDeposit(long amount, ModelAccount account) {
-    if (account.balance > Long.MAX_VALUE - amount) {
-      return Reason.OVERFLOW;
+  /** Generated fills are too small to overflow. */
+  private Reason applyFill(GeneratedRequest fill, ModelAccount account) {
+    long openQuantity = openOrders.getOpenQuantity(fill, account);
+    long releasedQuantity = Math.min(fill.getFillQuantity(), openQuantity);
+    long value = fill.getFillQuantity() * fill.getFillPrice();
+    account.filledExposure += value;
+    account.exposure += value - releasedQuantity * fill.getPrice();
+    if (openQuantity == 0) {
+      return Reason.LATE_FILL;
     }
-    account.balance += amount;
+    if (releasedQuantity == openQuantity) {
+      closeOrder(fill.getOrderKey(), account);
+    } else {
+      openOrders.addPartialFill(fill.getOrderKey(), releasedQuantity);
+    }
     return Reason.OK;
+  }
+
+  private Reason applyMassCancel(ModelAccount account) {
+    openOrderCount -= account.openOrderCount;
+    account.closeAllOrders();
+    account.massCancelCount++;
+    return Reason.OK;
+  }
+
+  private void closeOrder(long key, ModelAccount account) {
+    openOrders.removeOrder(key);
+    account.openOrderCount--;
+    openOrderCount--;
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.workload.generator;
 
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.workload.RequestType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of one request of a {@link Workload}. Its fields are computed on demand from the
@@ -15,10 +16,20 @@ public final class GeneratedRequest {
   /** Small, so that balances still limit orders at the end of a long run. */
   private static final int MAX_DEPOSIT = (int) (50 * Money.UNIT);
 
+  private static final int MAX_SETTLEMENT = (int) (8 * MEAN_ORDER_VALUE);
   private static final long UNAFFORDABLE_QUANTITY = Long.MAX_VALUE / MAX_PRICE;
   private static final String[] SYMBOLS = {
     "AAPL", "MSFT", "NVDA", "AMZN", "BRK.B", "F", "GE", "JPM", "7203.T", "SAP.DE", "00700.HK"
   };
+
+  private static final String[] CLIENTS = {"desk-a", "desk-b", "router"};
+
+  // The bits of Workload.drawVariant.
+  private static final long CLIENT_MASK = 0b11;
+  private static final long OTHER_CLIENT_BIT = 1 << 2;
+  private static final long UNDATED_BIT = 1 << 3;
+  private static final long CANCEL_SYMBOL_BIT = 1 << 4;
+  private static final long DEFECT_MASK = 0b1111 << 5;
 
   private final Workload workload;
   private long number;
@@ -59,11 +70,27 @@ public final class GeneratedRequest {
     return workload.getKeys().getRepeatableIndex(key);
   }
 
-  /** Returns whether this is an order that reuses an ID with the opposite side. */
+  /** Returns whether this reuses an ID with the opposite side of an order, or as another client. */
   public boolean isAltered() {
     return isRetry
-        && getType() == RequestType.ORDER
+        && (getType() == RequestType.ORDER || isAlteredByClient())
         && workload.draw(Draw.ALTERATION, number, 8) == 0;
+  }
+
+  /** Returns whether the attempts of this ID lack their original's trading day. */
+  public boolean isUndated() {
+    return (workload.drawVariant(key) & UNDATED_BIT) != 0;
+  }
+
+  /**
+   * The retries of an ID either name a client, which may be another, or none, which matches any.
+   */
+  public @Nullable String getClient() {
+    int client = (int) (workload.drawVariant(key) & CLIENT_MASK);
+    if (client == 0 || (isRetry && !isAlteredByClient())) {
+      return null;
+    }
+    return CLIENTS[(client + (isAltered() ? 1 : 0)) % CLIENTS.length];
   }
 
   public RequestType getType() {
@@ -85,20 +112,32 @@ public final class GeneratedRequest {
     return hasDefect(Draw.UNKNOWN_ACCOUNT) ? Long.MAX_VALUE - key : workload.drawAccount(orderKey);
   }
 
-  /** Returns the key of the order that a cancel names, or the key of any other request. */
+  /** Returns the key of the order that a cancel or fill names, or the key of any other request. */
   public long getOrderKey() {
     return orderKey;
   }
 
   public String getSymbol() {
-    return SYMBOLS[workload.draw(Draw.SYMBOL, key, SYMBOLS.length)];
+    return SYMBOLS[workload.draw(Draw.SYMBOL, orderKey, SYMBOLS.length)];
+  }
+
+  /** Returns the symbol that a cancel expects its order to have. */
+  public @Nullable String getCancelSymbol() {
+    if (hasWrongSymbol()) {
+      return "OTHER";
+    }
+    return (workload.drawVariant(key) & CANCEL_SYMBOL_BIT) == 0 ? null : getSymbol();
+  }
+
+  public boolean hasWrongSymbol() {
+    return type == RequestType.CANCEL && hasVariantDefect();
   }
 
   public boolean isBuy() {
-    return (workload.draw(Draw.SIDE, key, 2) == 0) != isAltered();
+    return (workload.draw(Draw.SIDE, key, 2) == 0) != (isAltered() && !isAlteredByClient());
   }
 
-  /** Quantity and price of a cancel are those of its order. */
+  /** Quantity and price of a cancel or fill are those of its order. */
   public long getQuantity() {
     if (isExcessOrder) {
       return hasDefect(Draw.OVERFLOW) ? Long.MAX_VALUE : UNAFFORDABLE_QUANTITY;
@@ -110,8 +149,31 @@ public final class GeneratedRequest {
     return 1L + workload.draw(Draw.PRICE, orderKey, MAX_PRICE);
   }
 
+  /** Some fills exceed their order. */
+  public long getFillQuantity() {
+    return 1L + workload.draw(Draw.QUANTITY, key, (int) getQuantity() * 5 / 4);
+  }
+
+  public long getFillPrice() {
+    return 1L + workload.draw(Draw.PRICE, key, MAX_PRICE);
+  }
+
   public long getAmount() {
-    return 1L + workload.draw(Draw.AMOUNT, key, MAX_DEPOSIT);
+    if (type == RequestType.WITHDRAWAL && hasVariantDefect()) {
+      return Long.MAX_VALUE;
+    }
+    return 1L
+        + workload.draw(
+            Draw.AMOUNT, key, type == RequestType.SETTLEMENT ? MAX_SETTLEMENT : MAX_DEPOSIT);
+  }
+
+  private boolean isAlteredByClient() {
+    long variant = workload.drawVariant(key);
+    return (variant & CLIENT_MASK) != 0 && (variant & OTHER_CLIENT_BIT) != 0;
+  }
+
+  private boolean hasVariantDefect() {
+    return (workload.drawVariant(key) & DEFECT_MASK) == DEFECT_MASK;
   }
 
   private boolean hasDefect(Draw defect) {

@@ -8,9 +8,10 @@ import java.util.random.RandomGenerator;
  *
  * <p>Request numbers and keys both form blocks of 100, and each block's numbers map to its keys by
  * a random permutation. A key's slot in its block fixes its type: orders come first, then cancels,
- * deposits and retries. Each cancel slot names one order slot a fixed number of blocks earlier.
- * Each block has one repeatable key, and a retry repeats that of a block of log-uniform age. With
- * {@link Storms}, the permutations omit some slots, whose keys follow at the end of a cycle.
+ * fills, withdrawals, settlements, deposits and retries. Each cancel or fill slot names one order
+ * slot a fixed number of blocks earlier. Each block has one repeatable key, and a retry repeats
+ * that of a block of log-uniform age. With {@link Storms}, the permutations omit some slots, whose
+ * keys follow at the end of a cycle.
  */
 final class KeySpace {
   static final int BLOCK_SIZE = 100;
@@ -21,13 +22,14 @@ final class KeySpace {
   private final boolean coldRetries;
   private final int firstRetrySlot;
   private final int firstStormSlot;
+  private int massCancelSlot = -1;
   private final SeededHash permutationChoices;
   private final SeededHash repeatableSlots;
   private final SeededHash retryAges;
   private final byte[][] permutations = new byte[PERMUTATION_COUNT][];
   private final RequestType[] typesBySlot = new RequestType[BLOCK_SIZE];
 
-  /** By slot, a cancel's key minus that of its order. 0 for the other types. */
+  /** By slot, a cancel's or fill's key minus that of its order. 0 for the other types. */
   private final long[] orderDistances = new long[BLOCK_SIZE];
 
   KeySpace(Traffic traffic, RandomGenerator random) {
@@ -55,6 +57,26 @@ final class KeySpace {
       typesBySlot[slot] = RequestType.CANCEL;
       orderDistances[slot] = getLifetimeBlocks(cancelIndex) * BLOCK_SIZE + slot - orderSlot;
     }
+    assignBackOfficeSlots(mix.backOffice());
+  }
+
+  /** Two fills name one order: the first precedes its cancel, and the second races with it. */
+  private void assignBackOfficeSlots(BackOfficeMix backOffice) {
+    int slot = mix.orderPercent() + mix.cancelPercent();
+    int cancelledOrderCount = Math.min(mix.orderPercent(), mix.cancelPercent());
+    for (int index = 0; index < backOffice.fillPercent(); index++, slot++) {
+      int orderSlot = (index - index % 2) * cancelledOrderCount / backOffice.fillPercent();
+      long ageBlocks = Math.ceilDiv(getLifetimeBlocks(orderSlot), 2 - index % 2);
+      typesBySlot[slot] = RequestType.FILL;
+      orderDistances[slot] = ageBlocks * BLOCK_SIZE + slot - orderSlot;
+    }
+    for (int index = 0; index < backOffice.withdrawalPercent(); index++) {
+      typesBySlot[slot++] = RequestType.WITHDRAWAL;
+    }
+    for (int index = 0; index < backOffice.settlementPercent(); index++) {
+      massCancelSlot = slot;
+      typesBySlot[slot++] = RequestType.SETTLEMENT;
+    }
   }
 
   long getKey(long number) {
@@ -73,7 +95,10 @@ final class KeySpace {
   }
 
   RequestType getType(long key) {
-    return typesBySlot[getSlot(key)];
+    int slot = getSlot(key);
+    return slot == massCancelSlot && key / BLOCK_SIZE % mix.backOffice().massCancelInterval() == 0
+        ? RequestType.MASS_CANCEL
+        : typesBySlot[slot];
   }
 
   /** The result is negative for a cancel whose order would precede the run. */

@@ -14,20 +14,44 @@ public record RequestMix(
     int depositPercent,
     int retryPercent,
     int minOrderLifetime,
-    int maxOrderLifetime) {
+    int maxOrderLifetime,
+    BackOfficeMix backOffice) {
 
   public RequestMix {
     if (Math.min(orderPercent, cancelPercent) < 1
         || Math.min(depositPercent, retryPercent) < 0
-        || orderPercent + cancelPercent + depositPercent + retryPercent != 100) {
+        || orderPercent + cancelPercent + depositPercent + retryPercent
+            != 100 - backOffice.getTotalPercent()) {
       throw new IllegalArgumentException(
-          "percentages %d, %d, %d and %d must add up to 100 and include orders and cancels"
-              .formatted(orderPercent, cancelPercent, depositPercent, retryPercent));
+          "percentages %d, %d, %d and %d must add up to %d and include orders and cancels"
+              .formatted(
+                  orderPercent,
+                  cancelPercent,
+                  depositPercent,
+                  retryPercent,
+                  100 - backOffice.getTotalPercent()));
     }
     if (minOrderLifetime < 1 || maxOrderLifetime < minOrderLifetime) {
       throw new IllegalArgumentException(
           "minOrderLifetime=%d must be between 1 and maxOrderLifetime=%d"
               .formatted(minOrderLifetime, maxOrderLifetime));
     }
+  }
+
+  public RequestMix(
+      int orderPercent,
+      int cancelPercent,
+      int depositPercent,
+      int retryPercent,
+      int minOrderLifetime,
+      int maxOrderLifetime) {
+    this(
+        orderPercent,
+        cancelPercent,
+        depositPercent,
+        retryPercent,
+        minOrderLifetime,
+        maxOrderLifetime,
+        BackOfficeMix.NONE);
   }
 }

@@ -18,6 +18,7 @@ public enum TrafficProfile {
   CANCEL_STORMS,
   RECONNECT_STORMS,
   COLD_RETRIES,
+  ALL_TYPES,
   SIMULTANEOUS_BURSTS,
   SILENCE;
 
@@ -53,7 +54,10 @@ public enum TrafficProfile {
               .withStorms(new Storms(Storms.Kind.RECONNECTS, 4, getStormCycleLength(requestCount)));
       case COLD_RETRIES ->
           standard.withMix(new RequestMix(42, 36, 2, 20, 100, 3_000_000)).withColdRetries();
-      case SIMULTANEOUS_BURSTS, SILENCE ->
+      case ALL_TYPES ->
+          standard.withMix(
+              new RequestMix(46, 40, 2, 1, 100, 3_000_000, new BackOfficeMix(8, 1, 2, 100)));
+      case SILENCE, SIMULTANEOUS_BURSTS ->
           standard.withBursts(new Bursts(1000, 1, 10, /* aligned= */ true));
     };
   }

@@ -10,11 +10,16 @@ public final class Workload {
   /** One in this many blocks of requests is a basket, which arrives through a single gateway. */
   private static final int BASKET_INTERVAL = 8;
 
+  /** The usual filled exposure of an account, in mean order values. */
+  private static final int UNSETTLED_ORDER_COUNT = 8;
+
   private final long seed;
   private final Traffic traffic;
   private final Range gateways;
   private final Range accounts;
   private final long[] seedsByDraw;
+  private final SeededHash variants;
+  private final boolean hasBackOffice;
   private final KeySpace keys;
   private final long expectedOpenOrderCount;
   private final ZipfDistribution gatewayDistribution;
@@ -34,6 +39,8 @@ public final class Workload {
     gatewayDistribution = new ZipfDistribution(ordinaryGateways, 0.5, 0, random);
     accountDistribution =
         new ZipfDistribution(accounts, 1, traffic.hotAccountPercent() / 100.0, random);
+    variants = new SeededHash(random);
+    hasBackOffice = traffic.mix().backOffice().getTotalPercent() > 0;
   }
 
   /** Returns how many IDs among the first {@code requestCount} requests may be used repeatedly. */
@@ -73,7 +80,9 @@ public final class Workload {
    * deviation above the expected exposure, so that some decisions depend on the exact sequence.
    */
   public long getFunding(int account) {
-    double orderCount = accountDistribution.getProbability(account) * getExpectedOpenOrderCount();
+    double orderCount =
+        accountDistribution.getProbability(account) * getExpectedOpenOrderCount()
+            + (hasBackOffice ? UNSETTLED_ORDER_COUNT : 0);
     return (long) ((orderCount + Math.sqrt(orderCount) + 2) * GeneratedRequest.MEAN_ORDER_VALUE);
   }
 
@@ -87,6 +96,11 @@ public final class Workload {
 
   int draw(Draw draw, long index, int bound) {
     return getHash(draw).getInt(index, bound);
+  }
+
+  /** Returns random bits for the optional fields of {@code key}, or 0 if the traffic has none. */
+  long drawVariant(long key) {
+    return hasBackOffice ? variants.getBits(key) : 0;
   }
 
   int drawAccount(long key) {

@@ -81,8 +81,14 @@ final class CheckedLoad {
    * Times a bounded number of new answers, and returns that number. Checks them now or with the
    * last.
    */
-  int checkAnswers() {
+  int checkAnswers(GatewayGroup gateways) {
     int count = checker.collectAnswers(latencyListener);
+    for (int partition = 0; count > 0 && partition < gateways.getPartitionCount(); partition++) {
+      long limit = gateways.getOpenOrderLimit(partition);
+      if (limit > 0) {
+        checker.observeOpenOrderLimit(partition, limit);
+      }
+    }
     if (!defersCheck || checker.hasCollectedAllAnswers()) {
       checker.checkCollectedAnswers();
     }
@@ -138,7 +144,10 @@ final class CheckedLoad {
 
   private static AccountSnapshot toSnapshot(Result result) {
     return new AccountSnapshot(
-        result.getBalance(), result.getExposure(), result.getOpenOrderCount());
+        result.getBalance(),
+        result.getExposure(),
+        result.getFilledExposure(),
+        result.getOpenOrderCount());
   }
 
   private BulkRequests sendPerAccount(
@@ -156,7 +165,8 @@ final class CheckedLoad {
           new IOException(
               "seed "
                   + state.workload().getSeed()
-                  + " was already used on this cluster today, so its request IDs are taken"));
+                  + " was already used on this cluster today or yesterday, so its request IDs are"
+                  + " taken"));
     }
   }
 

@@ -54,7 +54,7 @@ public final class LoadAgent implements Agent {
     if (step != null) {
       gateways.setSource(step);
     }
-    int workCount = gateways.doWork(nowNs) + load.checkAnswers();
+    int workCount = gateways.doWork(nowNs) + load.checkAnswers(gateways);
     if (step != null && step.isFinished()) {
       steps.remove();
       workCount++;

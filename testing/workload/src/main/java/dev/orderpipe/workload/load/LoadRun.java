@@ -127,7 +127,7 @@ public final class LoadRun {
         measurementStartNs = Long.MAX_VALUE;
         listener.onMeasurementStart();
       }
-      int count = load.checkAnswers();
+      int count = load.checkAnswers(loops.getFirst().getGateways());
       answeredCount += count;
       if (count == 0) {
         if (answeredCount < state.history().getReservedCount()

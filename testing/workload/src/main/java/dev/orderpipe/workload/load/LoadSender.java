@@ -138,7 +138,7 @@ final class LoadSender implements RequestSource {
 
   private void submitFirstAttempt(Gateway gateway, long nowNs) {
     int day = Request.CURRENT_TRADING_DAY;
-    int repeatableIndex = generated.getRepeatableIndex();
+    int repeatableIndex = generated.isUndated() ? -1 : generated.getRepeatableIndex();
     if (repeatableIndex >= 0) {
       day =
           state.fixTradingDay(

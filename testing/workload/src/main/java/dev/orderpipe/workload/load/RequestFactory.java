@@ -33,15 +33,34 @@ final class RequestFactory {
   Request createRequest(GeneratedRequest source) {
     long account = accountMapping.applyAsLong(source.getAccount());
     AsciiText id = ids.moveTo(source.getKey());
-    return switch (source.getType()) {
-      case ORDER -> {
-        Side side = source.isBuy() ? Side.BUY : Side.SELL;
-        yield request.setOrder(
-            account, id, source.getSymbol(), side, source.getQuantity(), source.getPrice());
-      }
-      case CANCEL -> request.setCancel(account, id, orderIds.moveTo(source.getOrderKey()));
-      case DEPOSIT -> request.setDeposit(account, id, source.getAmount());
-    };
+    Request content =
+        switch (source.getType()) {
+          case ORDER -> {
+            Side side = source.isBuy() ? Side.BUY : Side.SELL;
+            yield request.setOrder(
+                account, id, source.getSymbol(), side, source.getQuantity(), source.getPrice());
+          }
+          case CANCEL ->
+              request.setCancel(
+                  account,
+                  id,
+                  orderIds.moveTo(source.getOrderKey()),
+                  source.getCancelSymbol(),
+                  null);
+          case FILL ->
+              request.setFill(
+                  account,
+                  id,
+                  orderIds.moveTo(source.getOrderKey()),
+                  source.getFillQuantity(),
+                  source.getFillPrice());
+          case DEPOSIT -> request.setDeposit(account, id, source.getAmount());
+          case WITHDRAWAL -> request.setWithdrawal(account, id, source.getAmount());
+          case SETTLEMENT -> request.setSettlement(account, id, source.getAmount());
+          case MASS_CANCEL -> request.setMassCancel(account, id);
+        };
+    String client = source.getClient();
+    return client == null ? content : content.setClient(client);
   }
 
   Request createDecisionQuery(GeneratedRequest source) {

@@ -13,12 +13,8 @@ final class RequestRow {
   private static final List<RequestType> TYPES = List.of(RequestType.values());
 
   private final AsciiText decodedId = new AsciiText();
-  private final AsciiText decodedSubject = new AsciiText();
-
-  CharSequence id = "";
-
-  /** The symbol of an order, or the order ID of a cancel. */
-  CharSequence subject = "";
+  private final AsciiText decodedSymbol = new AsciiText();
+  private final AsciiText decodedOrderId = new AsciiText();
 
   long rowNumber;
   long timeMicros;
@@ -26,18 +22,34 @@ final class RequestRow {
   int tradingDay;
   RequestType type = RequestType.ORDER;
   long account;
-  Side side = Side.BUY;
+  CharSequence id = "";
+
+  // Empty, NULL_VAL or 0 where the row has no value.
+  CharSequence symbol = "";
+  CharSequence orderId = "";
+  int orderDay;
+  Side side = Side.NULL_VAL;
   long quantity;
 
-  /** The price of an order, or the amount of a deposit. */
+  /** The price or the amount. */
   long money;
 
   Request toRequest(Request target) {
     Request request =
         switch (type) {
-          case ORDER -> target.setOrder(account, id, subject, side, quantity, money);
-          case CANCEL -> target.setCancel(account, id, subject);
+          case ORDER -> target.setOrder(account, id, symbol, side, quantity, money);
+          case CANCEL ->
+              target.setCancel(
+                  account,
+                  id,
+                  orderId,
+                  symbol.isEmpty() ? null : symbol,
+                  side == Side.NULL_VAL ? null : side);
           case DEPOSIT -> target.setDeposit(account, id, money);
+          case WITHDRAWAL -> target.setWithdrawal(account, id, money);
+          case FILL -> target.setFill(account, id, orderId, quantity, money, orderDay);
+          case SETTLEMENT -> target.setSettlement(account, id, money);
+          case MASS_CANCEL -> target.setMassCancel(account, id);
         };
     return request.setTradingDay(tradingDay);
   }
@@ -45,10 +57,11 @@ final class RequestRow {
   /** Overwrites {@code target}, and returns it ready for reading. */
   ByteBuffer encodeTo(ByteBuffer target) {
     target.clear().putLong(rowNumber).putLong(timeMicros).putInt(gatewayId).putInt(tradingDay);
-    target.put((byte) TYPES.indexOf(type)).putLong(account);
+    target.put((byte) TYPES.indexOf(type)).putLong(account).putInt(orderDay);
     target.putShort(side.value()).putLong(quantity).putLong(money);
     encodeText(id, target);
-    encodeText(subject, target);
+    encodeText(symbol, target);
+    encodeText(orderId, target);
     return target.flip();
   }
 
@@ -60,11 +73,13 @@ final class RequestRow {
     tradingDay = source.getInt();
     type = TYPES.get(source.get());
     account = source.getLong();
+    orderDay = source.getInt();
     side = Side.get(source.getShort());
     quantity = source.getLong();
     money = source.getLong();
     id = decodeText(source, decodedId);
-    subject = decodeText(source, decodedSubject);
+    symbol = decodeText(source, decodedSymbol);
+    orderId = decodeText(source, decodedOrderId);
   }
 
   private static void encodeText(CharSequence text, ByteBuffer target) {

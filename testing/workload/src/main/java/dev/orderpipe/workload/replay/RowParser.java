@@ -11,6 +11,7 @@ import java.util.List;
 final class RowParser {
   private static final long MAX_TIME_MICROS = 30L * 24 * 3600 * 1_000_000;
   private static final List<RequestType> TYPES = List.of(RequestType.values());
+  private static final String TYPE_RULE = "one of " + TYPES;
   private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
 
   private final CsvTable table;
@@ -32,52 +33,59 @@ final class RowParser {
     row.rowNumber = ++rowCount;
     row.timeMicros = cells.parseInteger(Column.TIME_US, 0, MAX_TIME_MICROS);
     row.gatewayId = (int) cells.parseInteger(Column.GATEWAY, 1, gatewayCount);
-    row.type = cells.parseKeyword(Column.TYPE, TYPES, "order, cancel or deposit");
+    row.type = cells.parseKeyword(Column.TYPE, TYPES, TYPE_RULE);
     row.account = cells.parseInteger(Column.ACCOUNT, Long.MIN_VALUE, Long.MAX_VALUE);
     row.id = cells.parseId(Column.ID);
     row.tradingDay =
         cells.isBlank(Column.TRADING_DAY)
             ? Request.CURRENT_TRADING_DAY
-            : (int) cells.parseInteger(Column.TRADING_DAY, 1, Integer.MAX_VALUE);
-    switch (row.type) {
-      case ORDER -> parseOrder(row);
-      case CANCEL -> parseCancel(row);
-      case DEPOSIT -> parseDeposit(row);
+            : parseDay(Column.TRADING_DAY);
+    parseTypeSpecificCells(row, row.type);
+    return true;
+  }
+
+  private void parseTypeSpecificCells(RequestRow row, RequestType type)
+      throws MalformedFileException {
+    row.symbol = hasValue(type, Column.SYMBOL) ? parseSymbol() : "";
+    row.side =
+        hasValue(type, Column.SIDE)
+            ? cells.parseKeyword(Column.SIDE, SIDES, "buy or sell")
+            : Side.NULL_VAL;
+    // As in FIX, a cancel may repeat its order's quantity and price for information.
+    boolean isCancel = type == RequestType.CANCEL;
+    row.quantity =
+        !isCancel && hasValue(type, Column.QUANTITY)
+            ? cells.parseInteger(Column.QUANTITY, 1, Long.MAX_VALUE)
+            : 0;
+    long price = !isCancel && hasValue(type, Column.PRICE) ? cells.parseMoney(Column.PRICE) : 0;
+    row.money = hasValue(type, Column.AMOUNT) ? cells.parseMoney(Column.AMOUNT) : price;
+    row.orderId = hasValue(type, Column.ORDER_ID) ? cells.parseId(Column.ORDER_ID) : "";
+    row.orderDay = hasValue(type, Column.ORDER_DAY) ? parseDay(Column.ORDER_DAY) : 0;
+  }
+
+  /** Rejects a stray value, which usually means that an unquoted comma has shifted the cells. */
+  private boolean hasValue(RequestType type, Column column) throws MalformedFileException {
+    if (column.isRequiredFor(type)) {
+      return true;
+    }
+    if (cells.isBlank(column)) {
+      return false;
+    }
+    if (!column.isOptionalFor(type)) {
+      throw cells.createError(column, "empty for type " + type);
     }
     return true;
   }
 
-  private void parseOrder(RequestRow row) throws MalformedFileException {
+  private String parseSymbol() throws MalformedFileException {
     String symbol = cells.getText(Column.SYMBOL);
     if (!FieldRules.isValidSymbol(symbol)) {
       throw cells.createError(Column.SYMBOL, FieldRules.SYMBOL_RULE);
     }
-    row.subject = symbol;
-    row.side = cells.parseKeyword(Column.SIDE, SIDES, "buy or sell");
-    row.quantity = cells.parseInteger(Column.QUANTITY, 1, Long.MAX_VALUE);
-    row.money = cells.parseMoney(Column.PRICE);
-    requireEmpty(row.type, Column.AMOUNT, Column.ORDER_ID);
+    return symbol;
   }
 
-  /** As in FIX, a cancel may repeat its order's symbol, side, quantity and price. */
-  private void parseCancel(RequestRow row) throws MalformedFileException {
-    row.subject = cells.parseId(Column.ORDER_ID);
-    requireEmpty(row.type, Column.AMOUNT);
-  }
-
-  private void parseDeposit(RequestRow row) throws MalformedFileException {
-    row.subject = "";
-    row.money = cells.parseMoney(Column.AMOUNT);
-    requireEmpty(
-        row.type, Column.SYMBOL, Column.SIDE, Column.QUANTITY, Column.PRICE, Column.ORDER_ID);
-  }
-
-  /** A stray value usually means that an unquoted comma has shifted the cells. */
-  private void requireEmpty(RequestType type, Column... columns) throws MalformedFileException {
-    for (Column column : columns) {
-      if (!cells.isBlank(column)) {
-        throw cells.createError(column, "empty for type " + type);
-      }
-    }
+  private int parseDay(Column column) throws MalformedFileException {
+    return (int) cells.parseInteger(column, 1, Integer.MAX_VALUE);
   }
 }

@@ -10,9 +10,9 @@ import dev.orderpipe.protocol.Limits;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways of one polling thread, and the {@link RequestSource} that currently uses them. */
@@ -27,7 +27,7 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   private final List<ClusterAccess> accesses;
   private final GatewaySettings settings;
   private final long tickNs;
-  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
   private final int[] indexesById = new int[Limits.MAX_GATEWAY_ID + 1];
   private final int[] tradingDays;
   private @Nullable RequestSource source;
@@ -72,6 +72,11 @@ public final class GatewayGroup implements Agent, AutoCloseable {
 
   public int getPartitionCount() {
     return tradingDays.length;
+  }
+
+  /** See {@link Gateway#getOpenOrderLimit}. Thread-safe. */
+  public long getOpenOrderLimit(int partition) {
+    return gateways.getFirst().getOpenOrderLimit(partition);
   }
 
   public List<Gateway> getAll() {

@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FinalStateAuditTest {
   private static final int ACCOUNT = 1;
   private static final int FIRST_DAY = 1;
-  private static final AccountSnapshot WITH_ORDERS = new AccountSnapshot(100, 40, 2);
-  private static final AccountSnapshot WITHOUT_ORDERS = new AccountSnapshot(100, 0, 0);
+  private static final AccountSnapshot WITH_ORDERS = new AccountSnapshot(100, 40, 0, 2);
+  private static final AccountSnapshot WITHOUT_ORDERS = new AccountSnapshot(100, 0, 0, 0);
 
   private final FinalStateAudit audit;
   private int knownDay = FIRST_DAY;
@@ -36,7 +36,8 @@ class FinalStateAuditTest {
     audit.checkAccount(ACCOUNT, FIRST_DAY, WITH_ORDERS);
 
     assertThat(audit.getDeferredCount()).isZero();
-    assertWrongState(() -> audit.checkAccount(ACCOUNT, FIRST_DAY, new AccountSnapshot(100, 20, 1)));
+    assertWrongState(
+        () -> audit.checkAccount(ACCOUNT, FIRST_DAY, new AccountSnapshot(100, 20, 0, 1)));
   }
 
   @ParameterizedTest
@@ -67,7 +68,7 @@ class FinalStateAuditTest {
 
   @Test
   void detectsAWrongBalanceAfterTheDayHasClosed() {
-    audit.checkAccount(ACCOUNT, FIRST_DAY, new AccountSnapshot(99, 0, 0));
+    audit.checkAccount(ACCOUNT, FIRST_DAY, new AccountSnapshot(99, 0, 0, 0));
 
     assertWrongState(() -> audit.checkDeferredAccount(0, FIRST_DAY, Reason.DAY_CLOSED));
   }

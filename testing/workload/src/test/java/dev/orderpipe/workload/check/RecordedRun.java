@@ -33,7 +33,11 @@ final class RecordedRun {
   private final Map<Long, Integer> tradingDaysByKey = new HashMap<>();
 
   RecordedRun(long seed, int partitionCount, long maxOpenOrders) {
-    workload = new Workload(seed, TRAFFIC, new Range(1, 4), new Range(1, ACCOUNT_COUNT));
+    this(seed, partitionCount, maxOpenOrders, TRAFFIC);
+  }
+
+  RecordedRun(long seed, int partitionCount, long maxOpenOrders, Traffic traffic) {
+    workload = new Workload(seed, traffic, new Range(1, 4), new Range(1, ACCOUNT_COUNT));
     ClusterRules rules = new ClusterRules(partitionCount, ACCOUNT_COUNT, maxOpenOrders);
     cluster = new ReferenceCluster(workload, rules);
     checker = new HistoryChecker(workload, rules, history);

@@ -16,11 +16,19 @@ import java.util.Map;
 final class ReferenceCluster {
   private record Identity(int tradingDay, long account, String id) {}
 
-  private record Decision(List<Object> fields, Reason reason, long sequence) {}
+  private record Decision(List<Object> fields, String client, Reason reason, long sequence) {
+    boolean matches(GeneratedRequest request) {
+      return fields.equals(getFields(request))
+          && (client == null || request.getClient() == null || client.equals(request.getClient()));
+    }
+  }
+
+  private record Order(String symbol, long quantity, long price) {}
 
   private final Map<Identity, Decision> decisions = new HashMap<>();
-  private final Map<Identity, Long> openOrders = new HashMap<>();
+  private final Map<Identity, Order> openOrders = new HashMap<>();
   private final Map<Long, Long> balances = new HashMap<>();
+  private final Map<Long, Long> filledExposures = new HashMap<>();
   private final ClusterRules rules;
   private final RequestId ids;
   private final long[] sequences;
@@ -32,7 +40,7 @@ final class ReferenceCluster {
     sequences = new long[rules.partitionCount()];
     for (int account = 1; account <= rules.accountCount(); account++) {
       balances.put((long) account, workload.getFunding(account));
-      openOrders.put(new Identity(tradingDay, account, "earlier run"), 1000L);
+      openOrders.put(new Identity(tradingDay, account, "earlier run"), new Order("X", 1, 1000));
     }
   }
 
@@ -49,62 +57,131 @@ final class ReferenceCluster {
     LongSummaryStatistics orders =
         openOrders.entrySet().stream()
             .filter(order -> order.getKey().account() == account)
-            .mapToLong(Map.Entry::getValue)
+            .mapToLong(order -> order.getValue().quantity() * order.getValue().price())
             .summaryStatistics();
-    return new AccountSnapshot(balances.get(account), orders.getSum(), orders.getCount());
+    long filled = filledExposures.getOrDefault(account, 0L);
+    return new AccountSnapshot(
+        balances.get(account), orders.getSum() + filled, filled, orders.getCount());
   }
 
   Reason queryDecision(GeneratedRequest request, int day) {
-    Decision decision = decisions.get(getIdentity(request, request.getKey(), day));
+    Decision decision = findDecision(request, day);
     return decision == null ? Reason.NOT_FOUND : decision.reason();
   }
 
+  Answer submitUndated(GeneratedRequest request) {
+    Decision previous = findDecision(request, tradingDay - 1);
+    if (findDecision(request, tradingDay) != null
+        || previous == null
+        || !previous.matches(request)
+        || previous.reason() == Reason.DAY_CLOSED) {
+      return submit(request, tradingDay, false);
+    }
+    return new Answer()
+        .setTimes(tradingDay - 1, 0)
+        .setResult(Reason.AMBIGUOUS_DAY, takeSequence(request), false, false);
+  }
+
   Answer submit(GeneratedRequest request, int day, boolean resubmitted) {
-    // Every second sequence number stands for a control record.
-    int partition = getPartition(request.getAccount());
-    sequences[partition] += 2;
+    long sequence = takeSequence(request);
     Answer answer = new Answer().setTimes(day, 0);
     if (day < tradingDay - 1) {
       return answer.setResult(Reason.DAY_EXPIRED, 0, false, resubmitted);
     }
     Identity identity = getIdentity(request, request.getKey(), day);
-    List<Object> fields = List.of(request.getType(), request.isBuy(), request.getPrice());
     boolean duplicate = decisions.containsKey(identity);
     Decision decision =
         decisions.computeIfAbsent(
-            identity, _ -> new Decision(fields, decide(request, identity), sequences[partition]));
-    return decision.fields().equals(fields)
+            identity,
+            _ ->
+                new Decision(
+                    getFields(request), request.getClient(), decide(request, identity), sequence));
+    return decision.matches(request)
         ? answer.setResult(decision.reason(), decision.sequence(), duplicate, resubmitted)
-        : answer.setResult(Reason.ID_CONFLICT, sequences[partition], false, resubmitted);
+        : answer.setResult(Reason.ID_CONFLICT, sequence, false, resubmitted);
+  }
+
+  /** Every second sequence number stands for a control record. */
+  private long takeSequence(GeneratedRequest request) {
+    int partition = getPartition(request.getAccount());
+    sequences[partition] += 2;
+    return sequences[partition];
+  }
+
+  private Decision findDecision(GeneratedRequest request, int day) {
+    return decisions.get(getIdentity(request, request.getKey(), day));
+  }
+
+  private static List<Object> getFields(GeneratedRequest request) {
+    return List.of(request.getType(), request.isBuy(), request.getPrice());
   }
 
   private Reason decide(GeneratedRequest request, Identity identity) {
+    long account = identity.account();
     if (identity.tradingDay() < tradingDay) {
       return Reason.DAY_CLOSED;
     }
-    if (!balances.containsKey(identity.account())) {
+    if (!balances.containsKey(account)) {
       return Reason.UNKNOWN_ACCOUNT;
     }
+    AccountSnapshot state = queryAccount(account);
+    Identity order = getIdentity(request, request.getOrderKey(), tradingDay);
+    long amount = request.getAmount();
     return switch (request.getType()) {
-      case ORDER -> decideOrder(request, identity);
-      case CANCEL ->
-          openOrders.remove(getIdentity(request, request.getOrderKey(), tradingDay)) == null
-              ? Reason.UNKNOWN_ORDER
-              : Reason.OK;
-      case DEPOSIT -> {
-        balances.merge(identity.account(), request.getAmount(), Math::addExact);
+      case ORDER -> decideOrder(request, identity, state);
+      case CANCEL -> decideCancel(request.getCancelSymbol(), order);
+      case FILL -> decideFill(request, order);
+      case DEPOSIT -> addAmount(balances, account, amount);
+      case WITHDRAWAL ->
+          amount <= state.balance() - state.exposure()
+              ? addAmount(balances, account, -amount)
+              : Reason.INSUFFICIENT_FUNDS;
+      case SETTLEMENT ->
+          amount <= state.filledExposure()
+              ? addAmount(filledExposures, account, -amount)
+              : Reason.EXCESS_SETTLEMENT;
+      case MASS_CANCEL -> {
+        openOrders.keySet().removeIf(open -> open.account() == account);
         yield Reason.OK;
       }
     };
   }
 
-  private Reason decideOrder(GeneratedRequest order, Identity identity) {
+  private static Reason addAmount(Map<Long, Long> amounts, long account, long amount) {
+    amounts.merge(account, amount, Math::addExact);
+    return Reason.OK;
+  }
+
+  private Reason decideCancel(String symbol, Identity identity) {
+    Order order = openOrders.get(identity);
+    if (order == null) {
+      return Reason.UNKNOWN_ORDER;
+    }
+    if (symbol != null && !symbol.equals(order.symbol())) {
+      return Reason.ORDER_MISMATCH;
+    }
+    openOrders.remove(identity);
+    return Reason.OK;
+  }
+
+  private Reason decideFill(GeneratedRequest fill, Identity identity) {
+    filledExposures.merge(
+        identity.account(), fill.getFillQuantity() * fill.getFillPrice(), Math::addExact);
+    Order order = openOrders.remove(identity);
+    if (order != null && order.quantity() > fill.getFillQuantity()) {
+      openOrders.put(
+          identity,
+          new Order(order.symbol(), order.quantity() - fill.getFillQuantity(), order.price()));
+    }
+    return order == null ? Reason.LATE_FILL : Reason.OK;
+  }
+
+  private Reason decideOrder(GeneratedRequest order, Identity identity, AccountSnapshot account) {
     BigInteger value =
         BigInteger.valueOf(order.getQuantity()).multiply(BigInteger.valueOf(order.getPrice()));
     if (value.bitLength() >= Long.SIZE) {
       return Reason.OVERFLOW;
     }
-    AccountSnapshot account = queryAccount(identity.account());
     if (value.longValue() > account.balance() - account.exposure()) {
       return Reason.INSUFFICIENT_FUNDS;
     }
@@ -115,7 +192,7 @@ final class ReferenceCluster {
         >= rules.maxOpenOrders()) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    openOrders.put(identity, value.longValue());
+    openOrders.put(identity, new Order(order.getSymbol(), order.getQuantity(), order.getPrice()));
     return Reason.OK;
   }
 

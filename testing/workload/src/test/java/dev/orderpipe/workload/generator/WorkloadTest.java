@@ -46,6 +46,29 @@ class WorkloadTest {
     assertThat(counts.get(RequestType.DEPOSIT)).isBetween(2_000L, 2_200L);
   }
 
+  /** Figures of different releases are comparable only while this holds. */
+  @Test
+  void keepsTheStandardRequestsUnchanged() {
+    GeneratedRequest request = new GeneratedRequest(workload);
+    long hash = 0;
+    for (int number = 0; number < REQUEST_COUNT; number += 7) {
+      String symbol =
+          request.moveTo(number).getType() == RequestType.ORDER ? request.getSymbol() : "";
+      hash =
+          31 * hash
+              + List.of(
+                      request.toString(),
+                      symbol,
+                      request.isBuy(),
+                      request.getQuantity(),
+                      request.getPrice(),
+                      request.getAmount())
+                  .hashCode();
+    }
+
+    assertThat(hash).isEqualTo(-843915802132327770L);
+  }
+
   @Test
   void repeatsAnIdOnlyInRetries() {
     assertThat(collectIds(workload))

@@ -42,12 +42,44 @@ class RequestFileTest {
             "type",
             "account",
             "id",
-            "subject",
+            "symbol",
             "side",
             "quantity",
             "money")
         .hasToString("[2, 40, 1, order, 17, A-1, BRK.B, BUY, 10, 4125000]");
-    assertThat(rows.get(2).subject).hasToString("A-1");
+    assertThat(rows.get(2).orderId).hasToString("A-1");
+  }
+
+  @Test
+  void readsTheFieldsOfEveryOtherType() throws IOException {
+    String text =
+        HEADER.replace("\n", ",order_day\n")
+            + """
+            0,1,fill,1,F,,,3,2,,A,7
+            0,1,cancel,1,C,IBM,sell,,,,A
+            0,1,withdrawal,1,W,,,,,4
+            0,1,settlement,1,S,,,,,5
+            0,1,Mass Cancel,1,M
+            """;
+
+    assertThat(readRows(text))
+        .map(
+            row ->
+                List.of(
+                        row.type,
+                        row.symbol,
+                        row.side,
+                        row.quantity,
+                        row.money,
+                        row.orderId,
+                        row.orderDay)
+                    .toString())
+        .containsExactly(
+            "[fill, , NULL_VAL, 3, 20000, A, 7]",
+            "[cancel, IBM, SELL, 0, 0, A, 0]",
+            "[withdrawal, , NULL_VAL, 0, 40000, , 0]",
+            "[settlement, , NULL_VAL, 0, 50000, , 0]",
+            "[mass_cancel, , NULL_VAL, 0, 0, , 0]");
   }
 
   static Stream<Named<String>> createVariants() {
@@ -87,7 +119,7 @@ class RequestFileTest {
     List<RequestRow> rows = readRows(HEADER + "0,1,cancel,1, a ,,,,,,\"b,\"\"c\"");
 
     assertThat(rows.getFirst().id).hasToString(" a ");
-    assertThat(rows.getFirst().subject).hasToString("b,\"c");
+    assertThat(rows.getFirst().orderId).hasToString("b,\"c");
   }
 
   @Test
@@ -111,7 +143,7 @@ class RequestFileTest {
           """
           -1,1,deposit,1,a,,,,,1,                       | time_us: must be between 0
           0,21,deposit,1,a,,,,,1,                       | gateway: must be between 1 and 20
-          0,1,withdraw,1,a,,,,,1,                       | type: must be order, cancel or deposit
+          0,1,withdraw,1,a,,,,,1,                       | type: must be one of [order, cancel,
           0,1,deposit,x,a,,,,,1,                        | account: must be a 64-bit integer
           0,1,deposit,1,,,,,,1,                         | id: must be 1 to 64 printable
           0,1,deposit,1,é,,,,,1,                        | id: must be 1 to 64 printable

@@ -1,0 +1,89 @@
+package dev.orderpipe.workload.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.workload.generator.BackOfficeMix;
+import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.RequestMix;
+import dev.orderpipe.workload.generator.Traffic;
+import dev.orderpipe.workload.history.Answer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Histories with every request type, named clients and undated retries, over several days. */
+class BackOfficeHistoryTest {
+  private static final Traffic TRAFFIC =
+      Traffic.STANDARD.withMix(
+          new RequestMix(42, 36, 2, 8, 100, 2000, new BackOfficeMix(8, 2, 2, 3)));
+
+  private final RecordedRun run = new RecordedRun(1, 2, Long.MAX_VALUE, TRAFFIC);
+
+  @Test
+  void acceptsACorrectHistory() {
+    recordAnswers(run.cluster::submitUndated);
+
+    assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FILL, OK, LATE_FILL",
+    "FILL, LATE_FILL, OK",
+    "CANCEL, ORDER_MISMATCH, OK",
+    "WITHDRAWAL, INSUFFICIENT_FUNDS, OK",
+    "WITHDRAWAL, OK, INSUFFICIENT_FUNDS",
+    "SETTLEMENT, EXCESS_SETTLEMENT, OK",
+    "SETTLEMENT, OK, EXCESS_SETTLEMENT",
+    "MASS_CANCEL, OK, UNKNOWN_ORDER",
+    "CANCEL, ID_CONFLICT, UNKNOWN_ORDER",
+    "DEPOSIT, OK, AMBIGUOUS_DAY"
+  })
+  void findsOneWrongReason(RequestType type, Reason correctReason, Reason wrongReason) {
+    recordAnswers(run.cluster::submitUndated);
+    Answer answer =
+        run.answers[
+            run.findNumber(
+                number ->
+                    run.getRequest(number).getType() == type
+                        && run.answers[number].getReason() == correctReason)];
+    answer.setResult(wrongReason, answer.getSequence(), answer.isDuplicate(), false);
+
+    assertThatThrownBy(run::checkHistory).isInstanceOf(PromiseViolationException.class);
+  }
+
+  @Test
+  void findsAnUndatedRequestThatIsExecutedOnTwoDays() {
+    recordAnswers(request -> run.cluster.submit(request, run.cluster.getTradingDay(), false));
+
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("was executed on the previous day");
+  }
+
+  @Test
+  void findsAnUndatedRequestThatGetsThePreviousDaysDecision() {
+    recordAnswers(
+        request -> {
+          Answer answer = run.cluster.submitUndated(request);
+          return answer.getReason() == Reason.AMBIGUOUS_DAY
+              ? run.cluster.submit(request, answer.getTradingDay(), false)
+              : answer;
+        });
+
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("got a closed day's");
+  }
+
+  private void recordAnswers(Function<GeneratedRequest, Answer> undatedGateway) {
+    run.recordAnswers(
+        number -> {
+          if (number % 2500 == 2499) {
+            run.cluster.closeDay();
+          }
+          GeneratedRequest request = run.getRequest(number);
+          return request.isUndated() ? undatedGateway.apply(request) : run.submit(number);
+        });
+  }
+}

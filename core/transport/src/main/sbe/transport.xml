@@ -28,6 +28,8 @@
          this many bytes behind the envelope. -->
     <field name="skippableLength" id="9" type="uint16"/>
     <field name="tagAlgorithm" id="10" type="TagAlgorithm" description="Of the last tag"/>
+    <!-- If not 0, the client endpoint stands for its gateway and this many consecutive ones. -->
+    <field name="extraGatewayCount" id="20" type="uint8"/>
   </sbe:message>
 
   <sbe:message name="Frame" id="91" description="Precedes each message body in a datagram">

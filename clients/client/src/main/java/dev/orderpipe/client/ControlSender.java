@@ -22,6 +22,7 @@ final class ControlSender {
   private final SessionProbeEncoder probe = new SessionProbeEncoder();
   private final ReplyNakEncoder nak = new ReplyNakEncoder();
   private final Transport transport;
+  private final boolean reportsLoss;
   private final SequencerGroup sequencers;
   private final AtomicLong nakCount;
 
@@ -31,13 +32,18 @@ final class ControlSender {
 
   private final long[] lostCountsByReplySlot = new long[NodeId.GROUP_SIZE];
 
-  ControlSender(Transport transport, SequencerGroup sequencers, Metrics metrics) {
+  ControlSender(
+      Transport transport, boolean reportsLoss, SequencerGroup sequencers, Metrics metrics) {
+    this.reportsLoss = reportsLoss;
     this.transport = transport;
     this.sequencers = sequencers;
     nakCount = metrics.register("client_reply_naks_total");
   }
 
   void recordReplyMessage(NodeId replica) {
+    if (!reportsLoss) {
+      return;
+    }
     long lostCount = transport.getLostCount(replica);
     hasNewLoss |= lostCount != lostCountsByReplySlot[replica.slot()];
     lostCountsByReplySlot[replica.slot()] = lostCount;
@@ -65,8 +71,9 @@ final class ControlSender {
           .nonce(session.getNonce())
           .relay(Flags.encode(sequencers.isRelay(slot)));
       for (int index = 0; index < NodeId.COUNT; index++) {
-        probe.receivedCounts(index, (int) transport.getReceivedCount(NodeId.ALL.get(index)));
-        probe.lostCounts(index, (int) transport.getLostCount(NodeId.ALL.get(index)));
+        NodeId node = NodeId.ALL.get(index);
+        probe.receivedCounts(index, reportsLoss ? (int) transport.getReceivedCount(node) : 0);
+        probe.lostCounts(index, reportsLoss ? (int) transport.getLostCount(node) : 0);
       }
     }
   }

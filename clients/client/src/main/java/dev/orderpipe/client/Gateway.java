@@ -12,12 +12,14 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous API for full rate. It allocates only while its queues grow, never blocks, and
- * belongs to one polling thread, which may drive many gateways. Requests leave, and results arrive,
- * in {@link #doWork}; see {@link dev.orderpipe.io.system.SystemEnvironment#runCycle}.
+ * belongs to one polling thread, which may drive many gateways; see {@link GatewayConnection}.
+ * Requests leave, and results arrive, in {@link #doWork}; see {@link
+ * dev.orderpipe.io.system.SystemEnvironment#runCycle}.
  *
  * <p>Within a partition, requests are applied in the order of submission, and their decisions are
  * reported in that order. Retransmission and leader changes need nothing from the caller.
@@ -34,7 +36,8 @@ public final class Gateway implements Agent, AutoCloseable {
   private final PartitionClient[] partitions;
   private final BitSet availablePartitions = new BitSet();
   private final DeadlineTable deadlines;
-  private final SharedSocket socket;
+  private final GatewayConnection connection;
+  private final boolean ownsConnection;
   private final ClusterAccess access;
   private final Clock clock;
 
@@ -45,8 +48,6 @@ public final class Gateway implements Agent, AutoCloseable {
   private @Nullable Reason closeReason;
 
   private SessionRefusedException.@Nullable Kind refusal;
-  private boolean polling;
-  private long pollNs;
 
   /**
    * The time of the first submission since the last poll: a clock read costs a tenth of a request.
@@ -60,19 +61,39 @@ public final class Gateway implements Agent, AutoCloseable {
       GatewaySettings settings,
       ResultHandler handler)
       throws IOException {
+    this(
+        new GatewayConnection(environment, List.of(access)),
+        /* ownsConnection= */ true,
+        access,
+        settings,
+        handler);
+  }
+
+  Gateway(
+      GatewayConnection connection,
+      boolean ownsConnection,
+      ClusterAccess access,
+      GatewaySettings settings,
+      ResultHandler handler) {
+    this.connection = connection;
+    this.ownsConnection = ownsConnection;
     this.access = access;
     partitions = new PartitionClient[access.config().getPartitionCount()];
     deadlines = new DeadlineTable(partitions.length);
-    socket =
-        new SharedSocket(
-            environment.getNetwork().openDatagramSocket(access.config().getClientAddress()),
-            partitions.length,
-            this::receiveDatagram);
-    BatchPool pool = new BatchPool(access.config().datagramBytes());
+    Environment environment = connection.getEnvironment();
     GatewayContext context =
-        new GatewayContext(environment, access, settings, pool, deadlines, handler);
+        new GatewayContext(
+            environment,
+            access,
+            settings,
+            connection.getPool(),
+            deadlines,
+            handler,
+            this::updateState);
     Arrays.setAll(
-        partitions, partition -> new PartitionClient(context, socket.createView(), partition));
+        partitions,
+        partition -> new PartitionClient(context, connection.getLink(partition), partition));
+    connection.addGateway(this);
     clock = environment.getClock();
     startNs = clock.getMonotonicNs();
   }
@@ -134,22 +155,7 @@ public final class Gateway implements Agent, AutoCloseable {
 
   @Override
   public int doWork(long nowNs) {
-    if (closeReason != null) {
-      return 0;
-    }
-    int workCount;
-    polling = true;
-    pollNs = nowNs;
-    try {
-      workCount = socket.poll() + runTimers(nowNs);
-    } finally {
-      polling = false;
-      submitNs = NOT_READ;
-    }
-    if (closeReason != null) {
-      closePartitions(closeReason);
-    }
-    return workCount;
+    return closeReason == null ? connection.doWork(nowNs) : 0;
   }
 
   @Override
@@ -217,18 +223,24 @@ public final class Gateway implements Agent, AutoCloseable {
   public void close() {
     if (closeReason == null) {
       closeReason = Reason.CLOSED;
-      if (!polling) {
+      if (!connection.isPolling()) {
         closePartitions(closeReason);
       }
     }
   }
 
-  private void receiveDatagram(int partition) {
-    partitions[partition].receiveDatagram(pollNs);
-    updateState(partition);
+  int getPrincipal() {
+    return access.principal();
   }
 
-  private int runTimers(long nowNs) {
+  void finishPoll() {
+    submitNs = NOT_READ;
+    if (closeReason != null) {
+      closePartitions(closeReason);
+    }
+  }
+
+  int runTimers(long nowNs) {
     int runCount = 0;
     for (; runCount < MAX_TIMER_RUNS_PER_CYCLE && getNextDeadlineNs() <= nowNs; runCount++) {
       int partition = deadlines.findEarliestPartition();
@@ -255,9 +267,14 @@ public final class Gateway implements Agent, AutoCloseable {
   }
 
   private void closePartitions(Reason reason) {
-    try (socket) {
+    try {
       for (PartitionClient partition : partitions) {
         partition.close(reason);
+      }
+    } finally {
+      connection.removeGateway(this);
+      if (ownsConnection) {
+        connection.close();
       }
     }
   }

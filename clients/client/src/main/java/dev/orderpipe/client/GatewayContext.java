@@ -1,18 +1,22 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.transport.Transport;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
-/** What all partition clients of one gateway share. */
+/**
+ * What all partition clients of one gateway share.
+ *
+ * @param messageListener gets the partition after each of its messages
+ */
 record GatewayContext(
     Environment environment,
     ClusterAccess access,
     GatewaySettings settings,
     BatchPool pool,
     DeadlineTable deadlines,
-    ResultHandler handler) {
+    ResultHandler handler,
+    IntConsumer messageListener) {
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int RETRY_INTERVALS_PER_IDLE_PROBE = 4;
@@ -49,14 +53,5 @@ record GatewayContext(
 
   Session createSession() {
     return new Session(access.principal(), environment.getRandom());
-  }
-
-  Transport createTransport(DatagramSocket socket, int partition) {
-    return Transport.forClient(
-        environment,
-        socket,
-        access.config().getTransportSettings(partition),
-        access.principal(),
-        access.key());
   }
 }

@@ -1,6 +1,5 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
@@ -10,14 +9,13 @@ import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's session and queues for one partition. */
-final class PartitionClient implements MessageHandler {
+final class PartitionClient {
   private final SessionStatusDecoder status = new SessionStatusDecoder();
 
   private final CalendarTracker calendar = new CalendarTracker();
@@ -25,6 +23,7 @@ final class PartitionClient implements MessageHandler {
   private final ProgressTimer progress;
   private final GatewayContext context;
   private final int partition;
+  private final PartitionLink link;
   private final Transport transport;
   private final ControlSender control;
   private final ResultReporter reporter;
@@ -39,13 +38,17 @@ final class PartitionClient implements MessageHandler {
   private volatile long openOrderLimit;
   private long nowNs;
 
-  PartitionClient(GatewayContext context, DatagramSocket socket, int partition) {
+  PartitionClient(GatewayContext context, PartitionLink link, int partition) {
+    this.link = link;
     this.context = context;
     Environment environment = context.environment();
     sequencers = context.createSequencerGroup();
     progress = new ProgressTimer(context.access().config());
-    transport = context.createTransport(socket, partition);
-    control = new ControlSender(transport, sequencers, environment.getMetrics());
+    transport = link.getTransport();
+    int principal = context.access().principal();
+    control =
+        new ControlSender(
+            transport, link.isLossReporter(principal), sequencers, environment.getMetrics());
     reporter = new ResultReporter(partition, context.handler());
     backlog = new Backlog(context.settings(), context.pool(), reporter);
     window = new RequestWindow(context.pool(), reporter);
@@ -56,6 +59,7 @@ final class PartitionClient implements MessageHandler {
     session = context.createSession();
     sender = new RequestSender(context, backlog, window, progress);
     progress.restart(environment.getClock().getMonotonicNs());
+    link.setClient(principal, this);
   }
 
   /** Returns null if the request was queued, and otherwise why it is refused. */
@@ -80,13 +84,6 @@ final class PartitionClient implements MessageHandler {
     return null;
   }
 
-  /** Handles the datagram that the shared socket is dispatching. */
-  void receiveDatagram(long nowNs) {
-    this.nowNs = nowNs;
-    transport.poll(this);
-    publishDeadline();
-  }
-
   /** Does a bounded amount of the work that is due. */
   void runTimers(long nowNs) {
     this.nowNs = nowNs;
@@ -95,11 +92,24 @@ final class PartitionClient implements MessageHandler {
     if (isRefusing()) {
       backlog.refuseAll(Reason.UNAVAILABLE);
     }
-    sender.sendRequests(session, transport.getOutbox(sequencers.getTarget()), nowNs);
+    link.beginSending(context.access().principal());
+    if (sender.sendDueRequests(session, transport.getOutbox(sequencers.getTarget()), nowNs)) {
+      link.recordSentRequests();
+    }
     replies.sendNakIfDue(session, nowNs);
     sendControlMessages();
-    transport.flush();
+
     publishDeadline();
+  }
+
+  /** Ends the coalescing delay, because another session's datagram is about to leave. */
+  void sendWaitingRequests(long nowNs) {
+    if (!backlog.isEmpty() && session.isOpen() && !isRefusing()) {
+      this.nowNs = nowNs;
+      link.beginSending(context.access().principal());
+      sender.sendAllRequests(session, transport.getOutbox(sequencers.getTarget()), nowNs);
+      publishDeadline();
+    }
   }
 
   /** Overdue work counts as due now, so that it queues behind that of the other partitions. */
@@ -121,8 +131,9 @@ final class PartitionClient implements MessageHandler {
     return deadlineNs;
   }
 
-  @Override
-  public void onMessage(Sender source, MessageType type, Buffer buffer, int offset, int length) {
+  void receiveMessage(
+      Sender source, MessageType type, Buffer buffer, int offset, int length, long nowNs) {
+    this.nowNs = nowNs;
     NodeId node = source.getNode();
     if (node == null) {
       return;
@@ -138,6 +149,8 @@ final class PartitionClient implements MessageHandler {
       status.wrap(buffer, offset, length, SessionStatusDecoder.SCHEMA_VERSION);
       onStatus(node.slot());
     }
+    publishDeadline();
+    context.messageListener().accept(partition);
   }
 
   boolean isAvailable() {
@@ -174,9 +187,10 @@ final class PartitionClient implements MessageHandler {
 
   /** Reports transmitted requests as unknown, and refuses the others with {@code reason}. */
   void close(Reason reason) {
+    link.setClient(context.access().principal(), null);
     if (session.isOpen()) {
+      link.beginSending(context.access().principal());
       control.sendClose(session);
-      transport.flush();
     }
 
     window.reportSessionLoss();
@@ -203,8 +217,8 @@ final class PartitionClient implements MessageHandler {
       openGuard.applyStatus(status, nowNs);
     }
     if (!couldOpen && canOpenSession()) {
+      link.beginSending(context.access().principal());
       control.sendOpen(session);
-      transport.flush();
     }
     if (session.isOpen() != wasOpen) {
       progress.restart(nowNs);

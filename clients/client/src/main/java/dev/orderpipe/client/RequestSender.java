@@ -120,16 +120,29 @@ final class RequestSender {
     return Math.min(delayNs, maxCoalescingDelayNs);
   }
 
-  /** Before the coalescing delay has ended, a partial datagram stays queued behind full ones. */
-  void sendRequests(Session session, Outbox outbox, long nowNs) {
+  /**
+   * Returns whether any were due. Before the coalescing delay has ended, a partial datagram stays
+   * queued behind full ones.
+   */
+  boolean sendDueRequests(Session session, Outbox outbox, long nowNs) {
     if (nowNs < getNextDeadlineNs()) {
-      return;
+      return false;
     }
-    boolean wasIdle = window.isEmpty();
+    sendRequests(session, outbox, /* skipsDelay= */ window.isEmpty(), nowNs);
+    return true;
+  }
+
+  void sendAllRequests(Session session, Outbox outbox, long nowNs) {
+    if (hasSendableBatch()) {
+      sendRequests(session, outbox, /* skipsDelay= */ true, nowNs);
+    }
+  }
+
+  private void sendRequests(Session session, Outbox outbox, boolean skipsDelay, long nowNs) {
     for (int messageCount = 0;
         messageCount < MAX_MESSAGES_PER_CYCLE
             && hasSendableBatch()
-            && (wasIdle || nowNs >= getNextDeadlineNs() || hasCapacityForNextBatch(outbox));
+            && (skipsDelay || nowNs >= getNextDeadlineNs() || hasCapacityForNextBatch(outbox));
         messageCount++) {
       sendMessage(session, outbox, nowNs);
     }

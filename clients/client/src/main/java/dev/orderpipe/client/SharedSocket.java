@@ -7,8 +7,8 @@ import java.net.InetSocketAddress;
 import java.util.function.IntConsumer;
 
 /**
- * A gateway's one socket, with a view for the transport of each partition. Hundreds of partitions
- * thus share one descriptor and one set of buffers.
+ * A connection's one socket, with a view for the transport of each partition. Hundreds of
+ * partitions thus share one descriptor and one set of buffers.
  */
 final class SharedSocket implements AutoCloseable {
   /** Bounds one poll, so that a flood of datagrams cannot starve the timers. */

@@ -33,7 +33,8 @@ record OverlappingFaultsScenario(Consumer<SimulatedCluster> schedule, int spareC
     LoadPlan plan = Scenario.drawLoadPlan(random, Draws.drawLogUniform(random, 50, 1000));
     Duration refillDelay = Duration.ofMillis(Draws.drawLogUniform(random, 1, 500));
     ClusterSpec spec = ClusterSpec.drawTiny(random).withSpares(spareCount, refillDelay);
-    return new SimulatedCluster(simulation, spec, gatewaySettings, plan);
+    return new SimulatedCluster(
+        simulation, spec, gatewaySettings, plan.withSharedSockets(plan.seed() % 2 == 0));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -48,6 +49,17 @@ public final class Key {
   /** Derives from the operator key the key that only reads the feed of decisions. */
   public Key deriveFeedKey() {
     return deriveKey("feed");
+  }
+
+  /** Returns a key that nobody can compute without all of the independent {@code shares}. */
+  public static Key combine(List<Key> shares) {
+    byte[] sum = new byte[LENGTH_BYTES];
+    for (Key share : shares) {
+      for (int index = 0; index < LENGTH_BYTES; index++) {
+        sum[index] ^= share.bytes[index];
+      }
+    }
+    return new Key(sum).deriveKey("combination");
   }
 
   /** Derives a key that is independent of those with another {@code purpose}. */

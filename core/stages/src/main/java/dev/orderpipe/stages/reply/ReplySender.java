@@ -199,7 +199,7 @@ final class ReplySender implements Responder {
   private void sendRuns(
       ClientSession session, ReplyRunQueue queue, int startOffset, int endOffset) {
     Buffer runs = queue.getBuffer();
-    int maxLength = transport.getMaxMessageLength() - RepliesEncoder.BLOCK_LENGTH;
+    int maxLength = transport.getMaxGatewayMessageLength() - RepliesEncoder.BLOCK_LENGTH;
     for (int offset = startOffset; offset < endOffset; ) {
       int length = 0;
       while (offset + length < endOffset

@@ -21,6 +21,10 @@ final class DatagramVerifier {
     sources = new InboundStreams[identity.getPeerCount()];
   }
 
+  GatewayRanges getRanges() {
+    return tags.getRanges();
+  }
+
   InboundStreams getStreams(int source) {
     InboundStreams streams = sources[source];
     if (streams == null) {
@@ -34,7 +38,7 @@ final class DatagramVerifier {
   @Nullable Rejection verifyDatagram(EnvelopeDecoder envelope, int start, int end, long nowNs) {
     int source = envelope.source();
 
-    if (!tags.getTags(source).verify(envelope, start, end)) {
+    if (!tags.selectTags(envelope).verify(envelope, start, end)) {
       return Rejection.AUTHENTICATION_FAILURE;
     }
     if (Endpoints.isNode(source)
@@ -42,9 +46,11 @@ final class DatagramVerifier {
       return Rejection.FENCED;
     }
     InboundStreams streams = getStreams(source);
-    InboundStream stream = streams.findStream(envelope.bootId(), envelope.destination());
+    // One gateway's key must not advance the replay window of a range.
+    int streamId = envelope.destination() + envelope.extraGatewayCount() * Endpoints.COUNT;
+    InboundStream stream = streams.findStream(envelope.bootId(), streamId);
     if (stream == null) {
-      stream = new InboundStream(envelope.bootId(), envelope.destination());
+      stream = new InboundStream(envelope.bootId(), streamId);
     }
     return streams.acceptDatagram(stream, envelope.counter(), nowNs) ? null : Rejection.REPLAY;
   }

@@ -5,19 +5,39 @@ import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The local endpoint and its credentials.
  *
  * @param key the node key on a node, otherwise the client's own key
+ * @param extraKeys of the gateways with the next IDs, which share this endpoint's datagrams
  */
 record Identity(
-    TransportSettings settings, NodeDirectory directory, int endpoint, long bootId, Key key) {
+    TransportSettings settings,
+    NodeDirectory directory,
+    int endpoint,
+    long bootId,
+    Key key,
+    List<Key> extraKeys) {
   static final short FORMAT_VERSION = 3;
+
+  Identity(
+      TransportSettings settings, NodeDirectory directory, int endpoint, long bootId, Key key) {
+    this(settings, directory, endpoint, bootId, key, List.of());
+  }
 
   boolean isNode() {
     return Endpoints.isNode(endpoint);
+  }
+
+  /** A client knows only the keys of its own gateways. */
+  Key getClientKey(int clientEndpoint) {
+    if (isNode()) {
+      return key.deriveClientKey(Endpoints.toPrincipal(clientEndpoint));
+    }
+    return clientEndpoint == endpoint ? key : extraKeys.get(clientEndpoint - endpoint - 1);
   }
 
   /** Returns the size of a table that is indexed by the endpoints of peers. */
@@ -34,7 +54,8 @@ record Identity(
         .destination(destination)
         .slotTableVersion(directory.getVersion())
         .bootId(bootId)
-        .counter(counter);
+        .counter(counter)
+        .extraGatewayCount((short) 0);
   }
 
   /** Checks everything but the tag of a datagram or bulk message of {@code length} bytes. */
@@ -56,8 +77,17 @@ record Identity(
     }
     int source = envelope.source();
     int destination = envelope.destination();
+    int extraCount = envelope.extraGatewayCount();
     if (!isNode()) {
-      return Endpoints.isNode(source) && destination == endpoint;
+      boolean isOwnRange =
+          destination >= endpoint && destination + extraCount <= endpoint + extraKeys.size();
+      return Endpoints.isNode(source)
+          && isOwnRange
+          && (extraCount == 0 || extraCount == extraKeys.size());
+    }
+    if (extraCount > 0
+        && (source <= Endpoints.FIRST_CLIENT || !Endpoints.isClient(source + extraCount))) {
+      return false;
     }
     int group = Endpoints.ofGroup(NodeId.ALL.get(endpoint).role());
     return (Endpoints.isNode(source) || Endpoints.isClient(source))

@@ -20,10 +20,10 @@ final class InboundStreams {
     this.overflows = overflows;
   }
 
-  @Nullable InboundStream findStream(long bootId, int destination) {
+  @Nullable InboundStream findStream(long bootId, int streamId) {
     for (int i = 0; i < streams.size(); i++) {
       InboundStream stream = streams.get(i);
-      if (stream.bootId == bootId && stream.destination == destination) {
+      if (stream.bootId == bootId && stream.streamId == streamId) {
         return stream;
       }
     }

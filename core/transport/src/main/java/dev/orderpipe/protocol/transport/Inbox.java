@@ -30,6 +30,9 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private DuplicateFilter duplicateFilter = (_, _, _, _) -> false;
   private InetSocketAddress sourceAddress;
 
+  /** The endpoint of the client that the current message is from or for. */
+  private int clientEndpoint;
+
   Inbox(
       Environment environment,
       DatagramSocket socket,
@@ -89,6 +92,8 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
           envelope.source(), envelope.slotTableVersion(), sourceAddress, nowNs);
     }
     if (rejection == null) {
+      verifier.getRanges().recordDatagram(envelope, sourceAddress);
+      clientEndpoint = getFirstClientEndpoint();
       deliverMessages(buffer, start, end);
     }
     return rejection;
@@ -122,6 +127,11 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
         rejections.record(Rejection.MALFORMED, sourceAddress);
       } else if (type == null || !type.permitsSender(this)) {
         rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
+      } else if (type == MessageType.GATEWAY_SELECTOR) {
+        if (!selectGateway(messages)) {
+          rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
+          return;
+        }
       } else if (type == MessageType.FRAGMENT && messages.equals(buffer)) {
         acceptFragment(frame.limit(), frame.bodyLength());
       } else if (type == MessageType.BLOCK_SUMMARY && messages.equals(buffer)) {
@@ -154,6 +164,24 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     deliverMessages(assembler.getBlock(), 0, blockLength);
   }
 
+  /** Returns whether the current frame names a gateway whose key the tag includes. */
+  private boolean selectGateway(Buffer messages) {
+    if (frame.bodyLength() != SelectingOutbox.SELECTOR_BYTES) {
+      return false;
+    }
+    clientEndpoint = Endpoints.FIRST_CLIENT + messages.getShort(frame.limit());
+    int index = clientEndpoint - getFirstClientEndpoint();
+    return index >= 0 && index <= envelope.extraGatewayCount();
+  }
+
+  private int getFirstClientEndpoint() {
+    return identity.isNode() ? envelope.source() : envelope.destination();
+  }
+
+  int getRecipient() {
+    return Endpoints.toPrincipal(clientEndpoint);
+  }
+
   @Override
   public @Nullable NodeId getNode() {
     return Endpoints.isNode(envelope.source()) ? NodeId.ALL.get(envelope.source()) : null;
@@ -161,7 +189,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
 
   @Override
   public int getPrincipal() {
-    return Endpoints.toPrincipal(envelope.source());
+    return Endpoints.toPrincipal(identity.isNode() ? clientEndpoint : envelope.source());
   }
 
   @Override

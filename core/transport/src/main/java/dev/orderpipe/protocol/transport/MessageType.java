@@ -47,12 +47,14 @@ public enum MessageType {
   STATUS_RESPONSE(85, Origin.NODE),
   METRIC(86, Origin.NODE),
   LONG_CYCLE(87, Origin.NODE),
+  GATEWAY_SELECTOR(97, Origin.ANY),
 
   BLOCK_SUMMARY(98, Origin.NODE),
   FRAGMENT(99, Origin.NODE);
 
   /** The authenticated senders of a type. */
   public enum Origin {
+    ANY,
     /** A gateway or an operator. */
     CLIENT,
     OPERATOR,
@@ -98,6 +100,7 @@ public enum MessageType {
   boolean permitsSender(Sender sender) {
     NodeId node = sender.getNode();
     return switch (origin) {
+      case ANY -> true;
       case CLIENT -> node == null;
       case OPERATOR -> sender.getPrincipal() == Principals.OPERATOR;
       case NODE -> node != null;

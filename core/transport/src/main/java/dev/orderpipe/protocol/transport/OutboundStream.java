@@ -10,18 +10,18 @@ final class OutboundStream {
   private final EnvelopeDecoder decoder = new EnvelopeDecoder();
   private final Identity identity;
   private final int destination;
-  private final DatagramTags tags;
+
   private long counter;
 
-  OutboundStream(Identity identity, int destination, DatagramTags tags) {
+  OutboundStream(Identity identity, int destination) {
     this.identity = identity;
     this.destination = destination;
-    this.tags = tags;
   }
 
   /** Completes the envelope and writes the tags at {@code length}; returns the total length. */
-  int sealDatagram(Buffer datagram, int length) {
+  int sealDatagram(Buffer datagram, int length, DatagramTags tags, int extraGatewayCount) {
     identity.writeEnvelope(encoder.wrap(datagram, 0), destination, ++counter);
+    encoder.extraGatewayCount((short) extraGatewayCount);
     decoder.wrap(datagram, 0, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
     return tags.sign(decoder, length);
   }

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ final class Outboxes {
       new DatagramBuilder[Endpoints.FIRST_CLIENT + 1];
 
   private final @Nullable OutboundStream[] streams;
+  private final @Nullable OutboundStream[] rangeStreams;
+  private final @Nullable SelectingOutbox[] selectingOutboxes =
+      new SelectingOutbox[builders.length];
+
+  /** At a client its own range, and at a node that of the current client, if there is one. */
+  private GatewayRanges.@Nullable Range range;
+
+  private int selectedGatewayId;
   private int clientEndpoint;
   private InetSocketAddress clientAddress;
 
@@ -38,12 +47,36 @@ final class Outboxes {
     this.tags = tags;
     this.directory = directory;
     streams = new OutboundStream[identity.getPeerCount()];
+    rangeStreams = new OutboundStream[identity.getPeerCount()];
+    range = tags.getRanges().findOwnRange();
+    selectedGatewayId = Endpoints.toPrincipal(identity.endpoint());
     clientAddress = socket.getLocalAddress();
     sentDatagrams = metrics.register("transport_sent_datagrams_total");
     sentBytes = metrics.register("transport_sent_bytes_total");
   }
 
+  void selectGateway(int gatewayId) {
+    selectedGatewayId = gatewayId;
+  }
+
   Outbox getOutbox(int endpoint) {
+    return findRange(endpoint) == null ? getBuilder(endpoint) : getSelectingOutbox(endpoint);
+  }
+
+  private GatewayRanges.@Nullable Range findRange(int peer) {
+    return identity.isNode() && !Endpoints.isClient(peer) ? null : range;
+  }
+
+  private SelectingOutbox getSelectingOutbox(int endpoint) {
+    SelectingOutbox outbox = selectingOutboxes[endpoint];
+    if (outbox == null) {
+      outbox = new SelectingOutbox(getBuilder(endpoint));
+      selectingOutboxes[endpoint] = outbox;
+    }
+    return outbox.selectGateway(selectedGatewayId);
+  }
+
+  private Outbox getBuilder(int endpoint) {
     DatagramBuilder builder = builders[endpoint];
     if (builder == null) {
       builder = createBuilder(endpoint);
@@ -53,16 +86,26 @@ final class Outboxes {
   }
 
   Outbox getClientOutbox(int endpoint, InetSocketAddress address) {
-    if (endpoint != clientEndpoint || !address.equals(clientAddress)) {
+    GatewayRanges.Range newRange = tags.getRanges().findRange(endpoint, address);
+    int destination = newRange == null ? endpoint : newRange.firstEndpoint();
+    if (destination != clientEndpoint
+        || !Objects.equals(newRange, range)
+        || !address.equals(clientAddress)) {
       flushBuilder(Endpoints.FIRST_CLIENT);
-      clientEndpoint = endpoint;
+      clientEndpoint = destination;
       clientAddress = address;
+      range = newRange;
     }
+    selectGateway(Endpoints.toPrincipal(endpoint));
     return getOutbox(Endpoints.FIRST_CLIENT);
   }
 
   /** Sends in descending endpoint order, which puts replies and batches before reports. */
   void flush() {
+    GatewayRanges ranges = tags.getRanges();
+    for (int node = ranges.pollUninformedNode(); node >= 0; node = ranges.pollUninformedNode()) {
+      getSelectingOutbox(node).appendSelector(0);
+    }
     for (int endpoint = builders.length - 1; endpoint >= 0; endpoint--) {
       flushBuilder(endpoint);
     }
@@ -117,12 +160,16 @@ final class Outboxes {
   }
 
   private int seal(int endpoint, Buffer datagram, int length) {
-    OutboundStream stream = streams[endpoint];
+    GatewayRanges.Range peerRange = findRange(endpoint);
+    @Nullable OutboundStream[] table = peerRange == null ? streams : rangeStreams;
+    OutboundStream stream = table[endpoint];
     if (stream == null) {
-      stream = new OutboundStream(identity, endpoint, tags.getTags(endpoint));
-      streams[endpoint] = stream;
+      stream = new OutboundStream(identity, endpoint);
+      table[endpoint] = stream;
     }
-    return stream.sealDatagram(datagram, length);
+    return peerRange == null
+        ? stream.sealDatagram(datagram, length, tags.getTags(endpoint), 0)
+        : stream.sealDatagram(datagram, length, peerRange.tags(), peerRange.extraCount());
   }
 
   private void send(InetSocketAddress target, Buffer datagram, int length) {

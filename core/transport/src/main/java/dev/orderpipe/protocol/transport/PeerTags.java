@@ -2,21 +2,39 @@ package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link DatagramTags} per key, which all streams in both directions share. */
 final class PeerTags {
-  private final Key key;
+  private final Identity identity;
+  private final GatewayRanges ranges;
   private final DatagramTags ownKeyTags;
 
   /** By endpoint. */
   private final @Nullable DatagramTags[] clientTags;
 
   PeerTags(Environment environment, Identity identity) {
-    key = identity.key();
+    this.identity = identity;
+    ranges = new GatewayRanges(identity);
+    Key key = identity.key();
     ownKeyTags =
         new DatagramTags(key, identity.isNode() ? new DatagramGmac(environment, key) : null);
-    clientTags = new DatagramTags[identity.getPeerCount()];
+    clientTags =
+        new DatagramTags
+            [identity.extraKeys().isEmpty() ? identity.getPeerCount() : Endpoints.COUNT];
+  }
+
+  GatewayRanges getRanges() {
+    return ranges;
+  }
+
+  /** Returns the tags for a received envelope that {@link Identity#checkEnvelope} accepted. */
+  DatagramTags selectTags(EnvelopeDecoder envelope) {
+    int endpoint = identity.extraKeys().isEmpty() ? envelope.source() : envelope.destination();
+    return envelope.extraGatewayCount() == 0
+        ? getTags(endpoint)
+        : ranges.getRange(endpoint, envelope.extraGatewayCount()).tags();
   }
 
   /** Both directions between a node and a client use the client's key. */
@@ -26,7 +44,7 @@ final class PeerTags {
     }
     DatagramTags tags = clientTags[peer];
     if (tags == null) {
-      tags = new DatagramTags(key.deriveClientKey(Endpoints.toPrincipal(peer)), null);
+      tags = new DatagramTags(identity.getClientKey(peer), null);
       clientTags[peer] = tags;
     }
     return tags;

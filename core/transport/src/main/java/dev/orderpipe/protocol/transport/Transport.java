@@ -3,10 +3,12 @@ package dev.orderpipe.protocol.transport;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /**
  * Authenticated, unreliable messages between the nodes and clients of one partition. Used by the
@@ -16,6 +18,9 @@ import java.net.InetSocketAddress;
  * that on a restart, so every protocol must be safe under arbitrary delay and duplication.
  */
 public final class Transport {
+  /** The most gateways that can share datagrams. */
+  public static final int MAX_RANGE_SIZE = 255;
+
   private final SlotChannel slotChannel;
   private final PeerTags tags;
   private final DatagramVerifier verifier;
@@ -56,6 +61,17 @@ public final class Transport {
       TransportSettings settings,
       int principal,
       Key clientKey) {
+    return forClients(environment, socket, settings, principal, List.of(clientKey));
+  }
+
+  /** With several {@code keys}, the gateways from {@code principal} on share their datagrams. */
+  public static Transport forClients(
+      Environment environment,
+      DatagramSocket socket,
+      TransportSettings settings,
+      int principal,
+      List<Key> keys) {
+    Ranges.checkRange("the number of keys", keys.size(), 1, MAX_RANGE_SIZE);
     long bootId = environment.getRandom().nextLong();
     Identity identity =
         new Identity(
@@ -63,7 +79,8 @@ public final class Transport {
             new NodeDirectory(settings),
             Endpoints.ofClient(principal),
             bootId,
-            clientKey);
+            keys.getFirst(),
+            List.copyOf(keys.subList(1, keys.size())));
     return new Transport(environment, socket, identity);
   }
 
@@ -103,6 +120,16 @@ public final class Transport {
     return outboxes.getClientOutbox(Endpoints.ofClient(principal), address);
   }
 
+  /** Sets the sender for the outboxes that are obtained from now on. Clients only. */
+  public void selectGateway(int gatewayId) {
+    outboxes.selectGateway(gatewayId);
+  }
+
+  /** Returns the principal that the message being delivered is for. Clients only. */
+  public int getRecipient() {
+    return inbox.getRecipient();
+  }
+
   /** Sends the messages of all outboxes. */
   public void flush() {
     outboxes.flush();
@@ -110,6 +137,11 @@ public final class Transport {
 
   public int getMaxMessageLength() {
     return identity.settings().datagramBytes() - DatagramBuilder.OVERHEAD_BYTES;
+  }
+
+  /** Returns the limit for a message from or to a gateway. */
+  public int getMaxGatewayMessageLength() {
+    return getMaxMessageLength() - SelectingOutbox.OVERHEAD_BYTES;
   }
 
   /** Returns how many members of a group have this node's IP address. Nodes only. */

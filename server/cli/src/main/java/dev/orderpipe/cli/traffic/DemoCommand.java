@@ -62,7 +62,8 @@ public final class DemoCommand implements Callable<Integer> {
         config.accountCount());
     Phase phase = new Phase(rate, DemoScript.SECONDS);
     LoadPlan plan =
-        LoadPlan.of(new SecureRandom().nextLong(), Traffic.STANDARD, WARM_UP_SECONDS, phase);
+        LoadPlan.of(new SecureRandom().nextLong(), Traffic.STANDARD, WARM_UP_SECONDS, phase)
+            .withSharedSockets(true);
     DemoScript script = new DemoScript(cluster, output);
     try {
       LoadResult result = new LoadRun(directory, plan, script).execute();

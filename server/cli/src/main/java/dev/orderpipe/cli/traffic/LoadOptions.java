@@ -68,6 +68,11 @@ public final class LoadOptions {
       description = "The minimum time for which a sender blocks. The wait counts as latency.")
   private int tickMicros;
 
+  @Option(
+      names = "--separate-sockets",
+      description = "Give each gateway its own datagrams, as if it were a separate process.")
+  private boolean separateSockets;
+
   @Mixin private SeriesOption series;
 
   public LoadPlan createPlan() {
@@ -91,7 +96,8 @@ public final class LoadOptions {
           warmUpSeconds,
           phases,
           Duration.ofSeconds(timeoutSeconds),
-          Duration.ofNanos(tickMicros * 1000L));
+          Duration.ofNanos(tickMicros * 1000L),
+          !separateSockets);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }

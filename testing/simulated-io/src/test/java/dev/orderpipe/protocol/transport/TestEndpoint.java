@@ -49,11 +49,11 @@ final class TestEndpoint {
     this(simulation, SETTINGS, node, NODE_KEY);
   }
 
-  TestEndpoint(Simulation simulation, int principal, Key key) {
+  TestEndpoint(Simulation simulation, int principal, Key... keys) {
     Environment environment = simulation.createProcess("client");
     metrics = environment.getMetrics();
     socket = new RecordingSocket(createAddress(NodeId.COUNT + principal));
-    transport = Transport.forClient(environment, socket, SETTINGS, principal, key);
+    transport = Transport.forClients(environment, socket, SETTINGS, principal, List.of(keys));
   }
 
   static InetSocketAddress createAddress(int index) {

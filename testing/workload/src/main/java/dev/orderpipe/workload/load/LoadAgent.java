@@ -38,7 +38,7 @@ public final class LoadAgent implements Agent {
       LoadPlan plan)
       throws IOException {
     ClusterConfig config = accesses.getFirst().config();
-    gateways = new GatewayGroup(environment, accesses, settings, plan.tick());
+    gateways = new GatewayGroup(environment, accesses, settings, plan.tick(), plan.sharesSockets());
     state =
         LoadState.create(
             plan, new Range(1, accesses.size()), new Range(1, (int) config.accountCount()));

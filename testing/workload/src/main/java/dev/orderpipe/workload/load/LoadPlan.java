@@ -16,6 +16,7 @@ import java.util.List;
  * @param warmUpSeconds sent first, at the first positive rate, and checked but not measured
  * @param timeout a request that is not decided within it counts as unanswered
  * @param tick the minimum time for which a sender blocks. The wait counts as latency.
+ * @param sharesSockets whether the gateways of one sender thread share their datagrams
  */
 public record LoadPlan(
     long seed,
@@ -23,7 +24,8 @@ public record LoadPlan(
     int warmUpSeconds,
     List<Phase> phases,
     Duration timeout,
-    Duration tick) {
+    Duration tick,
+    boolean sharesSockets) {
   public static final int DEFAULT_TIMEOUT_SECONDS = 30;
 
   /** Sending pauses once a request has been unanswered for about this long. */
@@ -44,7 +46,7 @@ public record LoadPlan(
     }
   }
 
-  /** Creates a plan with a constant rate, and the default timeout and tick. */
+  /** Creates a plan with a constant rate, the default timeout and tick, and separate sockets. */
   public static LoadPlan of(long seed, Traffic traffic, int warmUpSeconds, Phase phase) {
     return new LoadPlan(
         seed,
@@ -52,7 +54,12 @@ public record LoadPlan(
         warmUpSeconds,
         List.of(phase),
         Duration.ofSeconds(DEFAULT_TIMEOUT_SECONDS),
-        GatewayGroup.DEFAULT_TICK);
+        GatewayGroup.DEFAULT_TICK,
+        /* sharesSockets= */ false);
+  }
+
+  public LoadPlan withSharedSockets(boolean shared) {
+    return new LoadPlan(seed, traffic, warmUpSeconds, phases, timeout, tick, shared);
   }
 
   public int getPeakRate() {

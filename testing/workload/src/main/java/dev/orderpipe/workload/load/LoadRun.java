@@ -113,7 +113,9 @@ public final class LoadRun {
             .withTakeOver(takeOver)
             .withTestClusterOnly(true);
     for (int index = 0; index < scope.threadCount(); index++) {
-      loops.add(new GatewayLoop(directory, scope.getGatewayIds(index), settings, plan.tick()));
+      loops.add(
+          new GatewayLoop(
+              directory, scope.getGatewayIds(index), settings, plan.tick(), plan.sharesSockets()));
       loops.getLast().awaitConnection();
     }
   }

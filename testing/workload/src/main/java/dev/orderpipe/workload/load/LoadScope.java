@@ -39,9 +39,13 @@ public record LoadScope(Range gateways, Range accounts, int threadCount) {
     return Math.clamp(count, 1, gateways.getCount());
   }
 
+  /** Returns consecutive IDs, which can share a socket. */
   int[] getGatewayIds(int threadIndex) {
-    return IntStream.iterate(
-            gateways.first() + threadIndex, gateways::contains, id -> id + threadCount)
+    return IntStream.range(getFirstGatewayId(threadIndex), getFirstGatewayId(threadIndex + 1))
         .toArray();
+  }
+
+  private int getFirstGatewayId(int threadIndex) {
+    return gateways.first() + threadIndex * gateways.getCount() / threadCount;
   }
 }

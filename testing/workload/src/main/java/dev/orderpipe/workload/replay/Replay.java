@@ -94,7 +94,8 @@ public final class Replay implements AutoCloseable {
             directory,
             requests.getGatewayIds(),
             settings.toGatewaySettings(),
-            GatewayGroup.DEFAULT_TICK);
+            GatewayGroup.DEFAULT_TICK,
+            /* sharesSockets= */ true);
     try {
       loop.awaitConnection();
       connected = true;

@@ -2,6 +2,7 @@ package dev.orderpipe.workload.send;
 
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
+import dev.orderpipe.client.GatewayConnection;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Agent;
@@ -10,6 +11,7 @@ import dev.orderpipe.protocol.Limits;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,6 +30,9 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   private final GatewaySettings settings;
   private final long tickNs;
   private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
+  private final List<GatewayConnection> connections = new ArrayList<>();
+  private final List<GatewayConnection> connectionsByIndex = new ArrayList<>();
+  private final boolean sharesSockets;
   private final int[] indexesById = new int[Limits.MAX_GATEWAY_ID + 1];
   private final int[] tradingDays;
   private @Nullable RequestSource source;
@@ -40,12 +45,14 @@ public final class GatewayGroup implements Agent, AutoCloseable {
    *
    * @param tick the minimum time for which the thread blocks when no datagram arrives. Without it,
    *     requests that are due microseconds apart would keep a core spinning.
+   * @param sharesSockets false makes each gateway send and receive like a separate process
    */
   public GatewayGroup(
       Environment environment,
       List<ClusterAccess> accesses,
       GatewaySettings settings,
-      Duration tick)
+      Duration tick,
+      boolean sharesSockets)
       throws IOException {
     this.environment = environment;
     this.accesses = List.copyOf(accesses);
@@ -53,9 +60,19 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     tickNs = tick.toNanos();
     tradingDays = new int[accesses.getFirst().config().getPartitionCount()];
     Arrays.fill(indexesById, -1);
-    for (ClusterAccess access : accesses) {
-      indexesById[access.principal()] = gateways.size();
-      gateways.add(new Gateway(environment, access, settings, this::passResult));
+    this.sharesSockets = sharesSockets;
+    List<List<ClusterAccess>> ranges =
+        sharesSockets
+            ? GatewayConnection.splitIntoRanges(accesses)
+            : accesses.stream().map(List::of).toList();
+    for (List<ClusterAccess> range : ranges) {
+      GatewayConnection connection = new GatewayConnection(environment, range);
+      connections.add(connection);
+      for (ClusterAccess access : range) {
+        indexesById[access.principal()] = gateways.size();
+        gateways.add(connection.openGateway(access.principal(), settings, this::passResult));
+        connectionsByIndex.add(connection);
+      }
     }
   }
 
@@ -112,10 +129,14 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   public void restartGateway(int gatewayId) throws IOException {
     int index = indexesById[gatewayId];
     gateways.get(index).close();
+    if (!sharesSockets) {
+      connections.get(index).close();
+      connections.set(index, new GatewayConnection(environment, List.of(accesses.get(index))));
+      connectionsByIndex.set(index, connections.get(index));
+    }
+    GatewayConnection connection = connectionsByIndex.get(index);
     gateways.set(
-        index,
-        new Gateway(
-            environment, accesses.get(index), settings.withTakeOver(true), this::passResult));
+        index, connection.openGateway(gatewayId, settings.withTakeOver(true), this::passResult));
     environment.wakeUp();
   }
 
@@ -129,8 +150,8 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   public int doWork(long nowNs) {
     lastWorkNs = nowNs;
     int workCount = pollSource(nowNs) ? 1 : 0;
-    for (int index = 0; index < gateways.size(); index++) {
-      workCount += gateways.get(index).doWork(nowNs);
+    for (int index = 0; index < connections.size(); index++) {
+      workCount += connections.get(index).doWork(nowNs);
       resultCountInPoll = 0;
     }
     return workCount;
@@ -149,7 +170,7 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   @Override
   public void close() {
     source = null;
-    gateways.forEach(Gateway::close);
+    connections.forEach(GatewayConnection::close);
   }
 
   /** A source that a refusal finishes counts as work: nothing else would wake its caller. */

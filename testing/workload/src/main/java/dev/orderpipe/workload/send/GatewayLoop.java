@@ -26,11 +26,20 @@ public final class GatewayLoop implements AutoCloseable {
 
   public GatewayLoop(ClusterDirectory directory, int[] gatewayIds, Duration timeout, Duration tick)
       throws IOException {
-    this(directory, gatewayIds, GatewaySettings.DEFAULT.withRequestTimeout(timeout), tick);
+    this(
+        directory,
+        gatewayIds,
+        GatewaySettings.DEFAULT.withRequestTimeout(timeout),
+        tick,
+        /* sharesSockets= */ true);
   }
 
   public GatewayLoop(
-      ClusterDirectory directory, int[] gatewayIds, GatewaySettings settings, Duration tick)
+      ClusterDirectory directory,
+      int[] gatewayIds,
+      GatewaySettings settings,
+      Duration tick,
+      boolean sharesSockets)
       throws IOException {
     ClusterConfig config = directory.readConfig();
     List<ClusterAccess> accesses = new ArrayList<>();
@@ -40,7 +49,7 @@ public final class GatewayLoop implements AutoCloseable {
     long localNodeCount = config.isSingleMachine() ? config.getNodes().size() : 0;
     environment = new SystemEnvironment(HostInspector.THIS_HOST.selectPolling(localNodeCount + 1));
     try {
-      gateways = new GatewayGroup(environment, accesses, settings, tick);
+      gateways = new GatewayGroup(environment, accesses, settings, tick, sharesSockets);
     } catch (IOException e) {
       environment.close();
       throw e;

@@ -1,107 +1,96 @@
 package dev.orderpipe.benchmarks.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayInputStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import com.paritytrading.philadelphia.FIXConfig;
+import com.paritytrading.philadelphia.FIXConnection;
+import com.paritytrading.philadelphia.FIXMessage;
+import com.paritytrading.philadelphia.FIXValue;
+import com.paritytrading.philadelphia.FIXVersion;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.fix.session.SessionContext;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.SocketChannel;
 import java.util.function.IntConsumer;
-import quickfix.ApplicationAdapter;
-import quickfix.ConfigError;
-import quickfix.FieldNotFound;
-import quickfix.Message;
-import quickfix.NoopStoreFactory;
-import quickfix.SLF4JLogFactory;
-import quickfix.Session;
-import quickfix.SessionID;
-import quickfix.SessionSettings;
-import quickfix.SocketInitiator;
-import quickfix.field.Account;
-import quickfix.field.ClOrdID;
-import quickfix.field.OrdStatus;
-import quickfix.field.OrdType;
-import quickfix.field.OrderQty;
-import quickfix.field.OrigClOrdID;
-import quickfix.field.Price;
-import quickfix.field.Side;
-import quickfix.field.Symbol;
-import quickfix.field.TransactTime;
-import quickfix.fix44.MessageFactory;
-import quickfix.fix44.NewOrderSingle;
-import quickfix.fix44.OrderCancelRequest;
 
-/** One QuickFIX/J session with dictionary validation. */
-final class FixDriver extends ApplicationAdapter implements Driver {
-
-  private final CompletableFuture<Session> session = new CompletableFuture<>();
-  private final SocketInitiator initiator;
+/** One Philadelphia session, so that little of the measured time is spent in the client. */
+final class FixDriver implements Driver {
+  private final FIXConnection connection;
+  private final FIXMessage message;
   private final IntConsumer listener;
+  private boolean isLoggedOn;
 
-  FixDriver(int port, String name, String password, IntConsumer listener) throws ConfigError {
+  FixDriver(int port, String name, String password, IntConsumer listener) throws IOException {
     this.listener = listener;
-    byte[] text =
-        """
-        [SESSION]
-        ConnectionType=initiator
-        BeginString=FIX.4.4
-        SenderCompID=%s
-        TargetCompID=ORDERPIPE
-        LogonTag=554=%s
-        SocketConnectHost=127.0.0.1
-        SocketConnectPort=%d
-        HeartBtInt=30
-        NonStopSession=Y
-        ResetOnLogon=Y
-        """
-            .formatted(name, password, port)
-            .getBytes(UTF_8);
-    SessionSettings settings = new SessionSettings(new ByteArrayInputStream(text));
-    initiator =
-        new SocketInitiator(
-            this,
-            new NoopStoreFactory(),
-            settings,
-            new SLF4JLogFactory(settings),
-            new MessageFactory());
-    initiator.start();
-    session.orTimeout(30, TimeUnit.SECONDS).join();
+    SocketChannel channel =
+        SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
+    FIXConfig config =
+        FIXConfig.newBuilder()
+            .setVersion(FIXVersion.FIX_4_4)
+            .setSenderCompID(name)
+            .setTargetCompID(SessionContext.GATEWAY_COMP_ID)
+            .setFieldCapacity(512)
+            .setRxBufferCapacity(1 << 16)
+            .build();
+    connection = new FIXConnection(channel, config, this::onMessage, System.currentTimeMillis());
+    message = connection.create();
+    connection.prepare(message, FIX44MsgTypes.Logon);
+    message.addField(FIX44Tags.EncryptMethod).setInt(0);
+    message.addField(FIX44Tags.HeartBtInt).setInt(30);
+    message.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(true);
+    message.addField(FIX44Tags.Password).setString(password);
+    connection.send(message);
+    while (!isLoggedOn) {
+      pollAnswers();
+    }
   }
 
   @Override
-  public void sendRequest(TestRequest request) {
-    Message message;
+  public void sendRequest(TestRequest request) throws IOException {
+    connection.setCurrentTimeMillis(System.currentTimeMillis());
     if (request.isCancel()) {
-      message = new OrderCancelRequest();
-      message.setString(OrigClOrdID.FIELD, request.getOrderId());
+      connection.prepare(message, FIX44MsgTypes.OrderCancelRequest);
+      message.addField(FIX44Tags.OrigClOrdID).setString(request.getOrderId());
     } else {
-      message = new NewOrderSingle();
-      message.setChar(OrdType.FIELD, OrdType.LIMIT);
-      message.setString(Price.FIELD, "1.00");
+      connection.prepare(message, FIX44MsgTypes.NewOrderSingle);
+      message.addField(FIX44Tags.OrdType).setChar(OrdTypeValues.Limit);
+      message.addField(FIX44Tags.Price).setString("1.00");
     }
-    message.setInt(Account.FIELD, request.getAccount());
-    message.setString(ClOrdID.FIELD, request.getId());
-    message.setString(Symbol.FIELD, "ACME");
-    message.setChar(Side.FIELD, Side.BUY);
-    message.setInt(OrderQty.FIELD, 10);
-    message.setField(new TransactTime());
-    session.join().send(message);
+    message.addField(FIX44Tags.Account).setInt(request.getAccount());
+    message.addField(FIX44Tags.ClOrdID).setString(request.getId());
+    message.addField(FIX44Tags.Symbol).setString("ACME");
+    message.addField(FIX44Tags.Side).setChar(SideValues.Buy);
+    message.addField(FIX44Tags.OrderQty).setInt(10);
+    message.addField(FIX44Tags.TransactTime).setString(connection.getCurrentTimestamp());
+    connection.send(message);
   }
 
   @Override
-  public void onLogon(SessionID sessionId) {
-    session.complete(Session.lookupSession(sessionId));
-  }
-
-  @Override
-  public void fromApp(Message report, SessionID sessionId) throws FieldNotFound {
-    char status = report.getChar(OrdStatus.FIELD);
-    if (status == OrdStatus.NEW || status == OrdStatus.CANCELED) {
-      listener.accept(TestRequest.parseIndex(report.getString(ClOrdID.FIELD)));
+  public void pollAnswers() throws IOException {
+    if (connection.receive() < 0) {
+      throw new EOFException("the gateway has closed the FIX connection");
     }
   }
 
   @Override
-  public void close() {
-    initiator.stop();
+  public void close() throws IOException {
+    connection.close();
+  }
+
+  private void onMessage(FIXMessage report) {
+    isLoggedOn |= report.getMsgType().contentEquals(FIX44MsgTypes.Logon);
+    FIXValue type = report.valueOf(FIX44Tags.ExecType);
+    if (type != null
+        && (type.contentEquals(ExecTypeValues.New)
+            || type.contentEquals(ExecTypeValues.Canceled))) {
+      listener.accept(TestRequest.parseIndex(report.valueOf(FIX44Tags.ClOrdID).toString()));
+    }
   }
 }

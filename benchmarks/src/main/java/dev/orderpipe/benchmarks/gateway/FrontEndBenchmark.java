@@ -1,110 +1,112 @@
 package dev.orderpipe.benchmarks.gateway;
 
-import dev.orderpipe.client.GatewayClient;
-import dev.orderpipe.client.Request;
-import dev.orderpipe.protocol.Money;
-import dev.orderpipe.workload.latency.LatencyRecorder;
-import dev.orderpipe.workload.latency.LatencyReport;
+import dev.orderpipe.client.ClusterAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * Sends open-loop load through one API, and prints its latency from the intended send times. A
- * request that is not accepted counts as unanswered. {@code benchmarks/run-gateway} runs it.
- */
-public final class FrontEndBenchmark {
-  private static final int WARM_UP_SECONDS = 10;
-  private static final int MEASURED_SECONDS = 10;
+/** Prints the latency of each run of {@code benchmarks/run-gateway}, and of its warm-up. */
+public record FrontEndBenchmark(
+    Path directory, String gatewayCores, int warmUpSeconds, int measuredSeconds) {
   private static final int LIBRARY_GATEWAY_ID = 2;
+  private static final int FUNDING_GATEWAY_ID = 3;
   private static final String CLIENT_NAME = "benchmark";
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private final int rate;
-  private final AtomicLongArray acceptTimesNs;
-  private final CountDownLatch unanswered;
-
-  private FrontEndBenchmark(int rate) {
-    this.rate = rate;
-    acceptTimesNs = new AtomicLongArray(rate * (WARM_UP_SECONDS + MEASURED_SECONDS));
-    unanswered = new CountDownLatch(acceptTimesNs.length());
+  private enum Api {
+    LIBRARY,
+    FIX,
+    QUICKFIX,
+    HTTP
   }
 
-  /** Takes DIR, FIX_PORT, HTTP_PORT, API and RATE, and reads the password from DIR/password. */
+  private record Run(Api api, int rate, String launcher) {
+    static Run parse(String text) {
+      String[] parts = text.split(":", 3);
+      return new Run(
+          Api.valueOf(parts[0].toUpperCase(Locale.ROOT)),
+          Integer.parseInt(parts[1]),
+          parts.length > 2 ? parts[2] : "./orderpipe");
+    }
+  }
+
+  /** Takes the record's components, and then the runs. */
   public static void main(String[] arguments) throws Exception {
-    Path directory = Path.of(arguments[0]);
+    var benchmark =
+        new FrontEndBenchmark(
+            Path.of(arguments[0]),
+            arguments[1],
+            Integer.parseInt(arguments[2]),
+            Integer.parseInt(arguments[3]));
+    List<Run> runs = Stream.of(arguments).skip(4).map(Run::parse).toList();
+    benchmark.fundAccounts(runs.getFirst().launcher);
+    for (Run run : runs) {
+      benchmark.measureRun(run);
+    }
+  }
+
+  /** Uses {@code launcher}, because another build's cluster may have another wire format. */
+  private void fundAccounts(String launcher) throws IOException, InterruptedException {
+    List<String> lines =
+        new ArrayList<>(
+            List.of("time_us,gateway,type,account,id,symbol,side,quantity,price,amount,order_id"));
+    for (int account = 1; account <= TestRequest.ACCOUNT_COUNT; account++) {
+      lines.add("0," + FUNDING_GATEWAY_ID + ",deposit," + account + ",funds,,,,,1000000,");
+    }
+    Path file = Files.write(directory.resolve("funds.csv"), lines);
+    Process replay =
+        new ProcessBuilder(
+                launcher,
+                "replay",
+                directory.toString(),
+                file.toString(),
+                "--output=" + directory.resolve("funded.csv"))
+            .inheritIO()
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    if (replay.waitFor() != 0) {
+      throw new IOException("cannot replay " + file);
+    }
+  }
+
+  private void measureRun(Run run) throws Exception {
+    int endSecond = warmUpSeconds + measuredSeconds;
+    LoadRun load = new LoadRun(run.rate, endSecond);
+    try (var gateway = new GatewayProcess(run.launcher, directory, gatewayCores);
+        Driver driver = createDriver(run.api, load::recordAcceptance)) {
+      CompletableFuture<Duration> timeAfterWarmUp =
+          CompletableFuture.supplyAsync(
+              gateway::getProcessorTime,
+              CompletableFuture.delayedExecutor(warmUpSeconds, TimeUnit.SECONDS));
+      load.sendRequests(driver);
+      Duration processorTime = gateway.getProcessorTime().minus(timeAfterWarmUp.join());
+      load.awaitAnswers(driver);
+      String label = "api=%s rate=%d launcher=%s".formatted(run.api, run.rate, run.launcher);
+      System.out.printf(
+          "%s phase=warm-up %s%n", label, load.createReport(0, warmUpSeconds).formatKeyValues());
+      System.out.printf(
+          "%s phase=measured %s gateway_cores=%.2f%n",
+          label,
+          load.createReport(warmUpSeconds, endSecond).formatKeyValues(),
+          processorTime.toMillis() / 1000.0 / measuredSeconds);
+    }
+  }
+
+  private Driver createDriver(Api api, IntConsumer listener) throws Exception {
     String password = Files.readString(directory.resolve("password")).strip();
-    String api = arguments[3];
-    FrontEndBenchmark benchmark = new FrontEndBenchmark(Integer.parseInt(arguments[4]));
-    String runId = Long.toHexString(new SecureRandom().nextLong());
-    fundAccounts(directory, runId);
-    IntConsumer listener = benchmark::recordAcceptance;
-    try (Driver driver =
-        switch (api) {
-          case "library" ->
-              new LibraryDriver(GatewayClient.connect(directory, LIBRARY_GATEWAY_ID), listener);
-          case "fix" ->
-              new FixDriver(Integer.parseInt(arguments[1]), CLIENT_NAME, password, listener);
-          case "http" ->
-              new HttpDriver(Integer.parseInt(arguments[2]), CLIENT_NAME, password, listener);
-          default -> throw new IllegalArgumentException("API must be library, fix or http: " + api);
-        }) {
-      LatencyReport report = benchmark.sendLoad(driver, runId);
-      System.out.printf("api=%s rate=%d %s%n", api, benchmark.rate, report.formatKeyValues());
-    }
-  }
-
-  private static void fundAccounts(Path directory, String runId) throws IOException {
-    try (GatewayClient client = GatewayClient.connect(directory, LIBRARY_GATEWAY_ID)) {
-      IntStream.rangeClosed(1, TestRequest.ACCOUNT_COUNT)
-          .mapToObj(
-              account ->
-                  client.submit(new Request().setDeposit(account, runId, 1_000_000 * Money.UNIT)))
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
-  }
-
-  private LatencyReport sendLoad(Driver driver, String runId) throws InterruptedException {
-    long startNs = System.nanoTime();
-    for (int index = 0; index < acceptTimesNs.length(); index++) {
-      long dueNs = startNs + getSendTimeNs(index);
-      while (System.nanoTime() < dueNs) {
-        LockSupport.parkNanos(dueNs - System.nanoTime());
-      }
-      driver.sendRequest(new TestRequest(runId, index));
-    }
-    var _ = unanswered.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    return createReport(startNs);
-  }
-
-  private LatencyReport createReport(long startNs) {
-    LatencyRecorder recorder = new LatencyRecorder(WARM_UP_SECONDS, TIMEOUT, _ -> {});
-    for (int index = 0; index < acceptTimesNs.length(); index++) {
-      if (acceptTimesNs.get(index) == 0) {
-        recorder.recordUnanswered(getSendTimeNs(index));
-      } else {
-        recorder.recordDecided(getSendTimeNs(index), acceptTimesNs.get(index) - startNs);
-      }
-    }
-    return recorder.finishReport();
-  }
-
-  private void recordAcceptance(int index) {
-    acceptTimesNs.set(index, System.nanoTime());
-    unanswered.countDown();
-  }
-
-  private long getSendTimeNs(int index) {
-    return index * 1_000_000_000L / rate;
+    return switch (api) {
+      case LIBRARY ->
+          new LibraryDriver(ClusterAccess.readGateway(directory, LIBRARY_GATEWAY_ID), listener);
+      case FIX -> new FixDriver(GatewayProcess.FIX_PORT, CLIENT_NAME, password, listener);
+      case QUICKFIX -> new QuickFixDriver(GatewayProcess.FIX_PORT, CLIENT_NAME, password, listener);
+      case HTTP -> new HttpDriver(GatewayProcess.API_PORT, CLIENT_NAME, password, listener);
+    };
   }
 }

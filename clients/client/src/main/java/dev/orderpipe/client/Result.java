@@ -26,6 +26,14 @@ public final class Result {
 
   Result() {}
 
+  /** Creates a result that no cluster has sent, for a test double or a warm-up. */
+  public static Result create(
+      Reason reason, int partition, int tradingDay, long sequence, boolean duplicate) {
+    Result result = new Result().reset(reason, partition, tradingDay);
+    result.setDecision(sequence, duplicate);
+    return result;
+  }
+
   public Outcome getOutcome() {
     return reason.outcome();
   }

@@ -1,8 +1,9 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RecordType;
 
-/** Lets a fake pipeline read requests and create results, as the library does. */
+/** Lets a fake pipeline read requests, as the library does. */
 public final class LibraryInternals {
   private LibraryInternals() {}
 
@@ -10,13 +11,17 @@ public final class LibraryInternals {
     return request.getTradingDay();
   }
 
-  public static byte[] copyRecord(Request request) {
-    return request.copyRecord().byteArray();
+  /** The account is the first field of a record, after the trading day if it has one. */
+  public static long getAccount(Request request) {
+    int dayBytes = getType(request) == RecordType.ACCOUNT_QUERY ? 0 : Integer.BYTES;
+    return request.getRecord().getLong(BatchLayout.RECORD_HEADER_BYTES + dayBytes);
   }
 
-  public static Result createResult(Reason reason, int tradingDay, boolean isDuplicate) {
-    Result result = new Result().reset(reason, 0, tradingDay);
-    result.setDecision(7, isDuplicate);
-    return result;
+  public static RecordType getType(Request request) {
+    return RecordType.fromCode(BatchLayout.getRecordType(request.getRecord(), 0));
+  }
+
+  public static byte[] copyRecord(Request request) {
+    return request.copyRecord().byteArray();
   }
 }

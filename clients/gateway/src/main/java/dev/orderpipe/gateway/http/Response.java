@@ -18,13 +18,14 @@ import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Map;
 
 /** The status and body of an HTTP response. */
-record Response(int status, String contentType, String body) {
+record Response(int status, String contentType, String body, Map<String, String> headers) {
   static final String JSON = "application/json";
 
   private Response(int status, ObjectNode body) {
-    this(status, JSON, body + "\n");
+    this(status, JSON, body + "\n", Map.of());
   }
 
   static Response fromError(int status, RuntimeException error) {
@@ -88,6 +89,7 @@ record Response(int status, String contentType, String body) {
   void writeTo(HttpExchange exchange) throws IOException {
     exchange.getResponseHeaders().set("Content-Type", contentType);
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    headers.forEach(exchange.getResponseHeaders()::set);
     if (exchange.getRequestMethod().equals("HEAD")) {
       exchange.sendResponseHeaders(status, -1);
       return;

@@ -3,8 +3,9 @@ info:
   title: orderpipe gateway
   version: "1"
   description: >-
-    Each order, cancel and deposit gets one durable decision. Its identity is trading day, account
-    and id. After status 503 or 504, or a lost connection, send the same body again through any
+    Each POST gets one durable decision. Its identity is trading day, account and id, and it takes
+    no query parameters.
+    After status 503 or 504, or a lost connection, send the same body again through any
     gateway.
 servers:
   - url: /
@@ -46,6 +47,54 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/Deposit"}
       responses: *decisionResponses
+  /v1/withdrawals:
+    post:
+      operationId: submitWithdrawal
+      summary: Subtract from the balance that no exposure binds. Needs the withdrawal permission
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Deposit"}
+      responses: *decisionResponses
+  /v1/fills:
+    post:
+      operationId: submitFill
+      summary: Report an execution, also of an order that is no longer open. Needs the fill permission
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Fill"}
+      responses: *decisionResponses
+  /v1/settlements:
+    post:
+      operationId: submitSettlement
+      summary: Release filled exposure. Needs the settlement permission
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Deposit"}
+      responses: *decisionResponses
+  /v1/mass-cancels:
+    post:
+      operationId: submitMassCancel
+      summary: Cancel all open orders of an account, of every client
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MassCancel"}
+      responses: *decisionResponses
+  /health:
+    get:
+      operationId: getHealth
+      summary: Tell whether every partition accepts requests from this gateway
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Health"}
+        "503": {$ref: "#/components/responses/Health"}
   /v1/accounts/{account}:
     get:
       operationId: getAccount
@@ -66,7 +115,7 @@ paths:
       operationId: getDecision
       summary: Read a request's decision without executing anything
       description: After status 404, a request that is in flight can still be decided.
-      parameters:
+      parameters: &searchParameters
         - $ref: "#/components/parameters/Account"
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - name: trading_day
@@ -74,6 +123,21 @@ paths:
           description: By default the current day, and then the previous one
           schema: {type: integer, format: int32, minimum: 1}
       responses: *decisionResponses
+  /v1/accounts/{account}/orders/{id}:
+    get:
+      operationId: getOrder
+      summary: Read an order's current status
+      parameters: *searchParameters
+      responses:
+        "200":
+          description: The confirmed state
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/OrderState"}
+        "410": {$ref: "#/components/responses/Undecided"}
+        "4XX": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Undecided"}
+        "504": {$ref: "#/components/responses/Undecided"}
 components:
   securitySchemes:
     basic: {type: http, scheme: basic}
@@ -86,6 +150,15 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Decision"}
+    Health:
+      description: Available with status 200, and otherwise 503
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [available]
+            properties:
+              available: {type: boolean}
     Undecided:
       description: >-
         No decision. 503: this attempt was refused. 504: the outcome is unknown. 410: it is unknown,
@@ -101,7 +174,8 @@ components:
     Error:
       description: >-
         Nothing was executed. 400: invalid field. 401: wrong credentials. 403: not permitted.
-        404: not found. 405: wrong method. 413: body over 8,192 bytes. 415: wrong Content-Type.
+        404: not found. 405: wrong method. 409: ambiguous_day, so set trading_day.
+        413: body over 8,192 bytes. 415: wrong Content-Type.
       content:
         application/json:
           schema:
@@ -109,6 +183,8 @@ components:
             required: [error]
             properties:
               error: {type: string}
+              reason: {type: string, enum: [ambiguous_day], description: Only with status 409}
+              trading_day: {type: integer, format: int32, description: With 409 the previous day}
   schemas:
     Account: {type: integer, format: int64, minimum: 1, example: 17}
     Id: {type: string, pattern: "^[ -~]{1,64}$", example: A-1}
@@ -119,8 +195,8 @@ components:
       example: "412.50"
     TradingDay:
       description: >-
-        A request without it is a retry if the current or the previous day has the same account, id
-        and values, and is otherwise dated on the current day.
+        A request without it belongs to the current day. If only the previous day has the same
+        account, id and values, it executes nothing and gets status 409.
       type: integer
       format: int32
       minimum: 1
@@ -145,7 +221,32 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         order_id: {$ref: "#/components/schemas/Id"}
         trading_day: {$ref: "#/components/schemas/TradingDay"}
+    MassCancel:
+      type: object
+      additionalProperties: false
+      required: [account, id]
+      properties:
+        account: {$ref: "#/components/schemas/Account"}
+        id: {$ref: "#/components/schemas/Id"}
+        trading_day: {$ref: "#/components/schemas/TradingDay"}
+    Fill:
+      type: object
+      additionalProperties: false
+      required: [account, id, order_id, quantity, price]
+      properties:
+        account: {$ref: "#/components/schemas/Account"}
+        id: {$ref: "#/components/schemas/Id"}
+        order_id: {$ref: "#/components/schemas/Id"}
+        order_day:
+          description: The order's trading day, by default that of the fill
+          type: integer
+          format: int32
+          minimum: 1
+        quantity: {type: integer, format: int64, minimum: 1}
+        price: {$ref: "#/components/schemas/Money"}
+        trading_day: {$ref: "#/components/schemas/TradingDay"}
     Deposit:
+      description: Also the body of a withdrawal and of a settlement
       type: object
       additionalProperties: false
       required: [account, id, amount]
@@ -164,12 +265,28 @@ components:
         sequence: {type: integer, format: int64, description: The position in the partition's order}
         duplicate: {type: boolean, description: Whether an earlier attempt got this decision}
         trading_day: {type: integer, format: int32}
+    OrderState:
+      description: Symbol, side, price and open_quantity are kept only while the order is open
+      type: object
+      required: [status, reason, sequence, trading_day, filled_quantity, filled_value]
+      properties:
+        status: {type: string, enum: [open, partially_filled, filled, cancelled, rejected, closed]}
+        reason: {type: string, description: That of the order's decision}
+        sequence: {type: integer, format: int64}
+        trading_day: {type: integer, format: int32}
+        filled_quantity: {type: integer, format: int64}
+        filled_value: {$ref: "#/components/schemas/Money"}
+        symbol: {type: string}
+        side: {type: string, enum: [buy, sell]}
+        price: {$ref: "#/components/schemas/Money"}
+        open_quantity: {type: integer, format: int64}
     AccountState:
       type: object
-      required: [account, balance, exposure, open_orders, trading_day]
+      required: [account, balance, exposure, filled_exposure, open_orders, trading_day]
       properties:
         account: {$ref: "#/components/schemas/Account"}
         balance: {$ref: "#/components/schemas/Money"}
         exposure: {$ref: "#/components/schemas/Money"}
+        filled_exposure: {$ref: "#/components/schemas/Money"}
         open_orders: {type: integer, format: int64}
         trading_day: {type: integer, format: int32}

@@ -5,20 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Queue;
-import java.util.Set;
 
 /** Holds submissions until a test answers them. */
 final class FakePipeline implements Pipeline {
-  record Call(int tradingDay, String recordText, Listener listener) {}
+  record Call(
+      int tradingDay, long account, boolean isQuery, String recordText, Listener listener) {}
 
   final Queue<Call> calls = new ArrayDeque<>();
-  final Set<Long> routedAccounts = new HashSet<>();
+
   TradingCalendar calendar;
   Reason refusal;
   int partitionCount = 1;
@@ -27,7 +27,7 @@ final class FakePipeline implements Pipeline {
   void answerCall(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
     Call call = calls.remove();
     assertThat(call.tradingDay).as("the submitted day").isEqualTo(expectedDay);
-    call.listener.onResult(LibraryInternals.createResult(reason, resultDay, isDuplicate));
+    call.listener.onResult(Result.create(reason, 0, resultDay, 7, isDuplicate));
   }
 
   @Override
@@ -36,6 +36,8 @@ final class FakePipeline implements Pipeline {
       calls.add(
           new Call(
               LibraryInternals.getTradingDay(request),
+              LibraryInternals.getAccount(request),
+              LibraryInternals.getType(request).name().endsWith("_QUERY"),
               new String(LibraryInternals.copyRecord(request), ISO_8859_1),
               listener));
     }
@@ -49,7 +51,7 @@ final class FakePipeline implements Pipeline {
 
   @Override
   public int getPartition(long account) {
-    routedAccounts.add(account);
+
     return (int) (account % partitionCount);
   }
 

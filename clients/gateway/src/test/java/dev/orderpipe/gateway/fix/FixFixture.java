@@ -29,13 +29,18 @@ final class FixFixture implements Clock {
   final FakePipeline pipeline = new FakePipeline();
   final ClientRegistry clients;
   final String password;
-  private final SessionContext context;
+  private SessionContext context;
   private long elapsedNs;
 
   FixFixture(Path directory) throws IOException {
     clients = new ClientRegistry(directory);
     password = clients.addClient("desk-a", new Permissions(AccountSet.parse("1-2"), Set.of()));
     clients.addClient("desk-b", new Permissions(AccountSet.parse("3"), Set.of()));
+    restartGateway();
+  }
+
+  void restartGateway() {
+    pipeline.calls.clear();
     FieldPolicy policy = new FieldPolicy("EUR", Set.of(7001));
     context =
         new SessionContext(

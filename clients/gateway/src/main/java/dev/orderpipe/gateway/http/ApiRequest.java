@@ -1,0 +1,116 @@
+package dev.orderpipe.gateway.http;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.gateway.auth.Client;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.input.FieldParser;
+import dev.orderpipe.gateway.net.Endpoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The parts of an HTTP request that are read. An absent header is empty. */
+record ApiRequest(
+    String method, URI uri, String authorization, String contentType, InputStream body) {
+  private static final String BASIC_SCHEME = "Basic ";
+  private static final String DAY_PARAMETER = Submission.TRADING_DAY + "=";
+
+  static ApiRequest fromExchange(HttpExchange exchange) {
+    return new ApiRequest(
+        exchange.getRequestMethod(),
+        exchange.getRequestURI(),
+        getHeader(exchange, "Authorization"),
+        getHeader(exchange, "Content-Type"),
+        exchange.getRequestBody());
+  }
+
+  void checkMethod(String expected) {
+    if (!method.equals(expected)) {
+      throw new HttpError(
+          HTTP_BAD_METHOD,
+          "the method must be " + expected + ", but is " + method,
+          Map.of("Allow", expected));
+    }
+  }
+
+  Client authenticateClient(ClientRegistry clients) {
+    String[] credentials = decodeCredentials().split(":", 2);
+    Optional<Client> client =
+        credentials.length == 2
+            ? clients.authenticateClient(credentials[0], credentials[1])
+            : Optional.empty();
+    return client.orElseThrow(
+        () ->
+            new HttpError(
+                HTTP_UNAUTHORIZED,
+                "Basic credentials are missing or wrong",
+                Map.of("WWW-Authenticate", "Basic realm=\"orderpipe\"")));
+  }
+
+  byte[] readJsonBody() throws IOException {
+    // A cross-site form cannot send this type, so it cannot use a browser's cached credentials.
+    if (!contentType.split(";", 2)[0].strip().equalsIgnoreCase(Response.JSON)) {
+      throw new HttpError(HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + Response.JSON);
+    }
+    byte[] bytes = body.readNBytes(Endpoint.MAX_MESSAGE_BYTES + 1);
+    if (bytes.length > Endpoint.MAX_MESSAGE_BYTES) {
+      throw new HttpError(
+          HTTP_ENTITY_TOO_LARGE, "the body exceeds " + Endpoint.MAX_MESSAGE_BYTES + " bytes");
+    }
+    return bytes;
+  }
+
+  void checkNoParameters(String advice) {
+    if (hasParameters()) {
+      throw new IllegalArgumentException(
+          "unknown query parameter '" + uri.getQuery() + "'; " + advice);
+    }
+  }
+
+  /** Parses the only parameter of a search. */
+  int parseTradingDay() {
+    if (!hasParameters()) {
+      return Request.CURRENT_TRADING_DAY;
+    }
+    String query = uri.getQuery();
+    if (!query.startsWith(DAY_PARAMETER) || query.contains("&")) {
+      throw new IllegalArgumentException(
+          "the query must be " + DAY_PARAMETER + "N, but is '" + query + "'");
+    }
+    return FieldParser.parsePositiveInt(
+        Submission.TRADING_DAY, query.substring(DAY_PARAMETER.length()));
+  }
+
+  private boolean hasParameters() {
+    return uri.getQuery() != null && !uri.getQuery().isEmpty();
+  }
+
+  /** Returns {@code name:password}, or an empty string if the header is malformed. */
+  private String decodeCredentials() {
+    if (!authorization.regionMatches(true, 0, BASIC_SCHEME, 0, BASIC_SCHEME.length())) {
+      return "";
+    }
+    try {
+      return new String(
+          Base64.getDecoder().decode(authorization.substring(BASIC_SCHEME.length()).strip()),
+          UTF_8);
+    } catch (IllegalArgumentException _) {
+      return "";
+    }
+  }
+
+  private static String getHeader(HttpExchange exchange, String name) {
+    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+  }
+}

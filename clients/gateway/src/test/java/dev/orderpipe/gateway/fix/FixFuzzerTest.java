@@ -1,0 +1,20 @@
+package dev.orderpipe.gateway.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FixFuzzerTest {
+  @Test
+  void alteredMessagesStayWithinTheClientsPermissions(@TempDir Path directory) throws IOException {
+    FixFuzzer fuzzer = new FixFuzzer(directory);
+    byte[] input = new byte[100_000];
+    new SplittableRandom(1).nextBytes(input);
+    fuzzer.checkInput(input);
+    assertThat(fuzzer.submissionCount).isGreaterThan(100);
+  }
+}

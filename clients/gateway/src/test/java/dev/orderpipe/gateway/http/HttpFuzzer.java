@@ -1,0 +1,119 @@
+package dev.orderpipe.gateway.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.orderpipe.client.LibraryInternals;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.gateway.TextMutator;
+import dev.orderpipe.gateway.auth.AccountSet;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.auth.Privilege;
+import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.BlockingPipeline;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The fuzz target of the HTTP front end, behind the JDK's parser. Nothing throws, every response is
+ * JSON, an error follows no execution, and every submission is within the client's permissions.
+ */
+public final class HttpFuzzer implements BlockingPipeline {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Each has a path, and then the further fields of a POST. */
+  private static final List<String> TEMPLATES =
+      List.of(
+          "orders ,'symbol':'X','side':'buy','quantity':1e1,'price':'2.5'",
+          "cancels ,'order_id':'B','trading_day':2",
+          "mass-cancels ",
+          "deposits ,'amount':1.5",
+          "withdrawals ,'amount':1",
+          "fills ,'order_id':'B','quantity':1,'price':1,'order_day':1",
+          "accounts/1",
+          "accounts/2/requests/A?trading_day=1",
+          "accounts/2/orders/a%2Fb");
+
+  private static HttpFuzzer instance;
+
+  private final ApiHandler handler;
+  private final String authorization;
+  private TextMutator mutator;
+  private boolean hasExecuted;
+  int submissionCount;
+
+  HttpFuzzer(Path directory) throws IOException {
+    ClientRegistry clients = new ClientRegistry(directory);
+    String password =
+        clients.addClient(
+            "desk",
+            new Permissions(AccountSet.parse("1-2"), Set.of(Privilege.DEPOSITS, Privilege.FILLS)));
+    authorization =
+        "Basic " + Base64.getEncoder().encodeToString(("desk:" + password).getBytes(UTF_8));
+    handler = new ApiHandler(clients, this);
+  }
+
+  /** Jazzer's entry point. */
+  public static void fuzzerTestOneInput(byte[] input) throws IOException {
+    if (instance == null) {
+      instance = new HttpFuzzer(Files.createTempDirectory(Path.of("."), "clients"));
+    }
+    instance.checkInput(input);
+  }
+
+  void checkInput(byte[] input) throws IOException {
+    mutator = new TextMutator(input);
+    while (mutator.hasInput()) {
+      try {
+        hasExecuted = false;
+        Response response = handler.createResponse(createRequest());
+        assertThat(MAPPER.readTree(response.body()).has("error") && hasExecuted).isFalse();
+      } catch (URISyntaxException _) {
+        // The JDK's server answers such a request by itself.
+      }
+    }
+  }
+
+  @Override
+  public Answer awaitAnswer(Request request) {
+    assertThat(LibraryInternals.getAccount(request)).isBetween(1L, 2L);
+    assertThat(LibraryInternals.getType(request))
+        .isNotIn(RecordType.WITHDRAWAL, RecordType.SETTLEMENT);
+    submissionCount++;
+    Reason reason = mutator.selectElement(List.of(Reason.values()));
+    hasExecuted |= reason.outcome() == Outcome.ACCEPTED;
+    return Answer.fromResult(Result.create(reason, 0, 3, 7, /* duplicate= */ false));
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return true;
+  }
+
+  private ApiRequest createRequest() throws URISyntaxException {
+    String[] parts = mutator.selectElement(TEMPLATES).split(" ", 2);
+    boolean isPost = parts.length == 2;
+    String body = isPost ? ("{'account':1,'id':'A'" + parts[1] + "}").replace('\'', '"') : "";
+    boolean altersHeaders = mutator.selectIndex(8) == 7;
+    return new ApiRequest(
+        isPost ? "POST" : "GET",
+        new URI("/v1/" + mutator.mutateText(parts[0])),
+        altersHeaders ? mutator.mutateText(authorization) : authorization,
+        altersHeaders ? mutator.mutateText(Response.JSON) : Response.JSON,
+        new ByteArrayInputStream(mutator.mutateText(body).getBytes(ISO_8859_1)));
+  }
+}

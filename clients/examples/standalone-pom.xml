@@ -10,6 +10,7 @@
   <version>1.0</version>
 
   <properties>
+    <exec.mainClass>dev.orderpipe.examples.SubmitOrder</exec.mainClass>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
   </properties>
@@ -44,9 +45,6 @@
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.4</version>
-        <configuration>
-          <mainClass>dev.orderpipe.examples.SubmitOrder</mainClass>
-        </configuration>
       </plugin>
     </plugins>
   </build>

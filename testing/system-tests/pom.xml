@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-examples</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-cli</artifactId>
     </dependency>
     <dependency>

@@ -1,0 +1,109 @@
+package dev.orderpipe.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.record.Side;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the example router through node failures, and through its own crashes. */
+class RouterTest {
+  private static final long PRICE = Money.parse("10");
+
+  @TempDir private Path directory;
+  private ClusterFixture fixture;
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @Test
+  void routesEachOrderOnceAndReportsEachFillOnce() throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Path clusterPath = fixture.openCluster().directory().path();
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1);
+        RouterProcess router = startRouter(clusterPath)) {
+      submitAccepted(client, new Request().setDeposit(1, "D", Money.parse("1000")));
+      submitAccepted(client, new Request().setDeposit(2, "D", Money.parse("1000")));
+      submitOrder(client, 1, "B1", Side.BUY);
+      submitOrder(client, 1, "B1", Side.BUY);
+      assertThat(
+              client
+                  .submit(new Request().setOrder(3, "R", "X", Side.BUY, 1, PRICE))
+                  .join()
+                  .getOutcome())
+          .isEqualTo(Outcome.REJECTED);
+      submitOrder(client, 1, "S1", Side.SELL);
+      submitOrder(client, 1, "S2", Side.SELL);
+      submitOrder(client, 2, "S1", Side.SELL);
+      router.awaitRouted(
+          submitAccepted(client, new Request().setCancel(1, "C1", "S1")).getSequence());
+
+      fixture.killNodes(
+          List.of(
+              fixture.openCluster().selectNode("sequencer-2"),
+              fixture.openCluster().selectNode("reply-1")));
+      submitAccepted(client, new Request().setMassCancel(1, "M1"));
+      fixture.runCommand("end-of-day").assertExitCode(0);
+      Result last = submitAccepted(client, new Request().setAccountQuery(1));
+      assertThat(router.awaitRouted(last.getSequence()))
+          .containsExactly(
+              "filled account=1 id=B1",
+              "resting account=1 id=S1",
+              "resting account=1 id=S2",
+              "resting account=2 id=S1",
+              "cancelled account=1 id=S1",
+              "cancelled account=1 id=S2",
+              "expired account=2 id=S1");
+      assertThat(last.getExposure()).isEqualTo(PRICE);
+
+      router.killProcess();
+      String earlierPosition = Files.readString(router.getPositionFile());
+      submitOrder(client, 1, "B2", Side.BUY);
+      fixture.runCommand("end-of-day", "--trading-day=2").assertExitCode(0);
+      for (int run = 0; run < 2; run++) {
+        Files.writeString(router.getPositionFile(), earlierPosition);
+        try (RouterProcess restarted = startRouter(clusterPath)) {
+          restarted.awaitRouted(
+              submitAccepted(client, new Request().setAccountQuery(1)).getSequence());
+        }
+        assertThat(submitAccepted(client, new Request().setAccountQuery(1)).getExposure())
+            .isEqualTo(2 * PRICE);
+      }
+    }
+    assertThat(fixture.runCommand("audit", "--account=1").assertExitCode(0).output())
+        .containsSubsequence(
+            ",order,1,1,B1,X,buy,1,10.0000,,,accepted,ok,,,,,desk-a,",
+            ",mass_cancel,1,1,M1,",
+            ",2,fill,3,1,EXEC-",
+            ",1,10.0000,,B2,accepted,late_fill,,,,,,2");
+  }
+
+  private RouterProcess startRouter(Path clusterPath) throws IOException {
+    return new RouterProcess(clusterPath, directory.resolve("router"), 2, 0);
+  }
+
+  private static void submitOrder(GatewayClient client, long account, String id, Side side) {
+    submitAccepted(
+        client, new Request().setOrder(account, id, "X", side, 1, PRICE).setClient("desk-a"));
+  }
+
+  private static Result submitAccepted(GatewayClient client, Request request) {
+    Result result = client.submit(request).join();
+    assertThat(result.getOutcome()).as("%s", result).isEqualTo(Outcome.ACCEPTED);
+    return result;
+  }
+}

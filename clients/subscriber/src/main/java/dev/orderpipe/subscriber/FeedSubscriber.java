@@ -77,8 +77,8 @@ public final class FeedSubscriber implements AutoCloseable {
 
   /**
    * Passes the next events to {@code handler}, and returns their count. Without new events it
-   * returns after about 100 ms, or after 3 s for each silent sequencer that it has tried. An outage
-   * is no error: see {@link #getOutageCause}.
+   * returns after about 100 ms, or after up to 9 s during an outage. An outage is no error: see
+   * {@link #getOutageCause}.
    *
    * @throws PositionGoneException if the cluster no longer retains the next event
    */

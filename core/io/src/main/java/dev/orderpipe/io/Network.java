@@ -9,6 +9,9 @@ public interface Network {
   /** The largest bulk request or response. */
   int MAX_BULK_MESSAGE_BYTES = 2 << 20;
 
+  /** How long an exchange may make no progress, unless its caller says otherwise. */
+  int BULK_TIMEOUT_MS = 3000;
+
   /** Answers bulk requests on background threads, so it must be thread-safe. It may block. */
   interface BulkHandler {
     /** Appends its answer to {@code response}. */
@@ -25,6 +28,13 @@ public interface Network {
    * Worker} jobs call it.
    */
   void exchange(InetSocketAddress target, byte[] request, BulkMessage response) throws IOException;
+
+  /** Gives up after {@code timeoutMs} without progress, if this network can tell that. */
+  default void exchange(
+      InetSocketAddress target, byte[] request, BulkMessage response, int timeoutMs)
+      throws IOException {
+    exchange(target, request, response);
+  }
 
   /** Returns the response in a new array. */
   default byte[] exchange(InetSocketAddress target, byte[] request) throws IOException {

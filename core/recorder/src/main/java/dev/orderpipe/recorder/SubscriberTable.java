@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.io.Network;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +14,9 @@ final class SubscriberTable {
   /** Includes the two other sequencers while they fill gaps. */
   private static final int MAX_SUBSCRIBERS = 10;
 
-  /** A waiting subscriber repeats its request several times within this time. */
-  private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  /** A subscriber counts for as long as the node keeps its idle connection open. */
+  private static final long IDLE_TIMEOUT_NS =
+      TimeUnit.MILLISECONDS.toNanos(Network.BULK_TIMEOUT_MS);
 
   /** The block at {@code position} of the file {@code fileName} starts with {@code sequence}. */
   record ReadPosition(String fileName, long sequence, long position) {}

@@ -65,7 +65,12 @@ final class RouterProcess implements AutoCloseable {
   }
 
   /** Sends SIGKILL, and waits for the exit. */
-  void killProcess() { process.destroyForcibly().onExit().join(); }
+  void killProcess() {
+    process.destroyForcibly().onExit().join();
+  }
 
-@Override public void close() { killProcess(); }
+  @Override
+  public void close() {
+    killProcess();
+  }
 }

@@ -25,14 +25,18 @@ public record ClientExchange(byte format, Key key, long clusterId, int partition
 
   /** Replaces the content of {@code response} by the body of the node's answer. Blocking. */
   public void exchange(
-      Environment environment, InetSocketAddress target, byte[] body, BulkMessage response)
+      Environment environment,
+      InetSocketAddress target,
+      byte[] body,
+      BulkMessage response,
+      int timeoutMs)
       throws IOException {
     long nonce = environment.getRandom().nextLong();
     BulkMessage request = new BulkMessage();
     beginMessage(request, nonce);
     request.append(body);
     signMessage(request, "request");
-    environment.getNetwork().exchange(target, request.toByteArray(), response);
+    environment.getNetwork().exchange(target, request.toByteArray(), response, timeoutMs);
     if (openMessage(response, "response") != nonce) {
       throw new IOException("the response of " + target + " answers another request");
     }

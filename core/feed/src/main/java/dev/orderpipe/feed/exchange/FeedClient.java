@@ -6,6 +6,7 @@ import dev.orderpipe.feed.message.FetchResponseDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
@@ -35,6 +36,7 @@ public final class FeedClient {
   private final List<InetSocketAddress> addresses;
   private final long subscriberId;
   private int slotTableVersion;
+  private int timeoutMs = Network.BULK_TIMEOUT_MS;
 
   public FeedClient(Environment environment, TransportSettings settings, Key feedKey) {
     this.environment = environment;
@@ -60,7 +62,7 @@ public final class FeedClient {
         .subscriberId(subscriberId)
         .sequence(sequence)
         .maxWaitMs(maxWaitMs);
-    exchange.exchange(environment, sequencer, request.byteArray(), response);
+    exchange.exchange(environment, sequencer, request.byteArray(), response, timeoutMs);
     FetchResponseDecoder header =
         new FetchResponseDecoder()
             .wrap(
@@ -74,6 +76,10 @@ public final class FeedClient {
     response.trim(FetchResponseDecoder.BLOCK_LENGTH, 0);
     return new Answer(
         header.status(), header.nextSequence(), header.lastSequence(), entries.wrap(response));
+  }
+
+  void setTimeoutMs(int timeoutMs) {
+    this.timeoutMs = timeoutMs;
   }
 
   private void adoptAddresses(FetchResponseDecoder header) {

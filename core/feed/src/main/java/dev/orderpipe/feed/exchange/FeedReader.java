@@ -6,6 +6,7 @@ import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import java.io.IOException;
@@ -23,6 +24,11 @@ public final class FeedReader {
   public interface RecordHandler {
     void onRecord(DecidedEntry entry) throws IOException;
   }
+
+  /**
+   * A sequencer that is silent for this long beyond the requested wait is left for the next one.
+   */
+  private static final int FAILOVER_TIMEOUT_MS = 150;
 
   private final FeedClient client;
   private long nextSequence;
@@ -100,6 +106,9 @@ public final class FeedReader {
   private @Nullable BlockCursor fetchEntries(int maxWaitMs) throws PositionGoneException {
     List<String> causes = new ArrayList<>();
     List<Long> retainedSequences = new ArrayList<>();
+    // After an outage the timeout is long, because the cause may be a slow network or disk.
+    client.setTimeoutMs(
+        outageCause == null ? maxWaitMs + FAILOVER_TIMEOUT_MS : Network.BULK_TIMEOUT_MS);
     for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
       Answer answer = tryFetch(maxWaitMs, causes);
       if (answer == null) {

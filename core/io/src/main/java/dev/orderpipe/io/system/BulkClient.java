@@ -25,27 +25,32 @@ final class BulkClient {
   /** Oldest first. It has at most one element per target and concurrent caller. */
   private final List<IdleConnection> idleConnections = new ArrayList<>();
 
-  void exchange(InetSocketAddress target, byte[] request, BulkMessage response) throws IOException {
+  void exchange(InetSocketAddress target, byte[] request, BulkMessage response, int timeoutMs)
+      throws IOException {
     BulkConnection reused = takeIdleConnection(target);
     if (reused == null) {
-      exchangeOn(connect(target), target, request, response);
+      exchangeOn(connect(target, timeoutMs), target, request, response);
       return;
     }
     try {
+      reused.setIdleTimeoutMs(timeoutMs);
       exchangeOn(reused, target, request, response);
     } catch (SocketTimeoutException e) {
       throw e;
     } catch (IOException _) {
       // The server may have closed the connection. Handlers only read, so a repetition is safe.
-      exchangeOn(connect(target), target, request, response);
+      exchangeOn(connect(target, timeoutMs), target, request, response);
     }
   }
 
-  private static BulkConnection connect(InetSocketAddress target) throws IOException {
+  private static BulkConnection connect(InetSocketAddress target, int timeoutMs)
+      throws IOException {
     SocketChannel channel = SocketChannel.open();
     try {
-      channel.socket().connect(target, CONNECT_TIMEOUT_MS);
-      return new BulkConnection(channel);
+      channel.socket().connect(target, Math.min(timeoutMs, CONNECT_TIMEOUT_MS));
+      BulkConnection connection = new BulkConnection(channel);
+      connection.setIdleTimeoutMs(timeoutMs);
+      return connection;
     } catch (IOException e) {
       channel.close();
       throw e;

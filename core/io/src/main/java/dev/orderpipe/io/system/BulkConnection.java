@@ -19,7 +19,7 @@ import java.nio.channels.SocketChannel;
  * that many bytes; the bitwise complement of the length marks an error text.
  */
 final class BulkConnection implements Closeable {
-  private static final long IDLE_TIMEOUT_MS = 3000;
+
   private static final long MESSAGE_TIMEOUT_NS = 30_000_000_000L;
 
   /** Bounds the direct buffer that the JDK keeps per thread for copying. */
@@ -27,6 +27,7 @@ final class BulkConnection implements Closeable {
 
   private final SocketChannel channel;
   private final Selector selector;
+  private int idleTimeoutMs = Network.BULK_TIMEOUT_MS;
   private long messageStartNs;
 
   /** The caller closes {@code channel} if this fails. */
@@ -36,8 +37,13 @@ final class BulkConnection implements Closeable {
     selector = Selector.open();
   }
 
+  void setIdleTimeoutMs(int timeoutMs) {
+    idleTimeoutMs = timeoutMs;
+  }
+
   void readMessage(BulkMessage target) throws IOException {
     messageStartNs = System.nanoTime();
+    awaitReadiness(SelectionKey.OP_READ);
     readBytes(Integer.BYTES, target);
     int header = ByteBuffer.wrap(target.getArray()).getInt();
     readBytes(header < 0 ? ~header : header, target);
@@ -64,33 +70,34 @@ final class BulkConnection implements Closeable {
 
   private void writeFrame(int header, byte[] body, int length) throws IOException {
     messageStartNs = System.nanoTime();
-    writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(header).array(), Integer.BYTES);
-    writeBytes(body, length);
+    ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES).putInt(0, header);
+    for (int offset = 0; prefix.hasRemaining() || offset < length; ) {
+      ByteBuffer slice = sliceFrom(body, offset, length);
+      if (channel.write(new ByteBuffer[] {prefix, slice}) == 0) {
+        awaitReadiness(SelectionKey.OP_WRITE);
+      }
+      offset = slice.position();
+    }
   }
 
   private void readBytes(int length, BulkMessage target) throws IOException {
     target.clear();
     target.claim(checkLength(length));
     for (int offset = 0; offset < length; ) {
-      awaitReadiness(SelectionKey.OP_READ);
       int count = channel.read(sliceFrom(target.getArray(), offset, length));
       if (count < 0) {
         throw new EOFException("connection closed after " + offset + " of " + length + " bytes");
+      }
+      if (count == 0) {
+        awaitReadiness(SelectionKey.OP_READ);
       }
       offset += count;
     }
   }
 
-  private void writeBytes(byte[] bytes, int length) throws IOException {
-    for (int offset = 0; offset < length; ) {
-      awaitReadiness(SelectionKey.OP_WRITE);
-      offset += channel.write(sliceFrom(bytes, offset, length));
-    }
-  }
-
   private void awaitReadiness(int operation) throws IOException {
     channel.register(selector, operation);
-    if (selector.select(_ -> {}, IDLE_TIMEOUT_MS) == 0
+    if (selector.select(_ -> {}, idleTimeoutMs) == 0
         || System.nanoTime() - messageStartNs > MESSAGE_TIMEOUT_NS) {
       throw new SocketTimeoutException(
           "exchange with " + channel.getRemoteAddress() + " timed out");

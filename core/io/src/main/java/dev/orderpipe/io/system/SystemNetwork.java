@@ -48,7 +48,14 @@ final class SystemNetwork implements Network {
   @Override
   public void exchange(InetSocketAddress target, byte[] request, BulkMessage response)
       throws IOException {
-    bulkClient.exchange(target, request, response);
+    exchange(target, request, response, BULK_TIMEOUT_MS);
+  }
+
+  @Override
+  public void exchange(
+      InetSocketAddress target, byte[] request, BulkMessage response, int timeoutMs)
+      throws IOException {
+    bulkClient.exchange(target, request, response, timeoutMs);
   }
 
   /** Warns only for fixed ports: a client's socket, on a free port, receives far less. */

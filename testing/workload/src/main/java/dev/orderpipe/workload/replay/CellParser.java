@@ -10,6 +10,11 @@ import java.util.regex.Pattern;
 final class CellParser {
   private static final Pattern ZERO_DECIMALS = Pattern.compile("\\.0{1,2}$");
   private static final Pattern DIGIT_GROUP = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  /** A single comma without a decimal point could be a decimal comma. */
+  private static final Pattern GROUPED_BY_COMMAS =
+      Pattern.compile("[1-9][0-9]{0,2}(,[0-9]{3}){1,6}(,[0-9]{3}|\\.[0-9]+)");
+
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
 
@@ -95,9 +100,12 @@ final class CellParser {
             : "the row needs this column, but the header lacks it");
   }
 
-  /** Returns the cell with a decimal point instead of a comma, and without an exponent. */
+  /** Returns the cell with a decimal point instead of a comma, and without grouping or exponent. */
   private String getPlainNumber(Column column) throws MalformedFileException {
     String text = getText(column);
+    if (text.contains(",") && GROUPED_BY_COMMAS.matcher(text).matches()) {
+      return text.replace(",", "");
+    }
     if (table.allowsDecimalComma() && !text.contains(".")) {
       text = text.replace(',', '.');
     }

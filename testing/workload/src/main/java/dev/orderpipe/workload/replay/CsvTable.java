@@ -20,10 +20,13 @@ final class CsvTable {
   private static final List<Column> REQUIRED_COLUMNS =
       List.of(Column.TIME_US, Column.GATEWAY, Column.TYPE, Column.ACCOUNT, Column.ID);
   private static final List<String> INFORMATIONAL_COLUMNS =
-      List.of("note", "notes", "comment", "comments", "description");
+      List.of("note", "notes", "comment", "comments", "remark", "remarks", "memo", "description");
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
-  private static final Pattern EMPTY_ROW = Pattern.compile("(sep=)?[\\s,;\"]*");
+  private static final Pattern EMPTY_CELL = Pattern.compile("[\\s\"]*");
+
+  /** A title, or a label with its value. No request has so few cells. */
+  private static final int MAX_TITLE_CELLS = 2;
 
   private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
 
@@ -36,7 +39,7 @@ final class CsvTable {
   private final List<String> cells;
   private long lineNumber;
 
-  /** Reads the header, which is the first non-empty row and determines the delimiter. */
+  /** Reads the header, which follows any empty rows and titles, and determines the delimiter. */
   CsvTable(InputStream input, List<String> ignoredColumns) throws IOException {
     BufferedReader reader = decodeText(input);
     String header = readHeaderLine(reader);
@@ -117,9 +120,12 @@ final class CsvTable {
       lineNumber++;
       String line = reader.readLine();
       if (line == null) {
-        throw new MalformedFileException(lineNumber, "the file is empty; expected a header row");
+        throw new MalformedFileException(
+            lineNumber,
+            "the file is empty, or lacks a header with the columns " + REQUIRED_COLUMNS);
       }
-      if (!EMPTY_ROW.matcher(line).matches()) {
+      if (DELIMITER.splitAsStream(line).filter(EMPTY_CELL.asMatchPredicate().negate()).count()
+          > MAX_TITLE_CELLS) {
         return line;
       }
     }
@@ -156,7 +162,7 @@ final class CsvTable {
         throw new MalformedFileException(
             lineNumber,
             ("column %d has the unknown name '%s' and the value '%s'. If that does not change the"
-                 + " request, remove the column or name it in --ignore-columns")
+                    + " request, remove the column or name it in --ignore-columns")
                 .formatted(index + 1, unknown.getValue(), cells.get(index)));
       }
     }

@@ -97,6 +97,8 @@ class RequestFileTest {
         Named.of(
             "exponents",
             CLEAN.replace("5000.00", "5.00000E+03").replace("10,412.5", "1e1,4.125E2")),
+        Named.of("title rows", "Requests of the day,,,\nExported by,desk 4\n" + CLEAN),
+        Named.of("grouped digits", CLEAN.replace("5000.00", "\"5,000.00\"")),
         Named.of("empty rows", ",,,\n" + CLEAN.replace("\n", "\n\n,, ,\n")),
         Named.of("short rows", CLEAN.replaceAll(",+\n", "\n")),
         Named.of("trailing zeros", CLEAN.replace("10,412.5", "10.0,412.500000")),
@@ -151,6 +153,8 @@ class RequestFileTest {
           0,1,deposit,1,a,,,,,1.00001,                  | amount: 1.00001 has more than 4 decimals
           0,1,deposit,1,a,,,,,1.23457E+11,              | amount: must be written with all its
           0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
+          0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
+          0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
           0,1,order,1,a,abc,buy,1,1,,                   | symbol: must be 1 to 8
           0,1,order,1,a,A,hold,1,1,,                    | side: must be buy or sell
           0,1,order,1,a,A,buy,1.5,1,,                   | quantity: must be a 64-bit integer

@@ -117,6 +117,10 @@ public final class RiskStateMachine implements StateMachine {
       case RESIZE -> output.appendDecision(decideResize(input));
       case CONFIGURE -> applyConfigure(input, output);
       case OPEN_ORDER_LIMIT -> applyOpenOrderLimit(input, output);
+      case CHECKPOINT -> {
+        tableSet.countCheckpoint();
+        output.copyRecord(input);
+      }
       case END_OF_DAY -> {
         ledger.closeDay();
         output.copyRecord(input);
@@ -127,7 +131,6 @@ public final class RiskStateMachine implements StateMachine {
           SESSION_OPENED,
           SESSION_CLOSED,
           MEMBERSHIP_CHANGED,
-          CHECKPOINT,
           CHECKPOINT_STABLE,
           REWIND,
           SLOT_REPLACED,

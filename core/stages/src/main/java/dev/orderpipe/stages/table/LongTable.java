@@ -106,23 +106,30 @@ public final class LongTable {
     contentHash = 0;
   }
 
-  /** Derives all else from the first {@code segmentCount} segments, which a load has written. */
-  void adoptLoadedRows(int segmentCount, long expectedSize) {
+  /**
+   * Derives all else from the first {@code segmentCount} segments, which a load has written, and
+   * returns the hash of each.
+   */
+  long[] adoptLoadedRows(int segmentCount, long expectedSize) {
     clear();
     index.reset(expectedSize);
-    capture.includeSegment(segmentCount - 1);
     RowPrefetcher prefetcher = new RowPrefetcher(this, RowPrefetcher.Operation.INSERT);
+    long[] segmentHashes = new long[segmentCount];
     for (int segment = 0; segment < segmentCount; segment++) {
-      adoptLoadedSegment(segment, prefetcher);
+      segmentHashes[segment] = adoptLoadedSegment(segment, prefetcher);
+      contentHash += segmentHashes[segment];
     }
+    return segmentHashes;
   }
 
-  private void adoptLoadedSegment(int segment, RowPrefetcher prefetcher) {
+  private long adoptLoadedSegment(int segment, RowPrefetcher prefetcher) {
+    capture.markLoaded(segment);
+    long hash = 0;
     long occupiedMask = 0;
     for (int row = segment * SEGMENT_ROWS; row < (segment + 1) * SEGMENT_ROWS; row++) {
       if (rows.getKey(row) != 0) {
         occupiedMask |= 1L << row;
-        contentHash += hasher.hashRow(rows.getSlab(row), rows.getOffset(row));
+        hash += hasher.hashRow(rows.getSlab(row), rows.getOffset(row));
         prefetcher.addKey(rows.getKey(row));
       }
     }
@@ -133,6 +140,7 @@ public final class LongTable {
     }
     allocator.addSegment(occupiedMask);
     size += Long.bitCount(occupiedMask);
+    return hash;
   }
 
   void beginCapture() {

@@ -51,7 +51,7 @@ final class Rows {
     return slabs;
   }
 
-  /** Ensures that {@code segment} has memory. Its predecessors must. */
+  /** Ensures that {@code segment} and its predecessors have memory. */
   void requireSegment(int segment) {
     slabs.requireSlab(getSlabIndex(segment));
   }

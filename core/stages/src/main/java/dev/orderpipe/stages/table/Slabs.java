@@ -29,10 +29,10 @@ final class Slabs {
     return publishedSlabs[index];
   }
 
-  /** Ensures that the slab at {@code index} exists. Its predecessors must. */
+  /** Ensures that the slab at {@code index} and its predecessors exist. */
   void requireSlab(int index) {
     requiredCount = Math.max(requiredCount, index + 1);
-    if (allocatedCount < requiredCount) {
+    while (allocatedCount < requiredCount) {
       addSlab(allocateSlab());
     }
   }

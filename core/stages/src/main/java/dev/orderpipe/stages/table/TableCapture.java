@@ -36,9 +36,15 @@ final class TableCapture {
     return undoLog.getSlabs();
   }
 
-  /** Must precede the first {@link #recordChange} in {@code segment} or an earlier one. */
+  /** Must precede the first {@link #recordChange} in {@code segment}. */
   void includeSegment(int segment) {
     maxSegmentCount = Math.max(maxSegmentCount, segment + 1);
+  }
+
+  /** Declares that {@code segment} equals its content in the loaded snapshot. */
+  void markLoaded(int segment) {
+    includeSegment(segment);
+    rows.setHeaderField(segment, changedMaskField, 0);
   }
 
   /** Must precede every change of {@code row}, also of a vacant one. */
@@ -54,7 +60,7 @@ final class TableCapture {
   }
 
   /**
-   * Captures the table. A worker must then call {@link #clearChanges}, may read segments in
+   * Captures the table. A worker must then call {@link #moveChangesTo}, may read segments in
    * ascending order, and must call {@link #end}.
    */
   void begin(TableSummary summary) {
@@ -71,9 +77,13 @@ final class TableCapture {
     return summary;
   }
 
-  void clearChanges() {
+  /** Adds the rows that changed before the capture to {@code masks}, which has one per segment. */
+  void moveChangesTo(long[] masks) {
     for (int segment = 0; segment < capturedMaxSegmentCount; segment++) {
-      rows.takeHeaderField(segment, capturedMaskField);
+      long mask = rows.takeHeaderField(segment, capturedMaskField);
+      if (segment < masks.length) {
+        masks[segment] |= mask;
+      }
     }
   }
 

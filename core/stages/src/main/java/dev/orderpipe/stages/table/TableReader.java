@@ -2,29 +2,41 @@ package dev.orderpipe.stages.table;
 
 import java.io.IOException;
 
-/** Loads what a {@link TableWriter} wrote. */
+/**
+ * Loads what a {@link TableWriter} wrote. It copies each row to its index, without a lookup, so a
+ * later file overwrites an earlier one.
+ */
 final class TableReader {
   private final LongTable table;
   private final Rows rows;
+  private int segmentCount;
+  private long rowCount;
 
   TableReader(LongTable table) {
     this.table = table;
     rows = table.getRows();
   }
 
+  /** Reads the table's part of the next file of a chain. */
   void readTable(PackedLongReader input) throws IOException {
-    int segmentCount = (int) input.readLong();
-    long rowCount = input.readLong();
-    for (int segment = 0; segment < segmentCount; segment++) {
+    segmentCount = (int) input.readLong();
+    rowCount = input.readLong();
+    int segment;
+    while ((segment = (int) input.readLong()) != TableWriter.END_OF_TABLE) {
       readSegment(segment, input);
     }
-    table.adoptLoadedRows(segmentCount, rowCount);
+  }
+
+  /** Makes the table usable after the last file, and returns the hash of each segment. */
+  long[] finishTable() {
+    return table.adoptLoadedRows(segmentCount, rowCount);
   }
 
   private void readSegment(int segment, PackedLongReader input) throws IOException {
     rows.requireSegment(segment);
+    long savedMask = input.readLong();
     long occupiedMask = input.readLong();
-    for (long mask = ~occupiedMask; mask != 0; mask &= mask - 1) {
+    for (long mask = savedMask & ~occupiedMask; mask != 0; mask &= mask - 1) {
       rows.clearKey(Rows.getFirstRow(segment, mask));
     }
     for (long mask = occupiedMask; mask != 0; mask &= mask - 1) {

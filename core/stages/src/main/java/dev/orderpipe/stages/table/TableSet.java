@@ -5,7 +5,6 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,15 +13,19 @@ import java.util.function.Consumer;
 /** The tables of one state machine, with their common hash and their common snapshot. */
 public final class TableSet implements Agent, AutoCloseable {
   private final FileStore store;
+  private final SnapshotChain chain;
   private final Worker writer;
   private final Worker allocator;
   private final List<LongTable> tables = new ArrayList<>();
   private final List<Slabs> allSlabs = new ArrayList<>();
+  private long checkpointNumber;
+  private long snapshotNumber;
   private boolean isAllocating;
   private boolean isClosed;
 
   public TableSet(Environment environment, FileStore store) {
     this.store = store;
+    chain = new SnapshotChain(store);
     writer = environment.createWorker("table-writer", Environment.Priority.BACKGROUND);
     allocator = environment.createWorker("table-allocator", Environment.Priority.BACKGROUND);
   }
@@ -36,6 +39,7 @@ public final class TableSet implements Agent, AutoCloseable {
   public LongTable createTable(int columnCount) {
     LongTable table = new LongTable(tables.size(), columnCount);
     tables.add(table);
+    chain.addTable(table);
     allSlabs.addAll(table.listSlabs());
     return table;
   }
@@ -50,23 +54,29 @@ public final class TableSet implements Agent, AutoCloseable {
 
   /** Replaces all rows by those of {@code snapshot}, unless that is empty. Blocking. */
   public void load(List<StoredFile> snapshot) throws IOException {
-    for (StoredFile file : snapshot) {
-      store.verify(file);
-      if (isFormat2(snapshot)) {
-        new Format2Reader(tables, store, file).loadTables();
-      } else {
-        readFile(file);
-      }
+    if (isFormat2(snapshot)) {
+      store.verify(snapshot.getFirst());
+      new Format2Reader(tables, store, snapshot.getFirst()).loadTables();
+    } else if (!snapshot.isEmpty()) {
+      snapshotNumber = chain.loadFiles(snapshot);
+      checkpointNumber = snapshotNumber;
     }
   }
 
+  /** Counts a checkpoint record, so that a skipped snapshot does not change all later files. */
+  public void countCheckpoint() {
+    checkpointNumber++;
+  }
+
   /**
-   * Saves the current rows in the background. The reported files are durable and pinned once. No
+   * Saves the changed rows in the background. The reported files are durable and pinned once. No
    * other snapshot may start before one of the callbacks.
    */
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
     tables.forEach(LongTable::beginCapture);
-    writer.submit(() -> List.of(writeFile()), onSuccess, onFailure);
+    long number = Math.max(checkpointNumber, snapshotNumber + 1);
+    snapshotNumber = number;
+    writer.submit(() -> chain.appendFile(number), onSuccess, onFailure);
   }
 
   @Override
@@ -86,7 +96,17 @@ public final class TableSet implements Agent, AutoCloseable {
 
   @Override
   public void close() {
+    if (isClosed) {
+      return;
+    }
     isClosed = true;
+    writer.submit(
+        () -> {
+          chain.releaseFiles();
+          return chain;
+        },
+        _ -> {},
+        _ -> {});
     writer.close();
     allocator.close();
   }
@@ -100,27 +120,5 @@ public final class TableSet implements Agent, AutoCloseable {
           isAllocating = false;
         },
         _ -> isAllocating = false);
-  }
-
-  private void readFile(StoredFile file) throws IOException {
-    try (PackedLongReader input = new PackedLongReader(store, file, /* firstBlockPosition= */ 0)) {
-      for (LongTable table : tables) {
-        new TableReader(table).readTable(input);
-      }
-    }
-  }
-
-  private StoredFile writeFile() throws IOException {
-    tables.forEach(table -> table.getCapture().clearChanges());
-    try (StoredFileWriter file = store.createWriter("tables")) {
-      PackedLongWriter output = new PackedLongWriter(file);
-      for (LongTable table : tables) {
-        new TableWriter(table).writeTable(output);
-      }
-      output.flush();
-      return file.finish();
-    } finally {
-      tables.forEach(table -> table.getCapture().end());
-    }
   }
 }

@@ -8,6 +8,7 @@ import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.RandomFileReader;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.time.Duration;
@@ -80,6 +81,79 @@ class TableSetTest {
 
     disk.setCapacityBytes(1L << 30);
     assertSnapshotExcludes(() -> changeRandomRows(20_000));
+  }
+
+  @Test
+  void chainStaysBoundedAndEachFileCostsWhatChanged() throws IOException {
+    changeRandomRows(200_000);
+    long fullBytes = writeSnapshot(table, () -> {}).getLast().length();
+    List<StoredFile> snapshot = List.of();
+
+    for (int round = 0; round < 3 * Stripes.COUNT; round++) {
+      changeRandomRows(100);
+      snapshot = writeSnapshot(table, () -> {});
+      assertThat(snapshot).hasSizeLessThanOrEqualTo(Stripes.COUNT);
+      assertThat(snapshot.getLast().length()).isLessThan(fullBytes / 20);
+    }
+
+    new ModelledTable(process, store).loadSnapshot(snapshot, table.copyContent());
+  }
+
+  @Test
+  void everyChainLoadsAfterFailedAndSkippedSnapshotsAndClearing() throws IOException {
+    for (int round = 0; round < 300; round++) {
+      table.getTables().countCheckpoint();
+      Runnable changes = () -> table.changeRandomRows(1 << random.nextInt(12), 5000, random);
+      switch (random.nextInt(12)) {
+        case 0 -> table.clear();
+        case 1 -> changes.run();
+        case 2 -> {
+          disk.setCapacityBytes(0);
+          assertThatThrownBy(() -> writeSnapshot(table, changes))
+              .hasCauseInstanceOf(IOException.class);
+          disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        }
+        default -> {
+          ModelledTable.Content expected = table.copyContent();
+          new ModelledTable(process, store).loadSnapshot(writeSnapshot(table, changes), expected);
+        }
+      }
+    }
+  }
+
+  @Test
+  void replicaWritesItsPeersFilesAfterALoadAndAfterASkippedSnapshot() throws IOException {
+    ModelledTable peer = assertSnapshotExcludes(table.getTables()::countCheckpoint);
+    List<Boolean> equalities = new ArrayList<>();
+
+    for (int round = 0; round < 4; round++) {
+      for (ModelledTable replica : List.of(table, peer)) {
+        replica.changeRandomRows(100, KEY_COUNT, new SplittableRandom(round));
+        replica.getTables().countCheckpoint();
+      }
+      StoredFile file = writeSnapshot(table, () -> {}).getLast();
+      equalities.add(round != 1 && writeSnapshot(peer, () -> {}).getLast().equals(file));
+    }
+
+    assertThat(equalities).containsExactly(true, false, false, true);
+  }
+
+  @Test
+  void chainThatLostAFileIsReplacedAndClosingUnpinsIt() throws IOException {
+    changeRandomRows(20_000);
+    StoredFile lost = writeSnapshot(table, () -> {}).getLast();
+    try (RandomFileReader reader = store.openRandomReader(lost)) {
+      assertThat(reader.discardCorrupt("injected")).isNotNull();
+    }
+
+    List<StoredFile> snapshot = writeSnapshot(table, () -> {});
+
+    assertThat(snapshot).hasSize(1).doesNotContain(lost);
+    snapshot.forEach(store::unpin);
+    table.getTables().close();
+    simulation.runFor(Duration.ofSeconds(1));
+    store.deleteUnreferenced(List.of());
+    assertThat(disk.listFiles()).isEmpty();
   }
 
   @Test

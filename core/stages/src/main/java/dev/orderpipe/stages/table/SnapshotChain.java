@@ -1,0 +1,112 @@
+package dev.orderpipe.stages.table;
+
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.StoredFileWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The pinned files of the tables' newest snapshot, oldest first: the fewest that include all {@link
+ * Stripes}. A file holds its checkpoint number, its stripes, and each table's part. All methods
+ * block, and one thread at a time calls them. See journal/incremental-snapshots.md.
+ */
+final class SnapshotChain {
+  private record Link(StoredFile file, long checkpointNumber, int stripes) {}
+
+  private final FileStore store;
+  private final List<LongTable> tables = new ArrayList<>();
+  private final List<TableWriter> writers = new ArrayList<>();
+  private final List<Link> links = new ArrayList<>();
+
+  SnapshotChain(FileStore store) {
+    this.store = store;
+  }
+
+  void addTable(LongTable table) {
+    tables.add(table);
+    writers.add(new TableWriter(table));
+  }
+
+  /** Fills the tables from {@code files}, and returns the number of their checkpoint. */
+  long loadFiles(List<StoredFile> files) throws IOException {
+    List<TableReader> readers = tables.stream().map(TableReader::new).toList();
+    List<Link> loadedLinks = new ArrayList<>();
+    for (StoredFile file : files) {
+      loadedLinks.add(readFile(file, readers));
+    }
+    for (int i = 0; i < tables.size(); i++) {
+      writers.get(i).setSegmentHashes(readers.get(i).finishTable());
+    }
+    files.forEach(store::pin);
+    links.addAll(loadedLinks);
+    return links.getLast().checkpointNumber();
+  }
+
+  /** Saves and ends the tables' captures. Returns the snapshot's files, each pinned once more. */
+  List<StoredFile> appendFile(long checkpointNumber) throws IOException {
+    try {
+      links.add(writeFile(checkpointNumber, collectChangesAndSelectStripes(checkpointNumber)));
+    } finally {
+      tables.forEach(table -> table.getCapture().end());
+    }
+    writers.forEach(TableWriter::markSaved);
+    int firstRequired = links.size();
+    for (int stripes = 0; stripes != Stripes.ALL; ) {
+      stripes |= links.get(--firstRequired).stripes();
+    }
+    releaseLinks(links.subList(0, firstRequired));
+    List<StoredFile> files = links.stream().map(Link::file).toList();
+    files.forEach(store::pin);
+    return files;
+  }
+
+  void releaseFiles() {
+    releaseLinks(links);
+  }
+
+  /** A chain that has lost a corrupt file is replaced as a whole. */
+  private int collectChangesAndSelectStripes(long checkpointNumber) {
+    long changedSize = 0;
+    long totalSize = 0;
+    for (TableWriter writer : writers) {
+      changedSize += writer.collectChanges();
+      totalSize += writer.getTotalSize();
+    }
+    if (links.isEmpty() || !links.stream().map(Link::file).allMatch(store::contains)) {
+      return Stripes.ALL;
+    }
+    return Stripes.selectStripes(checkpointNumber, changedSize, totalSize)
+        | Stripes.getDueStripes(links.getLast().checkpointNumber(), checkpointNumber);
+  }
+
+  private Link writeFile(long checkpointNumber, int stripes) throws IOException {
+    try (StoredFileWriter file = store.createWriter("tables/" + checkpointNumber)) {
+      PackedLongWriter output = new PackedLongWriter(file);
+      output.writeLong(checkpointNumber);
+      output.writeLong(stripes);
+      for (TableWriter writer : writers) {
+        writer.writeTable(stripes, output);
+      }
+      output.flush();
+      return new Link(file.finish(), checkpointNumber, stripes);
+    }
+  }
+
+  private Link readFile(StoredFile file, List<TableReader> readers) throws IOException {
+    store.verify(file);
+    try (PackedLongReader input = new PackedLongReader(store, file, /* firstBlockPosition= */ 0)) {
+      Link link = new Link(file, input.readLong(), (int) input.readLong());
+      for (TableReader reader : readers) {
+        reader.readTable(input);
+      }
+      return link;
+    }
+  }
+
+  private void releaseLinks(List<Link> released) {
+    released.forEach(link -> store.unpin(link.file()));
+    released.clear();
+  }
+}

@@ -15,7 +15,7 @@
     </enum>
   </types>
 
-  <sbe:message name="Envelope" id="90" description="Starts every datagram and bulk message">
+  <sbe:message name="Envelope" id="90" description="Starts every packet and bulk message">
     <field name="formatVersion" id="1" type="uint8" description="The first byte in every version"/>
     <field name="clusterId" id="2" type="int64"/>
     <field name="partition" id="3" type="uint16"/>
@@ -24,10 +24,7 @@
     <field name="slotTableVersion" id="6" type="int32"/>
     <field name="bootId" id="7" type="int64" description="Random at each start of the source"/>
     <field name="counter" id="8" type="int64" description="From 1, per boot ID and destination"/>
-    <!-- If not 0, a partial tag precedes the tag. It covers the envelope and the messages, except
-         this many bytes behind the envelope. -->
-    <field name="skippableLength" id="9" type="uint16"/>
-    <field name="tagAlgorithm" id="10" type="TagAlgorithm" description="Of the last tag"/>
+    <field name="tagAlgorithm" id="10" type="TagAlgorithm"/>
     <!-- If not 0, the client endpoint stands for its gateway and this many consecutive ones. -->
     <field name="extraGatewayCount" id="20" type="uint8"/>
   </sbe:message>
@@ -37,13 +34,14 @@
     <field name="bodyLength" id="2" type="uint16"/>
   </sbe:message>
 
-  <!-- Part of a Zstandard-compressed block of framed messages follows, to the end of this message. -->
-  <sbe:message name="Fragment" id="99">
-    <field name="totalLength" id="1" type="uint16" description="Of the compressed block"/>
-    <field name="startOffset" id="2" type="uint16"/>
+  <!-- Starts a datagram that holds part of a packet between nodes. The packet's tag covers the
+       assembled bytes, so nothing is authentic before the last part has arrived. -->
+  <sbe:message name="Fragment" id="92">
+    <field name="format" id="1" type="int8" description="Differs from every formatVersion"/>
+    <field name="clusterId" id="2" type="int64"/>
+    <field name="source" id="3" type="uint8" description="A node index"/>
+    <field name="packetId" id="4" type="int64" description="The last 8 bytes of the packet's tag"/>
+    <field name="packetLength" id="5" type="uint16"/>
+    <field name="startOffset" id="6" type="uint16"/>
   </sbe:message>
-
-  <!-- Precedes the fragments of a block. The framed messages of that block follow, each truncated to
-       its header, so that a receiver that has all of them need not expand the block. -->
-  <sbe:message name="BlockSummary" id="98"/>
 </sbe:messageSchema>

@@ -97,7 +97,7 @@ public final class LogBenchmark implements Callable<Integer> {
                 log,
                 rate,
                 seconds,
-                Limits.getMaxPayloadBytes(datagramBytes));
+                Limits.getMaxPayloadBytes(Limits.getPacketBytes(datagramBytes)));
         log.setListener(load);
         while (!load.isFinished()) {
           environment.runCycle(load);
@@ -109,7 +109,7 @@ public final class LogBenchmark implements Callable<Integer> {
 
   private LogSettings createSettings() {
     LogSettings defaults =
-        LogSettings.createDefault(Limits.getMaxPayloadBytes(datagramBytes))
+        LogSettings.createDefault(Limits.getMaxPayloadBytes(Limits.getPacketBytes(datagramBytes)))
             .withRetentionBytes(retentionMib << 20);
     return new LogSettings(
         defaults.store().withMaxWritesInFlight(writesInFlight),

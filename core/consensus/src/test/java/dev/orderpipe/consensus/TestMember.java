@@ -115,7 +115,7 @@ final class TestMember implements Agent, ReadHandler {
   @Override
   public int doWork(long nowNs) {
     int workCount = transport.poll(log) + log.doWork(nowNs);
-    group.appendPendingEntries(log);
+    group.appendPendingEntries(log, transport);
     log.flush();
     transport.flush();
     return workCount;

@@ -61,7 +61,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
     repairRequester =
         new RepairRequester(transport, senderRole, window, rings, confirmation, metrics);
     merger = new StreamMerger(window, chain, rings, confirmation, metrics);
-    transport.setDuplicateFilter(merger::isDuplicate);
+    
   }
 
   /**

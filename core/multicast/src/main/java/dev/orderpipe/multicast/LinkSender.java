@@ -58,7 +58,7 @@ public final class LinkSender implements Agent, MessageHandler {
     this.receiverRole = receiverRole;
     this.settings = settings;
     outbox = transport.getGroupOutbox(receiverRole);
-    message = new Buffer(transport.getMaxMessageLength());
+    message = new Buffer(transport.getMaxNodeMessageLength());
     ChunkAllocator allocator = new ChunkAllocator(settings.ringBytes());
     preallocator = new ChunkPreallocator(environment, allocator);
     ring = new BatchWindow(allocator, settings.maxBatches());
@@ -96,7 +96,7 @@ public final class LinkSender implements Agent, MessageHandler {
       int length) {
     retain(index, logDigest, inputDigest, stageDigest, digest, payload, offset, length);
     outbox.append(MessageType.BATCH, message, 0, BatchEncoder.BLOCK_LENGTH + length);
-    outbox.markSkippable();
+    
   }
 
   /** Like {@link #publish}, but the batch is sent only in answer to a NAK. */

@@ -55,19 +55,16 @@ final class Retransmitter {
         continue;
       }
       int length = ring.getLength(index);
-      if (!budget.trySpend(length + getPaddingLength(outbox, length))) {
+      if (!budget.trySpend(length)) {
         throttledNaks.incrementAndGet();
         break;
       }
-      outbox.append(MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), length);
+      outbox.avoidFragmentation(length);
+outbox.append(MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), length);
       batchCount++;
     }
     return batchCount;
   }
 
-  /** A message that starts a new datagram turns the rest of the current one into padding. */
-  private static int getPaddingLength(Outbox outbox, int messageLength) {
-    int remainingLength = Math.max(0, outbox.getRemainingLength());
-    return messageLength > remainingLength ? remainingLength : 0;
-  }
+  
 }

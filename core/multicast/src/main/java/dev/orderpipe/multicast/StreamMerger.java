@@ -102,13 +102,7 @@ final class StreamMerger {
     return chain.getLastIndex() + 1;
   }
 
-  boolean isDuplicate(MessageType type, Buffer buffer, int offset, int length) {
-    if (type != MessageType.BATCH || length < BatchDecoder.BLOCK_LENGTH) {
-      return false;
-    }
-    batch.wrap(buffer, offset, length);
-    return batch.getEpoch() == rings.getEpoch() && isRedundant(batch.getIndex());
-  }
+  
 
   void onBatch(int slot, Buffer buffer, int offset, int length) {
     batch.wrap(buffer, offset, length);

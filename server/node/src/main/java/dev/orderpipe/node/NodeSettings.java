@@ -27,14 +27,11 @@ public record NodeSettings(
   private static final long MIB = 1 << 20;
 
   /** A stage emits whole batches, so smaller ones let the stages work on a burst in parallel. */
-  private static final int PIPELINED_BATCH_BYTES = 12_000;
+  private static final int MAX_BATCH_BYTES = 12_000;
 
-  /** A replay costs per batch, so it is slowest with these. See journal/restart-time.md. */
-  private static final int MAX_SMALL_DATAGRAM_BYTES = 1500;
+  
 
-  private static final Duration SMALL_DATAGRAM_CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
-
-  private static final int MAX_LINK_BATCHES = 1 << 20;
+  
 
   /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
   static final int WINDOW_TO_RING_RATIO = 4;
@@ -45,7 +42,7 @@ public record NodeSettings(
     TuningProfile.Timers timers = profile.timers();
     boolean pipelinesBursts = profile.batching().pipelinesBursts();
     ResourceLimits limits = cluster.limits();
-    int maxPayloadBytes = Limits.getMaxPayloadBytes(cluster.datagramBytes());
+    
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
     LinkSettings link = createLinkSettings(cluster);
     TransferSettings transfer =
@@ -62,7 +59,7 @@ public record NodeSettings(
     SequencerSettings sequencer =
         SequencerSettings.createDefault(
             partitionSettings,
-            pipelinesBursts ? Math.min(maxPayloadBytes, PIPELINED_BATCH_BYTES) : maxPayloadBytes,
+            MAX_BATCH_BYTES,
             new RoundPacing(
                 profile.batching().roundIntervalPerDelay(),
                 timers.firstRoundInterval(),
@@ -75,9 +72,7 @@ public record NodeSettings(
     return new NodeSettings(
         createLogSettings(cluster)
             .withTimers(timers.logHeartbeatInterval(), timers.defersHandover()),
-        cluster.datagramBytes() <= MAX_SMALL_DATAGRAM_BYTES
-            ? sequencer.withCheckpointInterval(SMALL_DATAGRAM_CHECKPOINT_INTERVAL)
-            : sequencer,
+        sequencer,
         new ReplicaSettings(
             link, transfer, minFreeDiskBytes, /* openOrderCapacity= */ 0, pipelinesBursts),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB),
@@ -105,18 +100,14 @@ public record NodeSettings(
   }
 
   public static LogSettings createLogSettings(ClusterConfig cluster) {
-    return LogSettings.createDefault(Limits.getMaxPayloadBytes(cluster.datagramBytes()))
+    return LogSettings.createDefault(Limits.getMaxPayloadBytes(Limits.getPacketBytes(cluster.datagramBytes())))
         .withRetentionBytes(cluster.limits().logRetentionMib() * MIB);
   }
 
   private static LinkSettings createLinkSettings(ClusterConfig cluster) {
     long ringBytes = cluster.limits().ringMib() * MIB;
     long windowBytes = WINDOW_TO_RING_RATIO * ringBytes;
-    int maxBatches =
-        Math.clamp(
-            windowBytes / cluster.datagramBytes(),
-            LinkSettings.DEFAULTS.maxBatches(),
-            MAX_LINK_BATCHES);
-    return LinkSettings.DEFAULTS.withCapacity(ringBytes, windowBytes, maxBatches);
+    
+    return LinkSettings.DEFAULTS.withCapacity(ringBytes, windowBytes, LinkSettings.DEFAULTS.maxBatches());
   }
 }

@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.record;
 
+import dev.orderpipe.protocol.record.BatchHeaderEncoder;
+import dev.orderpipe.protocol.record.RunHeaderEncoder;
 import dev.orderpipe.protocol.Buffer;
 
 /**
@@ -44,7 +46,7 @@ public final class BatchLayout {
 
   /**
    * Returns the payload bytes that the sequencer reserves for the record at {@code offset}, so that
-   * every stage's output for the batch also fits one datagram.
+   * every stage's output for the batch also fits one packet.
    */
   public static int getReservedBytes(Buffer buffer, int offset) {
     return Math.max(

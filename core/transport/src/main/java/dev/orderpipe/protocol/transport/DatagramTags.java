@@ -9,34 +9,29 @@ import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import dev.orderpipe.protocol.transport.codec.TagAlgorithm;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The tags behind a datagram's messages. The last covers all bytes. A datagram that starts with
- * skippable messages also has a partial tag, which covers all but those.
- */
+/** The tag behind a packet's messages, which covers all its other bytes. */
 final class DatagramTags {
-  private static final int ENVELOPE_BYTES = EnvelopeDecoder.BLOCK_LENGTH;
+  
 
   /** Below this length, the calls into OpenSSL cost more than GMAC saves. */
   private static final int MIN_GMAC_BYTES = 1024;
 
   private final EnvelopeEncoder encoder = new EnvelopeEncoder();
-  private final Authenticator full;
-  private final Authenticator partial;
+  private final Authenticator hmac;
+  
 
   /** Null for a client's key. */
   private final @Nullable DatagramGmac gmac;
 
   DatagramTags(Key key, @Nullable DatagramGmac gmac) {
     this.gmac = gmac;
-    full = new Authenticator(key, "datagram");
-    partial = new Authenticator(key, "partial datagram");
+    hmac = new Authenticator(key, "datagram");
+    
   }
 
-  static int getLength(int skippableLength) {
-    return skippableLength == 0 ? TAG_BYTES : 2 * TAG_BYTES;
-  }
+  
 
-  /** Writes the tags at {@code messagesEnd}, and returns the datagram's length. */
+  /** Writes the tag at {@code messagesEnd}, and returns the packet's length. */
   int sign(EnvelopeDecoder envelope, int messagesEnd) {
     DatagramGmac signer =
         messagesEnd >= MIN_GMAC_BYTES && gmac != null && gmac.canSign() ? gmac : null;
@@ -44,35 +39,25 @@ final class DatagramTags {
         .wrap(envelope.buffer(), envelope.offset())
         .tagAlgorithm(signer == null ? TagAlgorithm.HMAC : TagAlgorithm.GMAC);
     byte[] data = envelope.buffer().byteArray();
-    if (envelope.skippableLength() != 0) {
-      int start = envelope.limit() + envelope.skippableLength();
-      partial.sign(data, envelope.offset(), ENVELOPE_BYTES, start, messagesEnd - start);
-    }
-    int signedLength = getSignedLength(envelope, messagesEnd);
+    
+    int signedLength = messagesEnd - envelope.offset();
     if (signer == null) {
-      full.sign(data, envelope.offset(), signedLength);
+      hmac.sign(data, envelope.offset(), signedLength);
     } else {
       signer.sign(envelope, signedLength);
     }
     return signedLength + TAG_BYTES;
   }
 
-  /**
-   * Authenticates the envelope and the messages from {@code start}, which is the end of either the
-   * envelope or the skippable messages.
-   */
-  boolean verify(EnvelopeDecoder envelope, int start, int messagesEnd) {
+  
+  boolean verify(EnvelopeDecoder envelope, int messagesEnd) {
     byte[] data = envelope.buffer().byteArray();
-    if (start != envelope.limit()) {
-      return partial.verify(data, envelope.offset(), ENVELOPE_BYTES, start, messagesEnd - start);
-    }
-    int signedLength = getSignedLength(envelope, messagesEnd);
+    
+    int signedLength = messagesEnd - envelope.offset();
     return (gmac != null && envelope.tagAlgorithmRaw() == TagAlgorithm.GMAC.value())
         ? gmac.verify(envelope, signedLength)
-        : full.verify(data, envelope.offset(), signedLength);
+        : hmac.verify(data, envelope.offset(), signedLength);
   }
 
-  private static int getSignedLength(EnvelopeDecoder envelope, int messagesEnd) {
-    return messagesEnd + getLength(envelope.skippableLength()) - TAG_BYTES - envelope.offset();
-  }
+  
 }

@@ -34,11 +34,11 @@ final class DatagramVerifier {
     return streams;
   }
 
-  /** Authenticates a checked envelope and its messages from {@code start} to {@code end}. */
-  @Nullable Rejection verifyDatagram(EnvelopeDecoder envelope, int start, int end, long nowNs) {
+  /** Authenticates a checked envelope and its messages, which arrived in {@code datagramCount} datagrams. */
+  @Nullable Rejection verifyDatagram(EnvelopeDecoder envelope, int end, int datagramCount, long nowNs) {
     int source = envelope.source();
 
-    if (!tags.selectTags(envelope).verify(envelope, start, end)) {
+    if (!tags.selectTags(envelope).verify(envelope, end)) {
       return Rejection.AUTHENTICATION_FAILURE;
     }
     if (Endpoints.isNode(source)
@@ -52,6 +52,6 @@ final class DatagramVerifier {
     if (stream == null) {
       stream = new InboundStream(envelope.bootId(), streamId);
     }
-    return streams.acceptDatagram(stream, envelope.counter(), nowNs) ? null : Rejection.REPLAY;
+    return streams.acceptDatagram(stream, envelope.counter(), datagramCount, nowNs) ? null : Rejection.REPLAY;
   }
 }

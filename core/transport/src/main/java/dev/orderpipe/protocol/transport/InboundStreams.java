@@ -31,11 +31,12 @@ final class InboundStreams {
   }
 
   /** Records an authentic datagram of a known or new stream. Returns false for a replay. */
-  boolean acceptDatagram(InboundStream stream, long counter, long nowNs) {
+  boolean acceptDatagram(InboundStream stream, long counter, int datagramCount, long nowNs) {
     if (!stream.replayWindow.add(counter)) {
       return false;
     }
-    receivedCount++;
+    // A missing packet counts as one lost datagram, so the ratio is that of the network.
+receivedCount += datagramCount;
     lostCount +=
         overflows.subtractOverflows(stream.lossDetector.countLosses(counter, nowNs), nowNs);
     if (streams.indexOf(stream) != 0) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
@@ -19,7 +20,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private final Buffer buffer = new Buffer(0);
   private final EnvelopeDecoder envelope = new EnvelopeDecoder();
   private final FrameDecoder frame = new FrameDecoder();
-  private final @Nullable BlockAssembler[] assemblers = new BlockAssembler[NodeId.COUNT];
+  private final PacketAssembler assembler;
   private final DatagramSocket socket;
   private final DatagramVerifier verifier;
   private final Identity identity;
@@ -27,7 +28,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private final Clock clock;
   private final Rejections rejections;
   private MessageHandler handler = (_, _, _, _, _) -> {};
-  private DuplicateFilter duplicateFilter = (_, _, _, _) -> false;
+  private @Nullable PacketCompressor compressor;
   private InetSocketAddress sourceAddress;
 
   /** The endpoint of the client that the current message is from or for. */
@@ -43,14 +44,13 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     this.identity = identity;
     this.socket = socket;
     this.verifier = verifier;
+assembler = new PacketAssembler(identity);
     clock = environment.getClock();
     rejections = new Rejections(environment.getMetrics());
     sourceAddress = socket.getLocalAddress();
   }
 
-  void setDuplicateFilter(DuplicateFilter filter) {
-    duplicateFilter = filter;
-  }
+  
 
   int poll(MessageHandler handler) {
     this.handler = handler;
@@ -60,32 +60,36 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   @Override
   public void onDatagram(InetSocketAddress source, byte[] data, int offset, int length) {
     sourceAddress = source;
-    Rejection rejection =
-        length > 0 && data[offset] == SlotDatagram.FORMAT
-            ? slotChannel.acceptDatagram(source, data, offset, length)
-            : acceptEnvelope(data, offset, length);
+    Rejection rejection = switch (length > 0 ? data[offset] : 0) {
+case SlotDatagram.FORMAT -> slotChannel.acceptDatagram(source, data, offset, length);
+case PacketSplitter.FORMAT -> acceptFragment(data, offset, length);
+default -> acceptPacket(data, offset, length, /* datagramCount= */ 1);
+};
     if (rejection != null) {
       rejections.record(rejection, source);
     }
   }
 
-  private @Nullable Rejection acceptEnvelope(byte[] data, int offset, int length) {
+  private @Nullable Rejection acceptFragment(byte[] data, int offset, int length) {
+buffer.wrap(data);
+Rejection rejection = assembler.decodeFragment(buffer, offset, length);
+if (rejection != null) { return rejection; }
+PartialPacket packet = assembler.addFragment();
+return packet.isComplete() ? acceptPacket(packet.getBytes(), 0, packet.getLength(), packet.getFragmentCount()) : null;
+}
+
+private @Nullable Rejection acceptPacket(byte[] data, int offset, int length, int datagramCount) {
     buffer.wrap(data);
     envelope.wrap(buffer, offset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
     Rejection rejection = identity.checkEnvelope(envelope, length);
     return rejection != null
         ? rejection
-        : acceptMessages(offset + length - DatagramTags.getLength(envelope.skippableLength()));
+        : acceptMessages(offset + length - Authenticator.TAG_BYTES, datagramCount);
   }
 
-  private @Nullable Rejection acceptMessages(int end) {
-    int skippableEnd = envelope.limit() + envelope.skippableLength();
-    if (skippableEnd > end) {
-      return Rejection.MALFORMED;
-    }
-    int start = areDuplicates(envelope.limit(), skippableEnd) ? skippableEnd : envelope.limit();
-    long nowNs = clock.getMonotonicNs();
-    Rejection rejection = verifier.verifyDatagram(envelope, start, end, nowNs);
+  private @Nullable Rejection acceptMessages(int end, int datagramCount) {
+long nowNs = clock.getMonotonicNs();
+    Rejection rejection = verifier.verifyDatagram(envelope, end, datagramCount, nowNs);
     if (envelope.slotTableVersion() != identity.directory().getVersion()
         && (rejection == null || rejection == Rejection.FENCED)) {
       slotChannel.exchangeTable(
@@ -94,23 +98,12 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     if (rejection == null) {
       verifier.getRanges().recordDatagram(envelope, sourceAddress);
       clientEndpoint = getFirstClientEndpoint();
-      deliverMessages(buffer, start, end);
+      deliverMessages(buffer, envelope.limit(), end);
     }
     return rejection;
   }
 
-  private boolean areDuplicates(int position, int limit) {
-    while (position < limit) {
-      position = readFrame(buffer, position, limit);
-      MessageType type = MessageType.fromCode(frame.messageType());
-      if (position > limit
-          || type == null
-          || !duplicateFilter.isDuplicate(type, buffer, frame.limit(), frame.bodyLength())) {
-        return false;
-      }
-    }
-    return true;
-  }
+  
 
   /** Returns the end of the message, which exceeds {@code limit} if the message is truncated. */
   private int readFrame(Buffer messages, int position, int limit) {
@@ -118,7 +111,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     return frame.limit() + (frame.limit() > limit ? 0 : frame.bodyLength());
   }
 
-  /** {@code messages} is the datagram, or a block from its fragments. */
+  /** {@code messages} is the packet, or its decompressed content. */
   private void deliverMessages(Buffer messages, int position, int limit) {
     while (position < limit && messages.getByte(position) != DatagramBuilder.PADDING_TYPE) {
       position = readFrame(messages, position, limit);
@@ -132,37 +125,20 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
           rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
           return;
         }
-      } else if (type == MessageType.FRAGMENT && messages.equals(buffer)) {
-        acceptFragment(frame.limit(), frame.bodyLength());
-      } else if (type == MessageType.BLOCK_SUMMARY && messages.equals(buffer)) {
-        acceptSummary(frame.limit(), frame.bodyLength());
+      } else if (type == MessageType.COMPRESSED && messages.equals(buffer)) {
+acceptCompressed(frame.limit(), frame.bodyLength());
       } else {
         handler.onMessage(this, type, messages, frame.limit(), frame.bodyLength());
       }
     }
   }
 
-  private BlockAssembler getAssembler() {
-    BlockAssembler assembler = assemblers[envelope.source()];
-    if (assembler == null) {
-      assembler = new BlockAssembler(identity.settings().getBlockBytes());
-      assemblers[envelope.source()] = assembler;
-    }
-    return assembler;
-  }
-
-  private void acceptSummary(int offset, int length) {
-    getAssembler().announceBlock(envelope, areDuplicates(offset, offset + length));
-  }
-
-  private void acceptFragment(int offset, int length) {
-    BlockAssembler assembler = getAssembler();
-    int blockLength = assembler.addFragment(envelope, offset, length);
-    if (blockLength < 0) {
-      rejections.record(Rejection.MALFORMED, sourceAddress);
-    }
-    deliverMessages(assembler.getBlock(), 0, blockLength);
-  }
+  private void acceptCompressed(int offset, int length) {
+if (compressor == null) { compressor = new PacketCompressor(); }
+int expandedLength = compressor.decompressMessages(buffer, offset, length);
+if (expandedLength == BlockCodec.MALFORMED) { rejections.record(Rejection.MALFORMED, sourceAddress); }
+deliverMessages(compressor.getOutput(), 0, expandedLength);
+}
 
   /** Returns whether the current frame names a gateway whose key the tag includes. */
   private boolean selectGateway(Buffer messages) {

@@ -49,8 +49,8 @@ public enum MessageType {
   LONG_CYCLE(87, Origin.NODE),
   GATEWAY_SELECTOR(97, Origin.ANY),
 
-  BLOCK_SUMMARY(98, Origin.NODE),
-  FRAGMENT(99, Origin.NODE);
+  /** A Zstandard frame of the packet's framed messages. */
+COMPRESSED(99, Origin.NODE);
 
   /** The authenticated senders of a type. */
   public enum Origin {

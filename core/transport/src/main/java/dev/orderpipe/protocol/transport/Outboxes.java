@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.auth.Authenticator;
+import java.util.function.ObjIntConsumer;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
@@ -17,7 +19,8 @@ final class Outboxes {
   private final Identity identity;
   private final PeerTags tags;
   private final NodeDirectory directory;
-  private final AtomicLong sentDatagrams;
+  private final PacketSplitter splitter;
+private final AtomicLong sentDatagrams;
   private final AtomicLong sentBytes;
 
   /** By endpoint. All clients share the last builder. */
@@ -34,6 +37,7 @@ final class Outboxes {
 
   private int selectedGatewayId;
   private int clientEndpoint;
+private @Nullable PacketCompressor compressor;
   private InetSocketAddress clientAddress;
 
   Outboxes(
@@ -46,6 +50,7 @@ final class Outboxes {
     this.identity = identity;
     this.tags = tags;
     this.directory = directory;
+splitter = new PacketSplitter(identity.settings());
     streams = new OutboundStream[identity.getPeerCount()];
     rangeStreams = new OutboundStream[identity.getPeerCount()];
     range = tags.getRanges().findOwnRange();
@@ -119,37 +124,35 @@ final class Outboxes {
     }
   }
 
-  /** Repairs go to single nodes uncompressed, so that each of their datagrams is useful alone. */
   private DatagramBuilder createBuilder(int endpoint) {
-    int datagramBytes = identity.settings().datagramBytes();
-    boolean padsBursts = datagramBytes <= Limits.MAX_DATAGRAM_BYTES / 2;
-    DatagramBuilder datagrams =
-        new DatagramBuilder(datagramBytes, padsBursts, createSink(endpoint));
-    if (!identity.settings().compressesBursts()
-        || Endpoints.isNode(endpoint)
-        || Endpoints.isClient(endpoint)) {
-      return datagrams;
-    }
-    int blockBytes = identity.settings().getBlockBytes();
-    return new DatagramBuilder(
-        blockBytes, /* padsBursts= */ false, new BlockSplitter(blockBytes, datagrams));
-  }
+int datagramBytes = identity.settings().datagramBytes();
+if (Endpoints.isClient(endpoint)) {
+return new DatagramBuilder(datagramBytes, datagramBytes, /* padsBursts= */ true, (packet, end) -> send(clientAddress, packet, seal(clientEndpoint, packet, end)));
+}
+ObjIntConsumer<Buffer> sink = createDatagramSink(endpoint);
+return new DatagramBuilder(
+identity.isNode() ? identity.settings().getPacketBytes() : datagramBytes, datagramBytes, /* padsBursts= */ !identity.isNode(),
+(packet, end) -> splitter.splitPacket(identity.endpoint(), packet, seal(endpoint, packet, compressIfSplit(packet, end)), sink));
+}
 
-  private DatagramBuilder.Sink createSink(int endpoint) {
-    if (Endpoints.isClient(endpoint)) {
-      return (datagram, length, _) ->
-          send(clientAddress, datagram, seal(clientEndpoint, datagram, length));
-    }
-    if (Endpoints.isNode(endpoint)) {
-      NodeId node = NodeId.ALL.get(endpoint);
-      return (datagram, length, _) ->
-          send(directory.getAddress(node), datagram, seal(endpoint, datagram, length));
-    }
-    Role role = Endpoints.toRole(endpoint);
-    return (datagram, length, _) -> sendToGroup(role, datagram, seal(endpoint, datagram, length));
-  }
+private ObjIntConsumer<Buffer> createDatagramSink(int endpoint) {
+if (Endpoints.isNode(endpoint)) {
+NodeId node = NodeId.ALL.get(endpoint);
+return (datagram, length) -> send(directory.getAddress(node), datagram, length);
+}
+Role role = Endpoints.toRole(endpoint);
+return (datagram, length) -> sendToGroup(role, datagram, length);
+}
 
-  /** Starts at the sender's own slot, so each receiver is the first target of one replica. */
+/** Returns the new end of the messages. */
+private int compressIfSplit(Buffer packet, int end) {
+TransportSettings settings = identity.settings();
+if (!settings.compressesBursts() || end + Authenticator.TAG_BYTES <= settings.datagramBytes()) { return end; }
+if (compressor == null) { compressor = new PacketCompressor(); }
+return compressor.compressMessages(packet, end);
+}
+
+/** Starts at the sender's own slot, so each receiver is the first target of one replica. */
   private void sendToGroup(Role role, Buffer datagram, int length) {
     for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
       NodeId member = NodeId.of(role, (identity.endpoint() + i) % NodeId.GROUP_SIZE);

@@ -39,7 +39,7 @@ final class SelectingOutbox implements Outbox {
   }
 
   @Override
-  public void markSkippable() {}
+  public void avoidFragmentation(int length) { target.avoidFragmentation(length); }
 
   @Override
   public void flush() {

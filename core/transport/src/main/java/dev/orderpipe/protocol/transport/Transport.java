@@ -100,10 +100,7 @@ public final class Transport {
     return inbox.poll(handler);
   }
 
-  /** Replaces the filter for the messages that senders mark with {@link Outbox#markSkippable}. */
-  public void setDuplicateFilter(DuplicateFilter filter) {
-    inbox.setDuplicateFilter(filter);
-  }
+  
 
   /** Returns the same instance on every call. */
   public Outbox getOutbox(NodeId node) {
@@ -135,7 +132,11 @@ public final class Transport {
     outboxes.flush();
   }
 
-  public int getMaxMessageLength() {
+  /** Returns the largest message between nodes. */
+public int getMaxNodeMessageLength() { return identity.settings().getPacketBytes() - DatagramBuilder.OVERHEAD_BYTES; }
+
+/** Returns the largest message from or to a client, which must fit one datagram. */
+public int getMaxMessageLength() {
     return identity.settings().datagramBytes() - DatagramBuilder.OVERHEAD_BYTES;
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param nodeAddresses the initial addresses, by {@link NodeId} index
  * @param datagramBytes the largest UDP payload to send
- * @param compressesBursts whether to compress messages to a group that exceed one datagram
+ * @param compressesBursts whether to compress packets between nodes that exceed one datagram
  * @param slotTable the newest known replacements, which override {@code nodeAddresses}
  * @param supervisorAddresses where to ask for a newer table if no sequencer answers
  * @param supervisorsPerSearch how many of them to ask at a time, in rotation
@@ -41,8 +41,5 @@ public record TransportSettings(
     }
   }
 
-  /** Returns the most bytes that are compressed together, and so lost together. */
-  int getBlockBytes() {
-    return Math.min(3 * datagramBytes, Limits.MAX_DATAGRAM_BYTES);
-  }
+  int getPacketBytes() { return Limits.getPacketBytes(datagramBytes); }
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.Buffer;
 import static dev.orderpipe.protocol.transport.TestEndpoint.appendText;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,66 +28,29 @@ class CompressionTest {
   private final TestEndpoint receiver = createEndpoint(NodeId.of(Role.RISK, 1));
 
   @Test
-  void sendsBurstInFewerAndFullDatagrams() {
+  void sendsBurstInFewerDatagrams() {
     List<String> bodies = createBodies(200);
 
     List<byte[]> datagrams = sendBodies(sender, bodies);
 
     assertThat(datagrams).hasSizeLessThan(150);
-    assertThat(datagrams.subList(0, datagrams.size() - 1)).allMatch(data -> data.length == 1472);
+    
     assertThat(receiver.receive(datagrams)).map(Message::body).isEqualTo(bodies);
   }
 
   @Test
-  void losesOnlyTheBlocksOfALostDatagram() {
-    for (int lostIndex = 0; lostIndex < 12; lostIndex++) {
-      List<String> bodies = createBodies(30);
-      List<byte[]> datagrams = new ArrayList<>(sendBodies(sender, bodies));
-      datagrams.remove(lostIndex);
+void sendsIncompressiblePacketUnchanged() {
+byte[] body = new byte[5000];
+random.nextBytes(body);
+sender.transport.getGroupOutbox(Role.RISK).append(TYPE, new Buffer(body), 0, body.length);
 
-      List<String> received = receiver.receive(datagrams).stream().map(Message::body).toList();
+assertThat(receiver.receive(sendBodies(sender, List.of()))).map(Message::body).containsExactly(new String(body, US_ASCII));
+}
 
-      assertThat(received).hasSizeBetween(24, 27);
-      assertThat(bodies).containsSubsequence(received);
-    }
-  }
-
-  @Test
-  void joinsNoFragmentsOfDifferentBoots() {
-    byte[] firstOfOldBoot = sendBodies(sender, createBodies(3)).getFirst();
-    byte[] secondOfNewBoot = sendBodies(createEndpoint(SENDER), createBodies(3)).get(1);
-
-    assertThat(receiver.receive(List.of(firstOfOldBoot, secondOfNewBoot))).isEmpty();
-    assertThat(receiver.getRejectionCount(Rejection.MALFORMED)).isZero();
-  }
-
-  @Test
-  void skipsOnlyBlocksThatConsistOfDuplicates() {
-    List<String> bodies = createBodies(30);
-    List<String> duplicates = bodies.subList(0, 28);
-    receiver.transport.setDuplicateFilter(
-        (_, buffer, offset, length) -> {
-          String header = new String(buffer.byteArray(), offset, length, US_ASCII);
-          return duplicates.stream().anyMatch(body -> body.startsWith(header));
-        });
-    Outbox outbox = sender.transport.getGroupOutbox(Role.RISK);
-    for (String body : bodies) {
-      appendText(outbox, TYPE, body);
-      outbox.markSkippable();
-    }
-
-    List<Message> received = receiver.receive(sendBodies(sender, List.of("marks")));
-
-    assertThat(received)
-        .map(Message::body)
-        .containsExactly(bodies.get(27), bodies.get(28), bodies.get(29), "marks");
-    assertThat(receiver.getRejectionCount(Rejection.MALFORMED)).isZero();
-  }
-
-  @ParameterizedTest
+@ParameterizedTest
   @ValueSource(strings = {"ab", "\1\0\0\0too long", "\3\0\0\0\0\1\0", "\2\0\0\0\20x"})
-  void rejectsMalformedFragment(String body) {
-    appendText(sender.transport.getGroupOutbox(Role.RISK), MessageType.FRAGMENT, body);
+  void rejectsMalformedContent(String body) {
+    appendText(sender.transport.getGroupOutbox(Role.RISK), MessageType.COMPRESSED, body);
 
     assertThat(receiver.receive(sender.flushDatagrams())).isEmpty();
     assertThat(receiver.getRejectionCount(Rejection.MALFORMED)).isOne();

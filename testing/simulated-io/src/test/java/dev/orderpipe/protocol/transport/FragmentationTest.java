@@ -1,0 +1,94 @@
+package dev.orderpipe.protocol.transport;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import dev.orderpipe.protocol.NodeId;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.Simulation;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class FragmentationTest {
+  private static final NodeId SOURCE = NodeId.of(Role.ORDER, 0);
+  private static final NodeId TARGET = NodeId.of(Role.RISK, 1);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final TestEndpoint sender = new TestEndpoint(simulation, SOURCE);
+  private final TestEndpoint receiver = new TestEndpoint(simulation, TARGET);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1450, 2845, 12_000, 24_900})
+  void splitsPacketIntoEqualDatagramsAndCountsEach(int length) {
+    String body = createBody(length);
+
+    List<byte[]> datagrams = sendBody(body);
+
+    assertThat(datagrams.subList(0, datagrams.size() - 1)).isNotEmpty().allMatch(data -> data.length == 1472);
+    assertThat(receiveBodies(datagrams)).containsExactly(body);
+    assertThat(receiver.transport.getReceivedCount(SOURCE)).isEqualTo(datagrams.size());
+  }
+
+  @Test
+  void deliversShuffledAndDuplicatedFragmentsOnce() {
+    List<String> bodies = List.of(createBody(5000), createBody(5000), createBody(9000));
+    List<byte[]> datagrams = new ArrayList<>();
+    bodies.forEach(body -> datagrams.addAll(sendBody(body)));
+    datagrams.addAll(List.copyOf(datagrams));
+    Collections.shuffle(datagrams, random);
+
+    assertThat(receiveBodies(datagrams)).containsExactlyInAnyOrderElementsOf(bodies);
+  }
+
+  @Test
+  void losesOnlyThePacketOfALostFragment() {
+    for (int i = 0; i < 10; i++) {
+      String body = createBody(5000);
+
+      assertThat(receiveBodies(sendBody(createBody(5000)).subList(1, 4))).isEmpty();
+      assertThat(receiveBodies(sendBody(body))).containsExactly(body);
+    }
+  }
+
+  @Test
+  void deliversNothingIfAnyByteOfAFragmentIsChangedOrCutOff() {
+    for (int index = 0; index < 1472; index++) {
+      List<byte[]> changed = sendBody(createBody(2000));
+      changed.getFirst()[index] ^= (byte) 0x90;
+      List<byte[]> truncated = new ArrayList<>(sendBody(createBody(2000)));
+      truncated.set(0, Arrays.copyOf(truncated.getFirst(), index));
+
+      assertThat(receiveBodies(changed)).isEmpty();
+      assertThat(receiveBodies(truncated)).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsRepairsInSeparateDatagrams() {
+    Outbox outbox = sender.transport.getOutbox(TARGET);
+    for (int i = 0; i < 6; i++) {
+      outbox.avoidFragmentation(600);
+      TestEndpoint.appendText(outbox, MessageType.BATCH, createBody(600));
+    }
+
+    assertThat(sender.flushDatagrams()).hasSize(3).allMatch(data -> receiver.receive(data).size() == 2);
+  }
+
+  private String createBody(int length) {
+    return new String(random.ints(length, ' ', '~').toArray(), 0, length);
+  }
+
+  private List<byte[]> sendBody(String body) {
+    TestEndpoint.appendText(sender.transport.getOutbox(TARGET), MessageType.BATCH, body);
+    return sender.flushDatagrams();
+  }
+
+  private List<String> receiveBodies(List<byte[]> datagrams) {
+    return receiver.receive(datagrams).stream().map(TestEndpoint.Message::body).toList();
+  }
+}

@@ -47,4 +47,9 @@
 
   <!-- From a receiver that lacks a committed batch or its confirmation: send Marks now. -->
   <sbe:message name="MarksRequest" id="34"/>
+
+  <!-- From a receiver whose source lags: send every batch without deferral for this long. -->
+  <sbe:message name="Subscribe" id="35">
+    <field name="durationNs" id="1" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -56,8 +56,7 @@
     <field name="oldestUnanswered" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- Client to reply replica: send the confirmed replies from firstRequestNumber again. A standby
-       replica also stops withholding the session's replies for a while. -->
+  <!-- Client to reply replica: send the released replies from firstRequestNumber again. -->
   <sbe:message name="ReplyNak" id="5">
     <field name="sessionId" id="1" type="uint16"/>
     <field name="sessionNumber" id="2" type="int64"/>
@@ -104,12 +103,11 @@
   </sbe:message>
 
   <!-- Reply replica to client. Reply runs follow, to the end of the message. The client releases a
-       run once two replicas sent equal bytes. If withholding is 1, the session's standby replica may
-       withhold its copies, so a client that lacks a second copy sends it a ReplyNak. -->
+       run once two replicas sent equal bytes in the same epoch. -->
   <sbe:message name="Replies" id="11">
     <field name="sessionId" id="1" type="uint16"/>
     <field name="sessionNumber" id="2" type="int64"/>
-    <field name="withholding" id="3" type="int8"/>
+    <field name="epoch" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Replica to the sequencer group. EMPTY means that it cannot continue without a newer

@@ -4,7 +4,6 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.CloseSessionEncoder;
 import dev.orderpipe.protocol.control.OpenSessionEncoder;
 import dev.orderpipe.protocol.control.ReplyNakEncoder;
@@ -97,15 +96,7 @@ final class ControlSender {
   }
 
   void sendNakToAll(Session session, long startNumber) {
-    sendNak(transport.getGroupOutbox(Role.REPLY), session, startNumber);
-  }
-
-  void sendNakToStandby(Session session, long startNumber) {
-    NodeId standby = NodeId.of(Role.REPLY, Sessions.getStandbySlot(session.getId()));
-    sendNak(transport.getOutbox(standby), session, startNumber);
-  }
-
-  private void sendNak(Outbox outbox, Session session, long startNumber) {
+    Outbox outbox = transport.getGroupOutbox(Role.REPLY);
     int offset = outbox.claim(MessageType.REPLY_NAK, ReplyNakEncoder.BLOCK_LENGTH);
     nak.wrap(outbox.getBuffer(), offset)
         .sessionId(session.getId())

@@ -96,7 +96,6 @@ final class PartitionClient {
     if (sender.sendDueRequests(session, transport.getOutbox(sequencers.getTarget()), nowNs)) {
       link.recordSentRequests();
     }
-    replies.sendNakIfDue(session, nowNs);
     sendControlMessages();
 
     publishDeadline();
@@ -121,7 +120,7 @@ final class PartitionClient {
     if (!backlog.isEmpty() && isRefusing()) {
       return 0;
     }
-    long deadlineNs = Math.min(replies.getNextDeadlineNs(), getProbeDeadlineNs());
+    long deadlineNs = getProbeDeadlineNs();
     if (isAwaitingAnswer()) {
       deadlineNs =
           Math.min(deadlineNs, Math.min(progress.getDeadlineNs(), sender.getNextDeadlineNs()));

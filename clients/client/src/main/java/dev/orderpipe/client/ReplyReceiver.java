@@ -2,14 +2,13 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 
-/** Confirms a session's replies, and asks its standby replica when a second copy is late. */
+/** Confirms a session's replies. */
 final class ReplyReceiver {
   private final RepliesDecoder replies = new RepliesDecoder();
-  private final HedgeTimer hedge = new HedgeTimer();
+
   private final RollbackDetector rollback = new RollbackDetector();
   private final RequestWindow window;
   private final ReplyVotes votes;
@@ -28,19 +27,14 @@ final class ReplyReceiver {
       Session session, NodeId replica, Buffer buffer, int offset, int length, long nowNs) {
     replies.wrap(buffer, offset, RepliesDecoder.BLOCK_LENGTH, RepliesDecoder.SCHEMA_VERSION);
     control.recordReplyMessage(replica);
-    hedge.setWithholding(replica.slot(), replies.withholding() != 0);
+
     if (window.isEmpty() || !session.matches(replies.sessionId(), replies.sessionNumber())) {
       return;
     }
-    votes.addVotes(replica.slot(), buffer, replies.limit(), offset + length);
+    votes.addVotes(replica.slot(), replies.epoch(), buffer, replies.limit(), offset + length);
     if (votes.isOldestConfirmed()) {
       progress.recordReply(window.getOldestTransmissionNs(), nowNs);
       votes.reportConfirmedReplies();
-    }
-    if (votes.isAwaiting(Sessions.getStandbySlot(session.getId()))) {
-      hedge.start(window.getStartNumber(), progress.getRoundTripNs(), nowNs);
-    } else {
-      hedge.cancel();
     }
   }
 
@@ -54,24 +48,13 @@ final class ReplyReceiver {
     return rollback.isRolledBack();
   }
 
-  void sendNakIfDue(Session session, long nowNs) {
-    if (hedge.pollExpiry(nowNs)) {
-      control.sendNakToStandby(session, window.getStartNumber());
-    }
-  }
-
   /** If true, the oldest request has been decided, and only copies of its reply are missing. */
   boolean hasUnconfirmedReply() {
     return votes.hasUnconfirmedVote();
   }
 
-  long getNextDeadlineNs() {
-    return hedge.getDeadlineNs();
-  }
-
   /** Discards the votes of a lost session. */
   void clear() {
     votes.clear();
-    hedge.cancel();
   }
 }

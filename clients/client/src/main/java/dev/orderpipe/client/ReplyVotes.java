@@ -9,14 +9,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest reply runs of each reply replica for the requests of a window. Two equal ones confirm
- * them.
+ * The latest reply runs of each reply replica for the requests of a window. Two equal ones of one
+ * epoch confirm them: a run holds the chained digest of all stages, and each replica votes for
+ * other upstream replicas.
  */
 final class ReplyVotes {
   private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[NodeId.GROUP_SIZE];
   private final ReplyRunReader reader = new ReplyRunReader();
   private final RequestWindow window;
   private long confirmedSequence;
+  private int epoch;
 
   ReplyVotes(RequestWindow window) {
     this.window = window;
@@ -27,7 +29,14 @@ final class ReplyVotes {
    * Takes the runs from {@code offset} to {@code endOffset}. They replace the replica's earlier
    * ones: after a divergence it is rebuilt and answers anew.
    */
-  void addVotes(int slot, Buffer buffer, int offset, int endOffset) {
+  void addVotes(int slot, int voteEpoch, Buffer buffer, int offset, int endOffset) {
+    if (voteEpoch < epoch) {
+      return;
+    }
+    if (voteEpoch > epoch) {
+      clear();
+      epoch = voteEpoch;
+    }
     for (;
         ReplyRuns.hasRun(buffer, offset, endOffset);
         offset += ReplyRuns.getLength(buffer, offset)) {
@@ -60,11 +69,6 @@ final class ReplyVotes {
     }
   }
 
-  /** Returns whether some vote is unconfirmed, and {@code slot} has none for the oldest request. */
-  boolean isAwaiting(int slot) {
-    return hasUnconfirmedVote() && !runsBySlot[slot].startsAt(window.getStartNumber());
-  }
-
   boolean hasUnconfirmedVote() {
     boolean hasVote = false;
     for (ReplyRunQueue runs : runsBySlot) {
@@ -74,6 +78,7 @@ final class ReplyVotes {
   }
 
   void clear() {
+    epoch = 0;
     for (ReplyRunQueue runs : runsBySlot) {
       runs.clear();
     }

@@ -57,8 +57,8 @@ final class FakePartition {
   /** By slot: the reason with which a reply replica answers, or null if it is silent. */
   final Reason[] replyReasons = {Reason.OK, Reason.OK, Reason.OK};
 
-  /** Whether the standby reply replica answers only NAKs. */
-  boolean withholding;
+  /** By slot: the epoch of the replies. */
+  final int[] replyEpochs = {1, 1, 1};
 
   /** The number of log records from other sessions, which follow those of this one. */
   long otherRecordCount;
@@ -213,9 +213,8 @@ final class FakePartition {
     assertThat(number)
         .as("end of the request numbers sent")
         .isLessThanOrEqualTo(firstNewNumber + CREDIT);
-    IntStream.range(0, NodeId.GROUP_SIZE)
-        .filter(slot -> !withholding || slot != Sessions.getStandbySlot(sessionId))
-        .forEach(slot -> sendReplies(slot, firstNewNumber));
+    IntStream.range(0, NodeId.GROUP_SIZE).forEach(slot -> sendReplies(slot, firstNewNumber));
+
     return true;
   }
 
@@ -237,7 +236,7 @@ final class FakePartition {
               .wrap(outbox.getBuffer(), offset)
               .sessionId(sessionId)
               .sessionNumber(sessionNumber)
-              .withholding(Flags.encode(withholding));
+              .epoch(replyEpochs[slot]);
       outbox.getBuffer().putBytes(replies.limit(), run, 0, length);
     }
   }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.DepositDecoder;
 import dev.orderpipe.simulatedio.NetworkConditions;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
@@ -166,9 +165,21 @@ class GatewayDeliveryTest {
   }
 
   @Test
-  void asksTheStandbyReplicaLongBeforeTheRepairTimeout() {
-    partition.withholding = true;
-    partition.replyReasons[(Sessions.getStandbySlot(1) + 1) % NodeId.GROUP_SIZE] = null;
+  void combinesNoRepliesOfDifferentEpochs() {
+    partition.replyEpochs[0] = 2;
+    partition.replyReasons[2] = null;
+    client.submitDeposit();
+    simulation.runFor(ofMillis(200));
+    assertThat(client.results).isEmpty();
+
+    partition.replyEpochs[1] = 2;
+    assertDeliveredInOrder(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void silentReplyReplicaDelaysNoAnswer(int slot) {
+    partition.replyReasons[slot] = null;
     client.submitDeposit();
     simulation.runFor(ofMillis(2));
     assertThat(client.countResults(Reason.OK)).isEqualTo(1);

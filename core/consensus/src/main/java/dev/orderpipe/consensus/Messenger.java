@@ -38,8 +38,8 @@ final class Messenger {
 
   void sendEntry(int slot, long view, Entry entry) {
     Outbox outbox = getOutbox(slot);
-outbox.avoidFragmentation(ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
-encodeEntry(outbox, view, entry);
+    outbox.avoidFragmentation(ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
+    encodeEntry(outbox, view, entry);
   }
 
   void sendRepairRequest(int slot, long view, long firstIndex, long lastIndex) {

@@ -84,9 +84,10 @@ final class TestGroup {
     for (; pendingEntryCount > 0 && log.canAppend(); pendingEntryCount--) {
       payload.putLong(0, random.nextLong());
       log.append(payload, 0, random.nextInt(minPayloadBytes, MAX_PAYLOAD_BYTES + 1));
-if (minPayloadBytes == MAX_PAYLOAD_BYTES) {
-// One datagram per entry lets a network filter drop single entries.
-transport.flush(); }
+      if (minPayloadBytes == MAX_PAYLOAD_BYTES) {
+        // One datagram per entry lets a network filter drop single entries.
+        transport.flush();
+      }
     }
   }
 

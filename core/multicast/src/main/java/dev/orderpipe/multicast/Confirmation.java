@@ -8,10 +8,18 @@ import dev.orderpipe.protocol.NodeId;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Compares the senders' digests with the accepted chain, and merges the marks of equal ones. */
+/**
+ * Compares the senders' digests with the accepted chain, and merges the marks of equal ones.
+ *
+ * <p>A batch is <em>endorsed</em> for a receiver if the sender in its own slot has computed it, or
+ * two senders have. Two receivers never share a slot, so a batch that is endorsed for two was
+ * computed by two distinct senders.
+ */
 final class Confirmation {
   private static final long NONE = -1;
 
+  private final int ownSlot;
+  private boolean reliesOnOwnSlot;
   private final DigestChain chain;
   private final AtomicLong mismatches;
   private final long[] matchedMarks = new long[GROUP_SIZE];
@@ -27,9 +35,23 @@ final class Confirmation {
 
   private final Vote[] newestVotes = {new Vote(), new Vote(), new Vote()};
 
-  Confirmation(DigestChain chain, Metrics metrics) {
+  Confirmation(int ownSlot, DigestChain chain, Metrics metrics) {
+    this.ownSlot = ownSlot;
     this.chain = chain;
     mismatches = metrics.register("link_digest_mismatches_total");
+  }
+
+  /** Takes the marks of one group, by slot. */
+  static long getEndorsedMark(long[] marks, int ownSlot) {
+    return Math.max(marks[ownSlot], NodeId.getMajorityMark(marks[0], marks[1], marks[2]));
+  }
+
+  /**
+   * Where all copies are immediate, waiting for two costs little and keeps a wrong one from
+   * spreading.
+   */
+  void setReliesOnOwnSlot(boolean relies) {
+    reliesOnOwnSlot = relies;
   }
 
   void clear() {
@@ -93,21 +115,34 @@ final class Confirmation {
     return upstreamMarks[slot];
   }
 
-  long getConfirmedIndex() {
-    return NodeId.getMajorityMark(matchedMarks[0], matchedMarks[1], matchedMarks[2]);
+  long getEndorsedIndex() {
+    return Math.max(
+        reliesOnOwnSlot ? matchedMarks[ownSlot] : 0,
+        NodeId.getMajorityMark(matchedMarks[0], matchedMarks[1], matchedMarks[2]));
   }
 
-  /** Like {@link #getConfirmedIndex}, but assumes that the votes ahead of the chain will match. */
+  /** Returns the index through which the chain is known to equal that of a diverged sender. */
+  long getCommonIndex() {
+    long index = 0;
+    for (int slot = 0; slot < GROUP_SIZE; slot++) {
+      index = Math.max(index, isDiverged(slot) ? matchedMarks[slot] : 0);
+    }
+    return index;
+  }
+
+  /** Like {@link #getEndorsedIndex}, but assumes that the votes ahead of the chain will match. */
   long getVotedIndex() {
-    return NodeId.getMajorityMark(getVotedMark(0), getVotedMark(1), getVotedMark(2));
+    return Math.max(
+        reliesOnOwnSlot ? getVotedMark(ownSlot) : 0,
+        NodeId.getMajorityMark(getVotedMark(0), getVotedMark(1), getVotedMark(2)));
   }
 
   private long getVotedMark(int slot) {
     return Math.max(matchedMarks[slot], isDiverged(slot) ? 0 : votedIndexes[slot]);
   }
 
-  long getUpstreamConfirmedIndex() {
-    return NodeId.getMajorityMark(upstreamMarks[0], upstreamMarks[1], upstreamMarks[2]);
+  long getUpstreamEndorsedIndex() {
+    return getEndorsedMark(upstreamMarks, ownSlot);
   }
 
   private void evaluateVote(int slot, Vote vote) {

@@ -32,15 +32,9 @@ public final class LinkReceiver implements Agent, MessageHandler {
   private final SenderRings rings = new SenderRings();
   private final Role senderRole;
 
-  /**
-   * Whether a batch is withheld until a second sender has announced it. The answer waits for that
-   * in any case, and the consumer's output then carries the confirmation with it. If only one order
-   * replica is local, waiting for another would add a serial network hop.
-   */
-  private final boolean awaitsSecondCopy;
-
   private final Confirmation confirmation;
   private final StreamMerger merger;
+  private final SourceMonitor sourceMonitor;
   private final LogWitness witness;
   private final RepairRequester repairRequester;
   private long expectedIndex;
@@ -51,17 +45,15 @@ public final class LinkReceiver implements Agent, MessageHandler {
     Metrics metrics = environment.getMetrics();
     this.senderRole = senderRole;
     witness = new LogWitness(transport);
-    awaitsSecondCopy =
-        senderRole == Role.RISK
-            || (senderRole == Role.ORDER && transport.countLocalMembers(senderRole) != 1);
+
     BatchWindow window =
         new BatchWindow(new ChunkAllocator(settings.windowBytes()), settings.maxBatches());
     DigestChain chain = new DigestChain(settings.maxBatches());
-    confirmation = new Confirmation(chain, metrics);
+    confirmation = new Confirmation(transport.getNode().slot(), chain, metrics);
+    sourceMonitor = new SourceMonitor(environment, transport, senderRole, rings, confirmation);
     repairRequester =
         new RepairRequester(transport, senderRole, window, rings, confirmation, metrics);
     merger = new StreamMerger(window, chain, rings, confirmation, metrics);
-    
   }
 
   /**
@@ -85,7 +77,8 @@ public final class LinkReceiver implements Agent, MessageHandler {
    * The view is valid until the next message, consumption or change of position.
    */
   public boolean readBatch(long index, ReceivedBatch target) {
-    return (!awaitsSecondCopy || index <= confirmation.getVotedIndex())
+    // The answer needs the endorsement anyway, and the output then carries it without delay.
+    return (senderRole == Role.SEQUENCER || index <= confirmation.getVotedIndex())
         && merger.readAcceptedBatch(index, target);
   }
 
@@ -114,14 +107,17 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return confirmation.getMatchedMark(slot);
   }
 
-  /** Returns the index through which two senders computed the accepted batches. */
-  public long getConfirmedIndex() {
-    return confirmation.getConfirmedIndex();
+  /**
+   * Returns the index through which the sender in this slot, or two senders, computed the accepted
+   * batches.
+   */
+  public long getEndorsedIndex() {
+    return confirmation.getEndorsedIndex();
   }
 
-  /** Returns the index through which two replicas of the senders' upstream group are confirmed. */
-  public long getUpstreamConfirmedIndex() {
-    return confirmation.getUpstreamConfirmedIndex();
+  /** Returns the index that the senders' upstream group has endorsed in the same way. */
+  public long getUpstreamEndorsedIndex() {
+    return confirmation.getUpstreamEndorsedIndex();
   }
 
   /**
@@ -166,8 +162,8 @@ public final class LinkReceiver implements Agent, MessageHandler {
       return;
     }
     boolean lacksUpstreamMarks =
-        senderRole == Role.RISK && getUpstreamConfirmedIndex() < expectedIndex;
-    if (getConfirmedIndex() < expectedIndex || lacksUpstreamMarks) {
+        senderRole == Role.RISK && getUpstreamEndorsedIndex() < expectedIndex;
+    if (getEndorsedIndex() < expectedIndex || lacksUpstreamMarks) {
       repairRequester.requestMarks();
     }
     expectedIndex = commitIndex;
@@ -191,6 +187,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
       merger.onBatch(node.slot(), buffer, offset, length);
     } else if (type == MessageType.MARKS && length >= MarksDecoder.BLOCK_LENGTH) {
       merger.onMarks(node.slot(), buffer, offset);
+      sourceMonitor.onMarks(node.slot());
     } else if (type == MessageType.REPAIR_END && length >= RepairEndDecoder.BLOCK_LENGTH) {
       repairEnd.wrap(
           buffer, offset, RepairEndDecoder.BLOCK_LENGTH, RepairEndDecoder.SCHEMA_VERSION);

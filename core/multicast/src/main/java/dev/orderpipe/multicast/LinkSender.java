@@ -1,11 +1,13 @@
 package dev.orderpipe.multicast;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.multicast.codec.BatchEncoder;
 import dev.orderpipe.multicast.codec.MarksEncoder;
 import dev.orderpipe.multicast.codec.NakDecoder;
+import dev.orderpipe.multicast.codec.SubscribeDecoder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -18,27 +20,28 @@ import java.util.Arrays;
 
 /**
  * Sends one replica's copy of a stream of batches to all members of the next group, and never waits
- * for them. It is silent until {@link #reset}. Call {@link #doWork} after publishing and before
- * flushing the transport, so that the marks share the batches' datagram.
+ * for them. It is silent until {@link #reset}. {@link #doWork} sends the published batches, each
+ * receiver's as its {@link CopyMode} says.
  */
 public final class LinkSender implements Agent, MessageHandler {
-  /** The heartbeat interval doubles from the minimum while nothing is published. */
-  private static final long MIN_HEARTBEAT_INTERVAL_NS = 5_000_000;
-
-  private static final long MAX_HEARTBEAT_INTERVAL_NS = 1_000_000_000;
-
-  /** About 30 s without a batch. */
-  private static final int HEARTBEATS_BEFORE_RELEASE = 38;
+  private static final long RING_RELEASE_DELAY_NS = 30_000_000_000L;
 
   private final Buffer message;
   private final BatchEncoder batch = new BatchEncoder();
   private final MarksEncoder marks = new MarksEncoder();
+  private final SubscribeDecoder subscribe = new SubscribeDecoder();
   private final NakDecoder nak = new NakDecoder();
   private final RoundIntervalEstimator rounds = new RoundIntervalEstimator();
   private final long[] upstreamMarks = new long[NodeId.GROUP_SIZE];
+  private final CopySchedule[] schedules = new CopySchedule[NodeId.GROUP_SIZE];
+
+  /** By receiver: the batch through which the stream is sent only in answer to a NAK. */
+  private final long[] sentIndexes = new long[NodeId.GROUP_SIZE];
+
   private final Role receiverRole;
   private final LinkSettings settings;
-  private final Outbox outbox;
+  private final Transport transport;
+  private final Clock clock;
   private final BatchWindow ring;
   private final ChunkPreallocator preallocator;
   private final Retransmitter retransmitter;
@@ -48,16 +51,17 @@ public final class LinkSender implements Agent, MessageHandler {
   private long highestIndex;
   private long highestDigest;
   private long stableCheckpointIndex;
-  private long idleHeartbeatCount;
-  private long announcedMajorityMark;
-  private long heartbeatIntervalNs;
-  private long heartbeatDeadlineNs;
+  private boolean hasChanged;
+  private long lastChangeNs;
+  private long announcedUpstreamIndex;
 
   public LinkSender(
       Environment environment, Transport transport, Role receiverRole, LinkSettings settings) {
     this.receiverRole = receiverRole;
     this.settings = settings;
-    outbox = transport.getGroupOutbox(receiverRole);
+    this.transport = transport;
+    clock = environment.getClock();
+    Arrays.setAll(schedules, _ -> new CopySchedule());
     message = new Buffer(transport.getMaxNodeMessageLength());
     ChunkAllocator allocator = new ChunkAllocator(settings.ringBytes());
     preallocator = new ChunkPreallocator(environment, allocator);
@@ -75,7 +79,8 @@ public final class LinkSender implements Agent, MessageHandler {
     Arrays.fill(upstreamMarks, 0);
     ring.clear();
     ring.slideTo(index + 1);
-    scheduleMarks();
+    Arrays.fill(sentIndexes, index);
+    hasChanged = true;
   }
 
   /** Ends this sender and its worker. */
@@ -84,7 +89,7 @@ public final class LinkSender implements Agent, MessageHandler {
     preallocator.close();
   }
 
-  /** Sends the batch that follows {@link #getHighestIndex}, and keeps it in the ring. */
+  /** Queues the batch that follows {@link #getHighestIndex}, and keeps it in the ring. */
   public void publish(
       long index,
       long logDigest,
@@ -94,21 +99,7 @@ public final class LinkSender implements Agent, MessageHandler {
       Buffer payload,
       int offset,
       int length) {
-    retain(index, logDigest, inputDigest, stageDigest, digest, payload, offset, length);
-    outbox.append(MessageType.BATCH, message, 0, BatchEncoder.BLOCK_LENGTH + length);
-    
-  }
 
-  /** Like {@link #publish}, but the batch is sent only in answer to a NAK. */
-  public void retain(
-      long index,
-      long logDigest,
-      long inputDigest,
-      long stageDigest,
-      long digest,
-      Buffer payload,
-      int offset,
-      int length) {
     Invariants.check(
         isStarted && index == highestIndex + 1, "batches are consecutive", index, highestIndex);
     batch
@@ -123,7 +114,12 @@ public final class LinkSender implements Agent, MessageHandler {
     ring.putEvictingOldest(index, message, 0, batch.limit() + length);
     highestIndex = index;
     highestDigest = digest;
-    scheduleMarks();
+    hasChanged = true;
+  }
+
+  /** Leaves the batches published so far in the ring, to be sent only in answer to a NAK. */
+  public void withholdBatches() {
+    Arrays.fill(sentIndexes, highestIndex);
   }
 
   /** Forwards the matched marks of the link from whose batches this stream is computed. */
@@ -131,6 +127,14 @@ public final class LinkSender implements Agent, MessageHandler {
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
       upstreamMarks[slot] = input.getMatchedMark(slot);
     }
+  }
+
+  /**
+   * Sends every batch to the receiver in {@code slot} at once, until the monotonic time {@code
+   * endNs}.
+   */
+  public void subscribeReceiver(int slot, long endNs) {
+    schedules[slot].subscribeUntil(endNs);
   }
 
   /** Selects the retransmission budget of the receiver in {@code slot}. */
@@ -156,7 +160,11 @@ public final class LinkSender implements Agent, MessageHandler {
       return;
     }
     if (type == MessageType.MARKS_REQUEST) {
-      heartbeatDeadlineNs = 0;
+      schedules[node.slot()].requestSend();
+    } else if (type == MessageType.SUBSCRIBE && length >= SubscribeDecoder.BLOCK_LENGTH) {
+      subscribe.wrap(
+          buffer, offset, SubscribeDecoder.BLOCK_LENGTH, SubscribeDecoder.SCHEMA_VERSION);
+      subscribeReceiver(node.slot(), clock.getMonotonicNs() + subscribe.durationNs());
     } else if (type == MessageType.NAK && length >= NakDecoder.BLOCK_LENGTH) {
       nak.wrap(buffer, offset, NakDecoder.BLOCK_LENGTH, NakDecoder.SCHEMA_VERSION);
       if (nak.epoch() == epoch) {
@@ -167,41 +175,70 @@ public final class LinkSender implements Agent, MessageHandler {
 
   @Override
   public int doWork(long nowNs) {
-    long majorityMark =
-        Math.min(
-            highestIndex,
-            NodeId.getMajorityMark(upstreamMarks[0], upstreamMarks[1], upstreamMarks[2]));
-    if (majorityMark > announcedMajorityMark) {
-      scheduleMarks();
+    NodeId self = transport.getNode();
+    long upstreamIndex =
+        Math.min(highestIndex, Confirmation.getEndorsedMark(upstreamMarks, self.slot()));
+    if (hasChanged || upstreamIndex > announcedUpstreamIndex) {
+      announcedUpstreamIndex = upstreamIndex;
+      scheduleCopies(nowNs);
     }
     if (nowNs < getNextDeadlineNs()) {
       return 0;
     }
-    if (++idleHeartbeatCount > HEARTBEATS_BEFORE_RELEASE) {
+    if (nowNs - lastChangeNs > RING_RELEASE_DELAY_NS) {
       ring.slideTo(Math.clamp(stableCheckpointIndex + 1, ring.getFirstIndex(), highestIndex + 1));
     }
-    sendMarks();
+    for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
+      int slot = (self.slot() + i) % NodeId.GROUP_SIZE;
+      if (nowNs >= schedules[slot].getDeadlineNs()) {
+        sendCopy(slot, nowNs);
+      }
+    }
     preallocator.replenishChunks();
-    announcedMajorityMark = majorityMark;
-    rounds.recordAnnouncement(highestIndex, nowNs);
-    // In a steady stream the next batch reveals a loss, so heartbeats in between are redundant.
-    heartbeatDeadlineNs = nowNs + Math.max(heartbeatIntervalNs, 2 * rounds.getIntervalNs());
-    heartbeatIntervalNs = Math.min(2 * heartbeatIntervalNs, MAX_HEARTBEAT_INTERVAL_NS);
     return 1;
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return isStarted ? heartbeatDeadlineNs : Long.MAX_VALUE;
+    long deadlineNs = Long.MAX_VALUE;
+    for (int slot = 0; isStarted && slot < NodeId.GROUP_SIZE; slot++) {
+      deadlineNs = Math.min(deadlineNs, schedules[slot].getDeadlineNs());
+    }
+    return deadlineNs;
   }
 
-  private void scheduleMarks() {
-    heartbeatDeadlineNs = 0;
-    heartbeatIntervalNs = MIN_HEARTBEAT_INTERVAL_NS;
-    idleHeartbeatCount = 0;
+  private void scheduleCopies(long nowNs) {
+    hasChanged = false;
+    lastChangeNs = nowNs;
+    rounds.recordAnnouncement(highestIndex, nowNs);
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      schedules[slot].recordChange(getMode(slot, nowNs) != CopyMode.IMMEDIATE, nowNs);
+    }
   }
 
-  private void sendMarks() {
+  private CopyMode getMode(int slot, long nowNs) {
+    return schedules[slot].isSubscribed(nowNs)
+        ? CopyMode.IMMEDIATE
+        : CopyMode.select(transport, transport.getNode(), NodeId.of(receiverRole, slot));
+  }
+
+  private void sendCopy(int slot, long nowNs) {
+    Outbox outbox = transport.getOutbox(NodeId.of(receiverRole, slot));
+    if (getMode(slot, nowNs) != CopyMode.MARKS_ONLY) {
+      for (long index = Math.max(sentIndexes[slot] + 1, ring.getFirstIndex());
+          index <= highestIndex;
+          index++) {
+        outbox.append(
+            MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), ring.getLength(index));
+      }
+    }
+    sentIndexes[slot] = highestIndex;
+    appendMarks(outbox);
+    transport.flush();
+    schedules[slot].recordSend(rounds.getIntervalNs(), nowNs);
+  }
+
+  private void appendMarks(Outbox outbox) {
     marks
         .wrap(outbox.getBuffer(), outbox.claim(MessageType.MARKS, MarksEncoder.BLOCK_LENGTH))
         .epoch(epoch)

@@ -60,11 +60,9 @@ final class Retransmitter {
         break;
       }
       outbox.avoidFragmentation(length);
-outbox.append(MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), length);
+      outbox.append(MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), length);
       batchCount++;
     }
     return batchCount;
   }
-
-  
 }

@@ -47,6 +47,10 @@ final class SenderRings {
     return index >= oldestIndexes[slot] && index <= highestIndexes[slot];
   }
 
+  long getHighestIndex(int slot) {
+    return highestIndexes[slot];
+  }
+
   long getHighestIndex() {
     return Math.max(highestIndexes[0], Math.max(highestIndexes[1], highestIndexes[2]));
   }

@@ -2,10 +2,8 @@ package dev.orderpipe.multicast;
 
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Metrics;
-import dev.orderpipe.multicast.codec.BatchDecoder;
 import dev.orderpipe.multicast.codec.MarksDecoder;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.transport.MessageType;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -102,8 +100,6 @@ final class StreamMerger {
     return chain.getLastIndex() + 1;
   }
 
-  
-
   void onBatch(int slot, Buffer buffer, int offset, int length) {
     batch.wrap(buffer, offset, length);
     long index = batch.getIndex();
@@ -135,7 +131,7 @@ final class StreamMerger {
 
   /** Undoes the acceptance of an outvoted copy, unless the consumer has already applied it. */
   void discardUnconfirmedBatches() {
-    long index = confirmation.getConfirmedIndex();
+    long index = confirmation.getCommonIndex();
     if (index >= getConsumedIndex() && index < chain.getLastIndex() && chain.contains(index)) {
       window.removeAfter(index);
       chain.truncateAfter(index);

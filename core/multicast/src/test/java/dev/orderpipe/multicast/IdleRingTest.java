@@ -25,6 +25,6 @@ class IdleRingTest {
     pipeline.runUntilIdle();
 
     assertThat(node.receiver.hasFallenOffRing()).isEqualTo(fallsOffRing);
-    assertThat(node.receiver.getConfirmedIndex()).isEqualTo(fallsOffRing ? 0 : 100);
+    assertThat(node.receiver.getEndorsedIndex()).isEqualTo(fallsOffRing ? 0 : 100);
   }
 }

@@ -75,7 +75,7 @@ class LinkConfirmationTest {
     publishOn(List.of(wrongRisk), WRONG_VARIANT);
     publishOn(correct, 0);
 
-    assertThat(pipeline.risk.get(1).receiver.getConfirmedIndex()).isEqualTo(11);
+    assertThat(pipeline.risk.get(1).receiver.getEndorsedIndex()).isEqualTo(11);
     assertThat(pipeline.reply).allMatch(node -> node.getMetric("link_digest_mismatches_total") > 0);
     assertOrderConfirmedAtReply(10);
   }
@@ -90,7 +90,7 @@ class LinkConfirmationTest {
     pipeline.network.heal();
 
     announceCommitIndexTwice(node, 11);
-    assertThat(node.receiver.getUpstreamConfirmedIndex()).isEqualTo(11);
+    assertThat(node.receiver.getUpstreamEndorsedIndex()).isEqualTo(11);
 
     long sentCount = node.getMetric("transport_sent_datagrams_total");
     announceCommitIndexTwice(node, 11);
@@ -103,7 +103,7 @@ class LinkConfirmationTest {
     node.resetInput(TestNode.EPOCH + 1, diverged.outputDigests);
     publishOn(pipeline.order, 0);
     assertThat(node.inputDigests).hasSize(11);
-    assertThat(node.receiver.getConfirmedIndex()).isZero();
+    assertThat(node.receiver.getEndorsedIndex()).isZero();
   }
 
   private void announceCommitIndexTwice(TestNode node, long index) {
@@ -121,7 +121,7 @@ class LinkConfirmationTest {
 
   private void assertOrderConfirmedAtReply(long expectedIndex) {
     assertThat(pipeline.reply)
-        .map(node -> node.receiver.getUpstreamConfirmedIndex())
+        .map(node -> node.receiver.getUpstreamEndorsedIndex())
         .containsOnly(expectedIndex);
   }
 }

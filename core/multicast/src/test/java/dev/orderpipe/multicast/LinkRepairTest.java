@@ -84,7 +84,7 @@ class LinkRepairTest {
     pipeline.publishBatches(1000);
     assertThat(stalled.receiver.readBatch(100, new ReceivedBatch())).isFalse();
     assertThat(stalled.getMetric("link_sent_naks_total")).isZero();
-    assertThat(pipeline.reply.getFirst().receiver.getConfirmedIndex()).isGreaterThan(990);
+    assertThat(pipeline.reply.getFirst().receiver.getEndorsedIndex()).isGreaterThan(990);
     stalled.setConsuming(true);
     pipeline.assertAllDelivered();
   }

@@ -35,9 +35,9 @@ final class TestNode implements Agent {
   private boolean isConsuming = true;
   private long commitIndex;
 
-  TestNode(Simulation simulation, NodeId id, LinkSettings settings) {
+  TestNode(Simulation simulation, SimulatedPartition partition, NodeId id, LinkSettings settings) {
     process = simulation.createProcess(id.toString());
-    transport = SimulatedPartition.ETHERNET_DATAGRAMS.openNodeTransport(process, id);
+    transport = partition.openNodeTransport(process, id);
     isForwarding = id.role() != Role.REPLY;
     receiver = new LinkReceiver(process, transport, id.role().getUpstream(), settings);
     receiver.reset(EPOCH, 0, 0);

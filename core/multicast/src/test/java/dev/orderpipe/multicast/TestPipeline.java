@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
+import dev.orderpipe.simulatedio.SimulatedPartition;
 import dev.orderpipe.simulatedio.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,14 @@ final class TestPipeline {
   final List<TestNode> risk;
   final List<TestNode> reply;
 
+  private final SimulatedPartition partition;
+
   TestPipeline(long seed, LinkSettings settings) {
+    this(seed, settings, SimulatedPartition.ETHERNET_DATAGRAMS);
+  }
+
+  TestPipeline(long seed, LinkSettings settings, SimulatedPartition partition) {
+    this.partition = partition;
     simulation = new Simulation(seed);
     network = simulation.getNetwork();
     order = startGroup(Role.ORDER, settings);
@@ -48,7 +56,7 @@ final class TestPipeline {
     assertGroupReceived(risk, order.getLast().outputDigests);
     assertGroupReceived(reply, risk.getLast().outputDigests);
     assertThat(reply)
-        .map(node -> node.receiver.getUpstreamConfirmedIndex())
+        .map(node -> node.receiver.getUpstreamEndorsedIndex())
         .containsOnly(order.getLast().sender.getHighestIndex());
   }
 
@@ -56,7 +64,7 @@ final class TestPipeline {
     for (TestNode node : group) {
       if (node.process.isAlive()) {
         assertThat(node.inputDigests).isEqualTo(expectedDigests);
-        assertThat(node.receiver.getConfirmedIndex()).isEqualTo(expectedDigests.size() - 1L);
+        assertThat(node.receiver.getEndorsedIndex()).isEqualTo(expectedDigests.size() - 1L);
         assertThat(node.receiver.isOutvoted()).isFalse();
         assertThat(node.receiver.hasFallenOffRing()).isFalse();
       }
@@ -65,7 +73,7 @@ final class TestPipeline {
 
   private List<TestNode> startGroup(Role role, LinkSettings settings) {
     return NodeId.getGroup(role).stream()
-        .map(id -> new TestNode(simulation, id, settings))
+        .map(id -> new TestNode(simulation, partition, id, settings))
         .toList();
   }
 }

@@ -6,9 +6,9 @@ public final class Limits {
   public static final int MAX_DATAGRAM_BYTES = 65_000;
 
   /** The least capacity of a packet between nodes: the unit that shares a tag, and a loss. */
-private static final int MIN_PACKET_BYTES = 25_000;
+  private static final int MIN_PACKET_BYTES = 25_000;
 
-public static final int MAX_GATEWAY_ID = 1000;
+  public static final int MAX_GATEWAY_ID = 1000;
   public static final int MAX_ID_LENGTH = 64;
   public static final int MAX_SYMBOL_LENGTH = 8;
 
@@ -32,8 +32,12 @@ public static final int MAX_GATEWAY_ID = 1000;
   private Limits() {}
 
   /** Returns the capacity of a packet between nodes, which is sent as one or more datagrams. */
-public static int getPacketBytes(int datagramBytes) { return Math.max(datagramBytes, MIN_PACKET_BYTES); }
+  public static int getPacketBytes(int datagramBytes) {
+    return Math.max(datagramBytes, MIN_PACKET_BYTES);
+  }
 
-/** Returns the largest batch payload that fits a datagram or packet of {@code capacityBytes}. */
-public static int getMaxPayloadBytes(int capacityBytes) { return capacityBytes - MAX_BATCH_OVERHEAD_BYTES; }
+  /** Returns the largest batch payload that fits a datagram or packet of {@code capacityBytes}. */
+  public static int getMaxPayloadBytes(int capacityBytes) {
+    return capacityBytes - MAX_BATCH_OVERHEAD_BYTES;
+  }
 }

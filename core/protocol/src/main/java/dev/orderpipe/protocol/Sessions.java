@@ -17,14 +17,6 @@ public final class Sessions {
     return sessionId > SEQUENCER && sessionId < FIRST_OPERATOR;
   }
 
-  /**
-   * Returns the slot of the reply replica that withholds the session's replies under load. The
-   * failure detector groups gateways by ID modulo 3, so each of those groups uses all three slots.
-   */
-  public static int getStandbySlot(int sessionId) {
-    return (sessionId + sessionId / NodeId.GROUP_SIZE) % NodeId.GROUP_SIZE;
-  }
-
   /** Returns the client principal whose key authenticates the session: 0 for an operator. */
   public static int getPrincipal(int sessionId) {
     return isGateway(sessionId) ? sessionId : 0;

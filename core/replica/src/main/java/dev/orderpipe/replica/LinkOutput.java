@@ -43,11 +43,10 @@ final class LinkOutput implements StageOutput {
     long digest = applier.getOutputDigest();
     Buffer payload = applier.getOutput().getBuffer();
     int length = applier.getOutput().getLength();
+    sender.publish(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
     if (view.isAvailable() && !catchUp.isCaughtUp()) {
       // Both peers are live and have sent this batch already.
-      sender.retain(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
-    } else {
-      sender.publish(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
+      sender.withholdBatches();
     }
   }
 

@@ -8,8 +8,9 @@ import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.Responder;
 
 /**
- * Releases the reply stage's output once two order replicas and two risk replicas are confirmed to
- * have computed the batches that it consumed.
+ * Releases the reply stage's output once, in both earlier stages, the replica in this slot or two
+ * replicas have computed the batches that it consumed. Equal replies from two reply replicas thus
+ * prove two distinct replicas of every stage, and the gateway waits for those.
  */
 final class ReplyOutput implements StageOutput {
   private final Responder responder;
@@ -21,8 +22,13 @@ final class ReplyOutput implements StageOutput {
 
   /** {@code history} is at a stable checkpoint, which two replicas of every stage computed. */
   ReplyOutput(
-      Responder responder, LinkReceiver input, BatchHistory history, CatchUpDetector catchUp) {
+      Responder responder,
+      LinkReceiver input,
+      BatchHistory history,
+      CatchUpDetector catchUp,
+      int epoch) {
     this.responder = responder;
+    responder.setEpoch(epoch);
     this.input = input;
     this.history = history;
     this.catchUp = catchUp;
@@ -49,19 +55,19 @@ final class ReplyOutput implements StageOutput {
 
   @Override
   public int doWork(long nowNs) {
-    long confirmedIndex =
+    long endorsedIndex =
         Math.min(
-            appliedIndex, Math.min(input.getConfirmedIndex(), input.getUpstreamConfirmedIndex()));
-    if (confirmedIndex <= releasedIndex || !history.contains(confirmedIndex)) {
-      return responder.doWork(nowNs);
+            appliedIndex, Math.min(input.getEndorsedIndex(), input.getUpstreamEndorsedIndex()));
+    if (endorsedIndex <= releasedIndex || !history.contains(endorsedIndex)) {
+      return 0;
     }
-    releaseThrough(confirmedIndex);
-    return 1 + responder.doWork(nowNs);
+    releaseThrough(endorsedIndex);
+    return 1;
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return responder.getNextDeadlineNs();
+    return Long.MAX_VALUE;
   }
 
   private void releaseThrough(long index) {

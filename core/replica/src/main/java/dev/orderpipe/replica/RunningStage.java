@@ -86,7 +86,7 @@ final class RunningStage implements Agent, MessageHandler {
     output =
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
-            : new ReplyOutput(responder, link, history, catchUp);
+            : new ReplyOutput(responder, link, history, catchUp, epoch);
     decisions =
         responder == null
             ? null

@@ -57,6 +57,10 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     this.node = node;
     sender = new LinkSender(node.process(), node.transport(), Role.ORDER, TestPipeline.LINK);
     sender.reset(epoch, 0, 0);
+    // This node stands for the whole group, and so is the source of every order replica.
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      sender.subscribeReceiver(slot, Long.MAX_VALUE);
+    }
   }
 
   /** Each batch has one record, so this is also the last sequence number. */

@@ -120,6 +120,9 @@ final class SummingMachine implements StateMachine, Responder {
   }
 
   @Override
+  public void setEpoch(int epoch) {}
+
+  @Override
   public void releaseReplies(long confirmedSequence, boolean send) {
     releasedSequence = confirmedSequence;
   }

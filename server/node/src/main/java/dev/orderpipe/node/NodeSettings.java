@@ -15,7 +15,6 @@ import dev.orderpipe.sequencer.stream.RoundPacing;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.tuning.TuningProfile;
-import java.time.Duration;
 
 /** The settings of all modules. A node uses those of its role. */
 public record NodeSettings(
@@ -29,10 +28,6 @@ public record NodeSettings(
   /** A stage emits whole batches, so smaller ones let the stages work on a burst in parallel. */
   private static final int MAX_BATCH_BYTES = 12_000;
 
-  
-
-  
-
   /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
   static final int WINDOW_TO_RING_RATIO = 4;
 
@@ -42,7 +37,7 @@ public record NodeSettings(
     TuningProfile.Timers timers = profile.timers();
     boolean pipelinesBursts = profile.batching().pipelinesBursts();
     ResourceLimits limits = cluster.limits();
-    
+
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
     LinkSettings link = createLinkSettings(cluster);
     TransferSettings transfer =
@@ -100,14 +95,16 @@ public record NodeSettings(
   }
 
   public static LogSettings createLogSettings(ClusterConfig cluster) {
-    return LogSettings.createDefault(Limits.getMaxPayloadBytes(Limits.getPacketBytes(cluster.datagramBytes())))
+    return LogSettings.createDefault(
+            Limits.getMaxPayloadBytes(Limits.getPacketBytes(cluster.datagramBytes())))
         .withRetentionBytes(cluster.limits().logRetentionMib() * MIB);
   }
 
   private static LinkSettings createLinkSettings(ClusterConfig cluster) {
     long ringBytes = cluster.limits().ringMib() * MIB;
     long windowBytes = WINDOW_TO_RING_RATIO * ringBytes;
-    
-    return LinkSettings.DEFAULTS.withCapacity(ringBytes, windowBytes, LinkSettings.DEFAULTS.maxBatches());
+
+    return LinkSettings.DEFAULTS.withCapacity(
+        ringBytes, windowBytes, LinkSettings.DEFAULTS.maxBatches());
   }
 }

@@ -105,8 +105,7 @@ record ServiceFactory(
       case ORDER -> new Stage(OrderStateMachine.load(environment, store, storage, files), null);
       case RISK -> RiskStateMachine.load(environment, store, files);
       case REPLY ->
-          ReplyStateMachine.load(environment, store, storage, files)
-              .createStage(transport, self.slot());
+          ReplyStateMachine.load(environment, store, storage, files).createStage(transport);
       case SEQUENCER -> throw new IllegalStateException(self + " is not a stage replica");
     };
   }

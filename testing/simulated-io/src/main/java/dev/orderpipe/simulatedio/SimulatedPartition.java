@@ -21,24 +21,36 @@ public final class SimulatedPartition {
 
   /** Has the datagram size of IPv4 with an MTU of 1,500 bytes. */
   public static final SimulatedPartition ETHERNET_DATAGRAMS =
-      new SimulatedPartition(1472, DEFAULT_KEY);
+      new SimulatedPartition(1472, /* hostCount= */ 1, DEFAULT_KEY);
+
+  /** Like {@link #ETHERNET_DATAGRAMS}, with the nodes of each slot on their own machine. */
+  public static final SimulatedPartition THREE_MACHINES =
+      new SimulatedPartition(1472, NodeId.GROUP_SIZE, DEFAULT_KEY);
 
   public static final SimulatedPartition SMALLEST_DATAGRAMS =
-      new SimulatedPartition(Limits.MIN_DATAGRAM_BYTES, DEFAULT_KEY);
+      new SimulatedPartition(Limits.MIN_DATAGRAM_BYTES, /* hostCount= */ 1, DEFAULT_KEY);
 
   private final TransportSettings settings;
   private final Key nodeKey;
+  private final int hostCount;
 
-  private SimulatedPartition(int datagramBytes, Key nodeKey) {
+  private SimulatedPartition(int datagramBytes, int hostCount, Key nodeKey) {
+    this.hostCount = hostCount;
     this.nodeKey = nodeKey;
     List<InetSocketAddress> addresses =
-        NodeId.ALL.stream().map(node -> createAddress(FIRST_PORT + node.index())).toList();
+        NodeId.ALL.stream()
+            .map(
+                node ->
+                    new InetSocketAddress(
+                        InetAddress.ofLiteral("127.0.0." + (1 + node.slot() % hostCount)),
+                        FIRST_PORT + node.index()))
+            .toList();
     settings =
         new TransportSettings(/* clusterId= */ 1, /* partition= */ 0, addresses, datagramBytes);
   }
 
   public SimulatedPartition withNodeKey(Key key) {
-    return new SimulatedPartition(settings.datagramBytes(), key);
+    return new SimulatedPartition(settings.datagramBytes(), hostCount, key);
   }
 
   /** Creates a process that is named after {@code node}. */

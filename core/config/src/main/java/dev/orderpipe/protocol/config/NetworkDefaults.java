@@ -12,9 +12,9 @@ record NetworkDefaults(int datagramBytes, boolean compression) {
   private static final int IPV6_DATAGRAM_BYTES = 1452;
 
   /**
- * Compression halves the bytes between nodes, but adds its processor time to every hop, and so is
- * off. Turn it on if the network's bandwidth limits the rate; see journal/compression.md.
- */
+   * Compression halves the bytes between nodes, but adds its processor time to every hop, and so is
+   * off. Turn it on if the network's bandwidth limits the rate; see journal/compression.md.
+   */
   static NetworkDefaults of(List<PartitionConfig> partitions) {
     List<InetAddress> hosts = PartitionConfig.listHosts(partitions);
     return new NetworkDefaults(selectDatagramBytes(hosts), /* compression= */ false);

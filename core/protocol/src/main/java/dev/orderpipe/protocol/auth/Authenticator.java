@@ -34,15 +34,15 @@ public final class Authenticator {
 
   /** Writes the tag directly behind the {@code length} bytes at {@code offset}. */
   public void sign(byte[] data, int offset, int length) {
-    
-    computeTag(data,  offset, length);
+
+    computeTag(data, offset, length);
     System.arraycopy(computedTag, 0, data, offset + length, TAG_BYTES);
   }
 
   /** Checks, in constant time, the tag directly behind the {@code length} bytes. */
   public boolean verify(byte[] data, int offset, int length) {
-    
-    computeTag(data,  offset, length);
+
+    computeTag(data, offset, length);
     return matchesTag(computedTag, data, offset + length);
   }
 
@@ -55,9 +55,9 @@ public final class Authenticator {
     return difference == 0;
   }
 
-  private void computeTag(byte[] data,  int offset, int length) {
+  private void computeTag(byte[] data, int offset, int length) {
     sha256.update(innerPad);
-    
+
     sha256.update(data, offset, length);
     finishHash();
     sha256.update(outerPad);

@@ -1,7 +1,5 @@
 package dev.orderpipe.protocol.record;
 
-import dev.orderpipe.protocol.record.BatchHeaderEncoder;
-import dev.orderpipe.protocol.record.RunHeaderEncoder;
 import dev.orderpipe.protocol.Buffer;
 
 /**

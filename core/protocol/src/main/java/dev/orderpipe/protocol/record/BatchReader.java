@@ -15,6 +15,7 @@ public final class BatchReader {
   private int indexInRun;
   private int sessionId;
   private long sequence;
+  private long streamDigest;
 
   /** Positions the cursor before the first record of a payload. */
   public BatchReader wrap(Buffer buffer, int offset, int length) {
@@ -51,6 +52,15 @@ public final class BatchReader {
     recordEnd = recordOffset + BatchLayout.getRecordLength(buffer, recordOffset);
     sequence++;
     return true;
+  }
+
+  public void setStreamDigest(long digest) {
+    streamDigest = digest;
+  }
+
+  /** Returns the chained digest through this batch, which covers those of all earlier stages. */
+  public long getStreamDigest() {
+    return streamDigest;
   }
 
   public long getFirstSequence() {

@@ -58,6 +58,7 @@ public final class BatchApplier {
       return false;
     }
     input.reset();
+    input.setStreamDigest(batchDigest);
     atCheckpoint = false;
     output.beginBatch(input.getFirstSequence(), input.getTimestampMicros());
     while (input.next()) {

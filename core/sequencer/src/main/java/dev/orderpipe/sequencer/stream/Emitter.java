@@ -155,10 +155,9 @@ public final class Emitter implements EntryHandler, Agent {
     replayWindow.recordBatch(index, length);
     // Without reports this member may be far behind. Replicas that need the entry send a NAK.
     boolean progressKnown = progress.getMajorityIndex(Role.ORDER) != StageProgress.UNKNOWN_INDEX;
-    if (enabled && progressKnown && !isApplied(index)) {
-      link.publish(index, digest, 0, view, digest, payload, offset, length);
-    } else {
-      link.retain(index, digest, 0, view, digest, payload, offset, length);
+    link.publish(index, digest, 0, view, digest, payload, offset, length);
+    if (!enabled || !progressKnown || isApplied(index)) {
+      link.withholdBatches();
     }
   }
 

@@ -3,23 +3,13 @@ package dev.orderpipe.stages.reply;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.reply.ReplyRunQueue;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 
-/**
- * An open session: where its replies go, and those that its client may still need.
- *
- * @param withheldRuns the standby copies that wait to share a datagram. They are not replicated
- *     state.
- */
-record ClientSession(
-    int id, long number, InetSocketAddress address, ReplyLog replies, ReplyRunQueue withheldRuns) {
-  ClientSession(int id, long number, InetSocketAddress address, ReplyLog replies) {
-    this(id, number, address, replies, new ReplyRunQueue());
-  }
+/** An open session: where its replies go, and those that its client may still need. */
+record ClientSession(int id, long number, InetSocketAddress address, ReplyLog replies) {
 
   static ClientSession readFrom(DataInput input) throws IOException {
     int id = input.readInt();

@@ -1,9 +1,7 @@
 package dev.orderpipe.stages.reply;
 
-import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesEncoder;
 import dev.orderpipe.protocol.control.ReplyNakDecoder;
@@ -15,23 +13,18 @@ import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Responder;
 import java.util.BitSet;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Sends confirmed replies to their clients. Its progress is local, not replicated state. */
+/** Sends released replies to their clients. Its progress is local, not replicated state. */
 final class ReplySender implements Responder {
   /** Bounds the work that one NAK causes. The client asks again for the rest. */
   private static final int MAX_REPLIES_PER_NAK = 2048;
 
-  private static final int MAX_WITHHELD_BYTES = 1000;
-  private static final long MAX_WITHHOLDING_NS = TimeUnit.MILLISECONDS.toNanos(50);
-
   private final RepliesEncoder header = new RepliesEncoder();
   private final ReplyNakDecoder nak = new ReplyNakDecoder();
-  private final StandbyPolicy standby = new StandbyPolicy();
+
   private final Transport transport;
-  private final int slot;
-  private final Clock clock;
+
   private final SessionTable sessions;
   private final AtomicLong nakCount;
 
@@ -41,78 +34,35 @@ final class ReplySender implements Responder {
   /** By session ID: the sequence number through which replies are sent only on request. */
   private final long[] sentSequences = new long[Sessions.COUNT];
 
-  /** By session ID: the request number after the last reply that was sent. */
-  private final long[] sentEndNumbers = new long[Sessions.COUNT];
-
-  private final BitSet withholdingSessionIds = new BitSet(Sessions.COUNT);
-  private long withholdingDeadlineNs = Long.MAX_VALUE;
+  private int epoch;
   private long releasedSequence;
 
-  ReplySender(Transport transport, int slot, Environment environment, SessionTable sessions) {
+  ReplySender(Transport transport, Environment environment, SessionTable sessions) {
     this.transport = transport;
-    this.slot = slot;
+
     this.sessions = sessions;
-    clock = environment.getClock();
+
     pendingSessionIds = sessions.getChangedSessionIds();
     nakCount = environment.getMetrics().register("reply_naks_received_total");
   }
 
   @Override
-  public void releaseReplies(long confirmedSequence, boolean send) {
-    if (confirmedSequence <= releasedSequence) {
+  public void setEpoch(int epoch) {
+    this.epoch = epoch;
+  }
+
+  @Override
+  public void releaseReplies(long endorsedSequence, boolean send) {
+    if (endorsedSequence <= releasedSequence) {
       return;
     }
-    releasedSequence = confirmedSequence;
-    if (send) {
-      standby.recordPrimarySends(sendPrimaryCopies(), clock.getMonotonicNs());
-      // These leave last, because their clients usually do not need them.
-      sendStandbyCopies();
-    } else {
-      for (int id = findPendingId(0); id >= 0; id = findPendingId(id + 1)) {
-        sentSequences[id] = releasedSequence;
-      }
-    }
-  }
-
-  private int sendPrimaryCopies() {
-    int sendCount = 0;
+    releasedSequence = endorsedSequence;
     for (int id = findPendingId(0); id >= 0; id = findPendingId(id + 1)) {
-      if (Sessions.getStandbySlot(id) != slot && sendPendingReplies(id, /* withhold= */ false)) {
-        sendCount++;
+      if (send) {
+        sendPendingReplies(id);
       }
+      sentSequences[id] = releasedSequence;
     }
-    return sendCount;
-  }
-
-  private void sendStandbyCopies() {
-    for (int id = findPendingId(0); id >= 0; id = findPendingId(id + 1)) {
-      if (Sessions.getStandbySlot(id) == slot && sendPendingReplies(id, standby.isWithheld(id))) {
-        standby.recordStandbySend(id);
-      }
-    }
-  }
-
-  @Override
-  public int doWork(long nowNs) {
-    if (nowNs < withholdingDeadlineNs) {
-      return 0;
-    }
-    for (int id = withholdingSessionIds.nextSetBit(0);
-        id >= 0;
-        id = withholdingSessionIds.nextSetBit(id + 1)) {
-      ClientSession session = sessions.findSession(id);
-      if (session != null) {
-        sendWithheldRuns(session);
-      }
-    }
-    withholdingSessionIds.clear();
-    withholdingDeadlineNs = Long.MAX_VALUE;
-    return 1;
-  }
-
-  @Override
-  public long getNextDeadlineNs() {
-    return withholdingDeadlineNs;
   }
 
   @Override
@@ -128,7 +78,7 @@ final class ReplySender implements Responder {
       return;
     }
     nakCount.incrementAndGet();
-    standby.recordNak(session.id(), nak.firstRequestNumber() <= sentEndNumbers[session.id()]);
+
     resendReplies(session, nak.firstRequestNumber());
   }
 
@@ -140,7 +90,7 @@ final class ReplySender implements Responder {
       long endNumber =
           ReplyRuns.getStartNumber(runs.getBuffer(), startOffset) + MAX_REPLIES_PER_NAK;
       int endOffset = Math.min(releasedOffset, runs.findRunEndingAfter(endNumber));
-      sendWithheldRuns(session);
+
       sendRuns(session, runs, startOffset, endOffset);
       if (endOffset == releasedOffset) {
         sentSequences[session.id()] = releasedSequence;
@@ -152,48 +102,17 @@ final class ReplySender implements Responder {
     return pendingSessionIds.nextSetBit(fromId);
   }
 
-  /** Returns whether session {@code id} had released replies that were not yet sent. */
-  private boolean sendPendingReplies(int id, boolean withhold) {
+  private void sendPendingReplies(int id) {
     ClientSession session = sessions.findSession(id);
     if (session == null) {
       pendingSessionIds.clear(id);
-      return false;
+      return;
     }
     ReplyRunQueue runs = session.replies().getRuns();
     int startOffset = runs.findRunAfterSequence(runs.getStartOffset(), sentSequences[id]);
     int endOffset = runs.findRunAfterSequence(startOffset, releasedSequence);
-    if (withhold && endOffset - startOffset <= MAX_WITHHELD_BYTES) {
-      withholdRuns(session, startOffset, endOffset);
-    } else {
-      sendWithheldRuns(session);
-      sendRuns(session, runs, startOffset, endOffset);
-    }
-    sentSequences[id] = releasedSequence;
+    sendRuns(session, runs, startOffset, endOffset);
     pendingSessionIds.set(id, endOffset < runs.getEndOffset());
-    return startOffset < endOffset;
-  }
-
-  private void withholdRuns(ClientSession session, int startOffset, int endOffset) {
-    ReplyRunQueue withheld = session.withheldRuns();
-    if (withheld.getByteCount() + endOffset - startOffset > MAX_WITHHELD_BYTES) {
-      sendWithheldRuns(session);
-    }
-    Buffer runs = session.replies().getRuns().getBuffer();
-    for (int offset = startOffset;
-        offset < endOffset;
-        offset += ReplyRuns.getLength(runs, offset)) {
-      withheld.putRun(runs, offset);
-    }
-    if (withholdingSessionIds.isEmpty()) {
-      withholdingDeadlineNs = clock.getMonotonicNs() + MAX_WITHHOLDING_NS;
-    }
-    withholdingSessionIds.set(session.id());
-  }
-
-  private void sendWithheldRuns(ClientSession session) {
-    ReplyRunQueue withheld = session.withheldRuns();
-    sendRuns(session, withheld, withheld.getStartOffset(), withheld.getEndOffset());
-    withheld.clear();
   }
 
   private void sendRuns(
@@ -204,7 +123,7 @@ final class ReplySender implements Responder {
       int length = 0;
       while (offset + length < endOffset
           && length + ReplyRuns.getLength(runs, offset + length) <= maxLength) {
-        sentEndNumbers[session.id()] = ReplyRuns.getEndNumber(runs, offset + length);
+
         length += ReplyRuns.getLength(runs, offset + length);
       }
       sendMessage(session, runs, offset, length);
@@ -220,7 +139,7 @@ final class ReplySender implements Responder {
         .wrap(outbox.getBuffer(), headerOffset)
         .sessionId(session.id())
         .sessionNumber(session.number())
-        .withholding(Flags.encode(standby.mayGroupWithhold()));
+        .epoch(epoch);
     outbox.getBuffer().putBytes(header.limit(), runs, offset, length);
   }
 }

@@ -87,11 +87,9 @@ public final class ReplyStateMachine implements StateMachine {
     return machine;
   }
 
-  /**
-   * Returns this machine with a responder that sends the replies of the replica in {@code slot}.
-   */
-  public Stage createStage(Transport transport, int slot) {
-    return new Stage(this, new ReplySender(transport, slot, environment, sessions));
+  /** Returns this machine with a responder that sends its replies. */
+  public Stage createStage(Transport transport) {
+    return new Stage(this, new ReplySender(transport, environment, sessions));
   }
 
   @Override
@@ -210,8 +208,9 @@ public final class ReplyStateMachine implements StateMachine {
       default -> run.addDecision(reason);
     }
     if (input.isLastInRun() || run.isFull()) {
-      Buffer finished =
-          run.finishRun(input.getRequestNumber(), input.getSequence(), getStateHash());
+      // Equal runs must prove equal digests in the earlier stages too.
+      long digest = getStateHash() + input.getStreamDigest();
+      Buffer finished = run.finishRun(input.getRequestNumber(), input.getSequence(), digest);
       sessions.appendRun(session, finished, input.getOldestUnanswered());
     }
   }

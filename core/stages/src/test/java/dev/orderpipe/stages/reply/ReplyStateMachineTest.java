@@ -40,7 +40,7 @@ import org.junit.jupiter.api.Test;
 class ReplyStateMachineTest {
   private static final int GATEWAY = 1;
   private static final long SESSION_NUMBER = 7;
-  private static final NodeId NODE = NodeId.of(Role.REPLY, Sessions.getStandbySlot(GATEWAY));
+  private static final NodeId NODE = NodeId.of(Role.REPLY, 0);
 
   private record Reply(long requestNumber, long sequence, Reason reason, boolean duplicate) {}
 
@@ -121,42 +121,6 @@ class ReplyStateMachineTest {
   }
 
   @Test
-  void loadedStandbySendsItsCopiesLaterEvenIfTheyAreAcknowledged() {
-    applyLoadOfAnotherGateway();
-    for (oldestUnanswered = 0; oldestUnanswered < 2; oldestUnanswered++) {
-      applyDecision(Reason.OK);
-      stage.responder().releaseReplies(sequence, true);
-    }
-    assertThat(receiveReplies()).isEmpty();
-    stage.responder().doWork(stage.responder().getNextDeadlineNs());
-    assertThat(receiveReplies()).map(Reply::requestNumber).containsExactly(0L, 1L);
-  }
-
-  private void applyLoadOfAnotherGateway() {
-    int busyGateway = GATEWAY + 1;
-    openSession(busyGateway);
-    new DecisionEncoder().wrap(body, 0).reason(Reason.OK.code());
-    for (int number = 0; number < 500; number++) {
-      new SingleRecordBatch(
-              ++sequence, busyGateway, number, number, DecisionEncoder.TEMPLATE_ID, body)
-          .applyTo(stage.machine());
-      stage.responder().releaseReplies(sequence, true);
-      simulation.runFor(Duration.ofNanos(100_000));
-    }
-  }
-
-  @Test
-  void loadedStandbyAnswersANakAtOnce() {
-    applyLoadOfAnotherGateway();
-    applyDecision(Reason.OK);
-    assertThat(releaseThrough(sequence)).isEmpty();
-    assertThat(sendNak(gateway, 0)).containsOnly(new Reply(0, sequence, Reason.OK, false));
-
-    applyDecision(Reason.OK);
-    assertThat(releaseThrough(sequence)).containsExactly(new Reply(1, sequence, Reason.OK, false));
-  }
-
-  @Test
   void ignoresNakOfAnotherGateway() throws IOException {
     applyDecision(Reason.OK);
     releaseThrough(sequence);
@@ -222,7 +186,7 @@ class ReplyStateMachineTest {
 
   private Stage loadStage(List<StoredFile> files) throws IOException {
     return ReplyStateMachine.load(process, store, StorageSettings.createDefault(1 << 30), files)
-        .createStage(node, NODE.slot());
+        .createStage(node);
   }
 
   private Transport createGateway(int gatewayId) {

@@ -20,20 +20,18 @@ final class DatagramBuilder implements Outbox {
   /** A frame of this type ends the messages of a packet. */
   static final byte PADDING_TYPE = 0;
 
-  
   private final FrameEncoder frame = new FrameEncoder();
   private final Buffer buffer;
   private final boolean padsBursts;
   private final int datagramBytes;
-private final Sink sink;
+  private final Sink sink;
   private int position = EnvelopeEncoder.BLOCK_LENGTH;
   private int bodyOffset;
-  
 
   DatagramBuilder(int packetBytes, int datagramBytes, boolean padsBursts, Sink sink) {
     this.padsBursts = padsBursts;
     this.datagramBytes = datagramBytes;
-buffer = new Buffer(packetBytes);
+    buffer = new Buffer(packetBytes);
     this.sink = sink;
   }
 
@@ -70,7 +68,10 @@ buffer = new Buffer(packetBytes);
 
   @Override
   public void avoidFragmentation(int length) {
-if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > datagramBytes) { flush(); } }
+    if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > datagramBytes) {
+      flush();
+    }
+  }
 
   @Override
   public void flush() {
@@ -81,7 +82,7 @@ if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > da
     if (position == EnvelopeEncoder.BLOCK_LENGTH) {
       return;
     }
-    
+
     // The kernel sends consecutive datagrams for the cost of one if their lengths are equal.
     if (hasSuccessor && padsBursts) {
       Arrays.fill(buffer.byteArray(), position, getMaxTagOffset(), PADDING_TYPE);
@@ -89,7 +90,6 @@ if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > da
     }
     sink.sendMessages(buffer, position);
     position = EnvelopeEncoder.BLOCK_LENGTH;
-    
   }
 
   private int getMaxTagOffset() {

@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The tag behind a packet's messages, which covers all its other bytes. */
 final class DatagramTags {
-  
 
   /** Below this length, the calls into OpenSSL cost more than GMAC saves. */
   private static final int MIN_GMAC_BYTES = 1024;
 
   private final EnvelopeEncoder encoder = new EnvelopeEncoder();
   private final Authenticator hmac;
-  
 
   /** Null for a client's key. */
   private final @Nullable DatagramGmac gmac;
@@ -26,10 +24,7 @@ final class DatagramTags {
   DatagramTags(Key key, @Nullable DatagramGmac gmac) {
     this.gmac = gmac;
     hmac = new Authenticator(key, "datagram");
-    
   }
-
-  
 
   /** Writes the tag at {@code messagesEnd}, and returns the packet's length. */
   int sign(EnvelopeDecoder envelope, int messagesEnd) {
@@ -39,7 +34,7 @@ final class DatagramTags {
         .wrap(envelope.buffer(), envelope.offset())
         .tagAlgorithm(signer == null ? TagAlgorithm.HMAC : TagAlgorithm.GMAC);
     byte[] data = envelope.buffer().byteArray();
-    
+
     int signedLength = messagesEnd - envelope.offset();
     if (signer == null) {
       hmac.sign(data, envelope.offset(), signedLength);
@@ -49,15 +44,12 @@ final class DatagramTags {
     return signedLength + TAG_BYTES;
   }
 
-  
   boolean verify(EnvelopeDecoder envelope, int messagesEnd) {
     byte[] data = envelope.buffer().byteArray();
-    
+
     int signedLength = messagesEnd - envelope.offset();
     return (gmac != null && envelope.tagAlgorithmRaw() == TagAlgorithm.GMAC.value())
         ? gmac.verify(envelope, signedLength)
         : hmac.verify(data, envelope.offset(), signedLength);
   }
-
-  
 }

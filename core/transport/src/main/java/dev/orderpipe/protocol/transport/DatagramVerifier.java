@@ -34,8 +34,12 @@ final class DatagramVerifier {
     return streams;
   }
 
-  /** Authenticates a checked envelope and its messages, which arrived in {@code datagramCount} datagrams. */
-  @Nullable Rejection verifyDatagram(EnvelopeDecoder envelope, int end, int datagramCount, long nowNs) {
+  /**
+   * Authenticates a checked envelope and its messages, which arrived in {@code datagramCount}
+   * datagrams.
+   */
+  @Nullable Rejection verifyDatagram(
+      EnvelopeDecoder envelope, int end, int datagramCount, long nowNs) {
     int source = envelope.source();
 
     if (!tags.selectTags(envelope).verify(envelope, end)) {
@@ -52,6 +56,8 @@ final class DatagramVerifier {
     if (stream == null) {
       stream = new InboundStream(envelope.bootId(), streamId);
     }
-    return streams.acceptDatagram(stream, envelope.counter(), datagramCount, nowNs) ? null : Rejection.REPLAY;
+    return streams.acceptDatagram(stream, envelope.counter(), datagramCount, nowNs)
+        ? null
+        : Rejection.REPLAY;
   }
 }

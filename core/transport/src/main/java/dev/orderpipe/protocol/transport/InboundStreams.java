@@ -36,7 +36,7 @@ final class InboundStreams {
       return false;
     }
     // A missing packet counts as one lost datagram, so the ratio is that of the network.
-receivedCount += datagramCount;
+    receivedCount += datagramCount;
     lostCount +=
         overflows.subtractOverflows(stream.lossDetector.countLosses(counter, nowNs), nowNs);
     if (streams.indexOf(stream) != 0) {

@@ -1,11 +1,11 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.FrameDecoder;
@@ -44,13 +44,11 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     this.identity = identity;
     this.socket = socket;
     this.verifier = verifier;
-assembler = new PacketAssembler(identity);
+    assembler = new PacketAssembler(identity);
     clock = environment.getClock();
     rejections = new Rejections(environment.getMetrics());
     sourceAddress = socket.getLocalAddress();
   }
-
-  
 
   int poll(MessageHandler handler) {
     this.handler = handler;
@@ -60,25 +58,30 @@ assembler = new PacketAssembler(identity);
   @Override
   public void onDatagram(InetSocketAddress source, byte[] data, int offset, int length) {
     sourceAddress = source;
-    Rejection rejection = switch (length > 0 ? data[offset] : 0) {
-case SlotDatagram.FORMAT -> slotChannel.acceptDatagram(source, data, offset, length);
-case PacketSplitter.FORMAT -> acceptFragment(data, offset, length);
-default -> acceptPacket(data, offset, length, /* datagramCount= */ 1);
-};
+    Rejection rejection =
+        switch (length > 0 ? data[offset] : 0) {
+          case SlotDatagram.FORMAT -> slotChannel.acceptDatagram(source, data, offset, length);
+          case PacketSplitter.FORMAT -> acceptFragment(data, offset, length);
+          default -> acceptPacket(data, offset, length, /* datagramCount= */ 1);
+        };
     if (rejection != null) {
       rejections.record(rejection, source);
     }
   }
 
   private @Nullable Rejection acceptFragment(byte[] data, int offset, int length) {
-buffer.wrap(data);
-Rejection rejection = assembler.decodeFragment(buffer, offset, length);
-if (rejection != null) { return rejection; }
-PartialPacket packet = assembler.addFragment();
-return packet.isComplete() ? acceptPacket(packet.getBytes(), 0, packet.getLength(), packet.getFragmentCount()) : null;
-}
+    buffer.wrap(data);
+    Rejection rejection = assembler.decodeFragment(buffer, offset, length);
+    if (rejection != null) {
+      return rejection;
+    }
+    PartialPacket packet = assembler.addFragment();
+    return packet.isComplete()
+        ? acceptPacket(packet.getBytes(), 0, packet.getLength(), packet.getFragmentCount())
+        : null;
+  }
 
-private @Nullable Rejection acceptPacket(byte[] data, int offset, int length, int datagramCount) {
+  private @Nullable Rejection acceptPacket(byte[] data, int offset, int length, int datagramCount) {
     buffer.wrap(data);
     envelope.wrap(buffer, offset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
     Rejection rejection = identity.checkEnvelope(envelope, length);
@@ -88,7 +91,7 @@ private @Nullable Rejection acceptPacket(byte[] data, int offset, int length, in
   }
 
   private @Nullable Rejection acceptMessages(int end, int datagramCount) {
-long nowNs = clock.getMonotonicNs();
+    long nowNs = clock.getMonotonicNs();
     Rejection rejection = verifier.verifyDatagram(envelope, end, datagramCount, nowNs);
     if (envelope.slotTableVersion() != identity.directory().getVersion()
         && (rejection == null || rejection == Rejection.FENCED)) {
@@ -102,8 +105,6 @@ long nowNs = clock.getMonotonicNs();
     }
     return rejection;
   }
-
-  
 
   /** Returns the end of the message, which exceeds {@code limit} if the message is truncated. */
   private int readFrame(Buffer messages, int position, int limit) {
@@ -126,7 +127,7 @@ long nowNs = clock.getMonotonicNs();
           return;
         }
       } else if (type == MessageType.COMPRESSED && messages.equals(buffer)) {
-acceptCompressed(frame.limit(), frame.bodyLength());
+        acceptCompressed(frame.limit(), frame.bodyLength());
       } else {
         handler.onMessage(this, type, messages, frame.limit(), frame.bodyLength());
       }
@@ -134,11 +135,15 @@ acceptCompressed(frame.limit(), frame.bodyLength());
   }
 
   private void acceptCompressed(int offset, int length) {
-if (compressor == null) { compressor = new PacketCompressor(); }
-int expandedLength = compressor.decompressMessages(buffer, offset, length);
-if (expandedLength == BlockCodec.MALFORMED) { rejections.record(Rejection.MALFORMED, sourceAddress); }
-deliverMessages(compressor.getOutput(), 0, expandedLength);
-}
+    if (compressor == null) {
+      compressor = new PacketCompressor();
+    }
+    int expandedLength = compressor.decompressMessages(buffer, offset, length);
+    if (expandedLength == BlockCodec.MALFORMED) {
+      rejections.record(Rejection.MALFORMED, sourceAddress);
+    }
+    deliverMessages(compressor.getOutput(), 0, expandedLength);
+  }
 
   /** Returns whether the current frame names a gateway whose key the tag includes. */
   private boolean selectGateway(Buffer messages) {

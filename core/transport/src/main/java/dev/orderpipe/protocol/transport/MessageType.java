@@ -33,6 +33,7 @@ public enum MessageType {
   NAK(32, Origin.REPLICA),
   REPAIR_END(33, Origin.NODE),
   MARKS_REQUEST(34, Origin.REPLICA),
+  SUBSCRIBE(35, Origin.REPLICA),
 
   LOG_STATUS(40, Origin.LOG_MEMBER),
   LOG_REPLICATE(41, Origin.LOG_MEMBER),
@@ -50,7 +51,7 @@ public enum MessageType {
   GATEWAY_SELECTOR(97, Origin.ANY),
 
   /** A Zstandard frame of the packet's framed messages. */
-COMPRESSED(99, Origin.NODE);
+  COMPRESSED(99, Origin.NODE);
 
   /** The authenticated senders of a type. */
   public enum Origin {

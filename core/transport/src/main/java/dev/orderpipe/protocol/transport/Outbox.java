@@ -9,7 +9,8 @@ public interface Outbox {
    * all {@code length} bytes before its next call to the transport. If the message does not fit the
    * current packet, that packet is sent first.
    *
-   * @param length at most {@link Transport#getMaxMessageLength}, or between nodes {@link Transport#getMaxNodeMessageLength}
+   * @param length at most {@link Transport#getMaxMessageLength}, or between nodes {@link
+   *     Transport#getMaxNodeMessageLength}
    */
   int claim(MessageType type, int length);
 
@@ -17,10 +18,10 @@ public interface Outbox {
   void truncate(int length);
 
   /**
- * Ends the current packet unless it fits one datagram together with a message of {@code length}. A
- * packet is lost with any of its datagrams, so repairs keep their packets as small as they can.
- */
-void avoidFragmentation(int length);
+   * Ends the current packet unless it fits one datagram together with a message of {@code length}.
+   * A packet is lost with any of its datagrams, so repairs keep their packets as small as they can.
+   */
+  void avoidFragmentation(int length);
 
   /** Ends the current packet, so that the next message starts another. */
   void flush();

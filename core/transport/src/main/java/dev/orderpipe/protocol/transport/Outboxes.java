@@ -1,16 +1,15 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.auth.Authenticator;
-import java.util.function.ObjIntConsumer;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Authenticator;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sending half of a {@link Transport}. Buffers and streams are created on first use. */
@@ -20,7 +19,7 @@ final class Outboxes {
   private final PeerTags tags;
   private final NodeDirectory directory;
   private final PacketSplitter splitter;
-private final AtomicLong sentDatagrams;
+  private final AtomicLong sentDatagrams;
   private final AtomicLong sentBytes;
 
   /** By endpoint. All clients share the last builder. */
@@ -37,7 +36,7 @@ private final AtomicLong sentDatagrams;
 
   private int selectedGatewayId;
   private int clientEndpoint;
-private @Nullable PacketCompressor compressor;
+  private @Nullable PacketCompressor compressor;
   private InetSocketAddress clientAddress;
 
   Outboxes(
@@ -50,7 +49,7 @@ private @Nullable PacketCompressor compressor;
     this.identity = identity;
     this.tags = tags;
     this.directory = directory;
-splitter = new PacketSplitter(identity.settings());
+    splitter = new PacketSplitter(identity.settings());
     streams = new OutboundStream[identity.getPeerCount()];
     rangeStreams = new OutboundStream[identity.getPeerCount()];
     range = tags.getRanges().findOwnRange();
@@ -125,34 +124,49 @@ splitter = new PacketSplitter(identity.settings());
   }
 
   private DatagramBuilder createBuilder(int endpoint) {
-int datagramBytes = identity.settings().datagramBytes();
-if (Endpoints.isClient(endpoint)) {
-return new DatagramBuilder(datagramBytes, datagramBytes, /* padsBursts= */ true, (packet, end) -> send(clientAddress, packet, seal(clientEndpoint, packet, end)));
-}
-ObjIntConsumer<Buffer> sink = createDatagramSink(endpoint);
-return new DatagramBuilder(
-identity.isNode() ? identity.settings().getPacketBytes() : datagramBytes, datagramBytes, /* padsBursts= */ !identity.isNode(),
-(packet, end) -> splitter.splitPacket(identity.endpoint(), packet, seal(endpoint, packet, compressIfSplit(packet, end)), sink));
-}
+    int datagramBytes = identity.settings().datagramBytes();
+    if (Endpoints.isClient(endpoint)) {
+      return new DatagramBuilder(
+          datagramBytes,
+          datagramBytes,
+          /* padsBursts= */ true,
+          (packet, end) -> send(clientAddress, packet, seal(clientEndpoint, packet, end)));
+    }
+    ObjIntConsumer<Buffer> sink = createDatagramSink(endpoint);
+    return new DatagramBuilder(
+        identity.isNode() ? identity.settings().getPacketBytes() : datagramBytes,
+        datagramBytes,
+        /* padsBursts= */ !identity.isNode(),
+        (packet, end) ->
+            splitter.splitPacket(
+                identity.endpoint(),
+                packet,
+                seal(endpoint, packet, compressIfSplit(packet, end)),
+                sink));
+  }
 
-private ObjIntConsumer<Buffer> createDatagramSink(int endpoint) {
-if (Endpoints.isNode(endpoint)) {
-NodeId node = NodeId.ALL.get(endpoint);
-return (datagram, length) -> send(directory.getAddress(node), datagram, length);
-}
-Role role = Endpoints.toRole(endpoint);
-return (datagram, length) -> sendToGroup(role, datagram, length);
-}
+  private ObjIntConsumer<Buffer> createDatagramSink(int endpoint) {
+    if (Endpoints.isNode(endpoint)) {
+      NodeId node = NodeId.ALL.get(endpoint);
+      return (datagram, length) -> send(directory.getAddress(node), datagram, length);
+    }
+    Role role = Endpoints.toRole(endpoint);
+    return (datagram, length) -> sendToGroup(role, datagram, length);
+  }
 
-/** Returns the new end of the messages. */
-private int compressIfSplit(Buffer packet, int end) {
-TransportSettings settings = identity.settings();
-if (!settings.compressesBursts() || end + Authenticator.TAG_BYTES <= settings.datagramBytes()) { return end; }
-if (compressor == null) { compressor = new PacketCompressor(); }
-return compressor.compressMessages(packet, end);
-}
+  /** Returns the new end of the messages. */
+  private int compressIfSplit(Buffer packet, int end) {
+    TransportSettings settings = identity.settings();
+    if (!settings.compressesBursts() || end + Authenticator.TAG_BYTES <= settings.datagramBytes()) {
+      return end;
+    }
+    if (compressor == null) {
+      compressor = new PacketCompressor();
+    }
+    return compressor.compressMessages(packet, end);
+  }
 
-/** Starts at the sender's own slot, so each receiver is the first target of one replica. */
+  /** Starts at the sender's own slot, so each receiver is the first target of one replica. */
   private void sendToGroup(Role role, Buffer datagram, int length) {
     for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
       NodeId member = NodeId.of(role, (identity.endpoint() + i) % NodeId.GROUP_SIZE);

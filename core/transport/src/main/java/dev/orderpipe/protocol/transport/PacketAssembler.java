@@ -1,14 +1,15 @@
 package dev.orderpipe.protocol.transport;
 
-import java.util.Arrays;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.transport.codec.FragmentDecoder;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.transport.codec.FragmentDecoder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores the packets of other nodes' {@link PacketSplitter}s. It keeps {@value #PACKETS_PER_SOURCE}
- * incomplete packets per node, of at most 64 KiB each. The caller authenticates the result.
+ * Restores the packets of other nodes' {@link PacketSplitter}s. It keeps {@value
+ * #PACKETS_PER_SOURCE} incomplete packets per node, of at most 64 KiB each. The caller
+ * authenticates the result.
  */
 final class PacketAssembler {
   /** Covers the reordering of datagrams across consecutive packets. */
@@ -36,7 +37,9 @@ final class PacketAssembler {
       return Rejection.MALFORMED;
     }
     boolean isRecipient =
-        identity.isNode() && Endpoints.isNode(fragment.source()) && fragment.clusterId() == identity.settings().clusterId();
+        identity.isNode()
+            && Endpoints.isNode(fragment.source())
+            && fragment.clusterId() == identity.settings().clusterId();
     return isRecipient ? null : Rejection.MISDIRECTED;
   }
 

@@ -1,9 +1,9 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import dev.orderpipe.protocol.transport.codec.FrameEncoder;
-import dev.orderpipe.protocol.Limits;
 
 /** Compresses the messages of a packet into one message, and expands that again. */
 final class PacketCompressor {
@@ -22,12 +22,18 @@ final class PacketCompressor {
     if (MESSAGES_OFFSET + FrameEncoder.BLOCK_LENGTH + length >= end) {
       return end;
     }
-    frame.wrap(packet, MESSAGES_OFFSET).messageType(MessageType.COMPRESSED.getCode()).bodyLength(length);
+    frame
+        .wrap(packet, MESSAGES_OFFSET)
+        .messageType(MessageType.COMPRESSED.getCode())
+        .bodyLength(length);
     packet.putBytes(frame.limit(), codec.getCompressedBuffer(), 0, length);
     return frame.limit() + length;
   }
 
-  /** Expands a message into {@link #getOutput}. Returns that length, or {@link BlockCodec#MALFORMED}. */
+  /**
+   * Expands a message into {@link #getOutput}. Returns that length, or {@link
+   * BlockCodec#MALFORMED}.
+   */
   int decompressMessages(Buffer body, int offset, int length) {
     codec.getCompressedBuffer().putBytes(0, body, offset, length);
     return codec.decompressBlock(length, output);

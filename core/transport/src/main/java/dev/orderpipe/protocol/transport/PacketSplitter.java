@@ -26,7 +26,10 @@ final class PacketSplitter {
       sink.accept(packet, length);
       return;
     }
-    header.source((short) source).packetId(packet.getLong(length - Long.BYTES)).packetLength(length);
+    header
+        .source((short) source)
+        .packetId(packet.getLong(length - Long.BYTES))
+        .packetLength(length);
     int maxPartLength = datagram.capacity() - FragmentEncoder.BLOCK_LENGTH;
     for (int offset = 0; offset < length; offset += maxPartLength) {
       int partLength = Math.min(maxPartLength, length - offset);

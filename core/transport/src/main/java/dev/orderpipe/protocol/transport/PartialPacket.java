@@ -33,7 +33,12 @@ final class PartialPacket {
     if ((receivedBits & bit) == 0) {
       receivedBits |= bit;
       missingBytes -= partLength;
-      System.arraycopy(fragment.buffer().byteArray(), fragment.limit(), bytes, fragment.startOffset(), partLength);
+      System.arraycopy(
+          fragment.buffer().byteArray(),
+          fragment.limit(),
+          bytes,
+          fragment.startOffset(),
+          partLength);
     }
   }
 

@@ -39,7 +39,9 @@ final class SelectingOutbox implements Outbox {
   }
 
   @Override
-  public void avoidFragmentation(int length) { target.avoidFragmentation(length); }
+  public void avoidFragmentation(int length) {
+    target.avoidFragmentation(length);
+  }
 
   @Override
   public void flush() {

@@ -6,7 +6,6 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -100,8 +99,6 @@ public final class Transport {
     return inbox.poll(handler);
   }
 
-  
-
   /** Returns the same instance on every call. */
   public Outbox getOutbox(NodeId node) {
     return outboxes.getOutbox(Endpoints.ofNode(node));
@@ -133,10 +130,12 @@ public final class Transport {
   }
 
   /** Returns the largest message between nodes. */
-public int getMaxNodeMessageLength() { return identity.settings().getPacketBytes() - DatagramBuilder.OVERHEAD_BYTES; }
+  public int getMaxNodeMessageLength() {
+    return identity.settings().getPacketBytes() - DatagramBuilder.OVERHEAD_BYTES;
+  }
 
-/** Returns the largest message from or to a client, which must fit one datagram. */
-public int getMaxMessageLength() {
+  /** Returns the largest message from or to a client, which must fit one datagram. */
+  public int getMaxMessageLength() {
     return identity.settings().datagramBytes() - DatagramBuilder.OVERHEAD_BYTES;
   }
 
@@ -145,14 +144,18 @@ public int getMaxMessageLength() {
     return getMaxMessageLength() - SelectingOutbox.OVERHEAD_BYTES;
   }
 
-  /** Returns how many members of a group have this node's IP address. Nodes only. */
-  public int countLocalMembers(Role role) {
+  /** Nodes only. */
+  public NodeId getNode() {
+    return NodeId.ALL.get(identity.endpoint());
+  }
+
+  /** Returns whether the current occupants of two slots have the same IP address. */
+  public boolean isSameHost(NodeId first, NodeId second) {
     NodeDirectory directory = identity.directory();
-    InetAddress host = directory.getAddress(NodeId.ALL.get(identity.endpoint())).getAddress();
-    return (int)
-        NodeId.getGroup(role).stream()
-            .filter(node -> directory.getAddress(node).getAddress().equals(host))
-            .count();
+    return directory
+        .getAddress(first)
+        .getAddress()
+        .equals(directory.getAddress(second).getAddress());
   }
 
   /** Returns the value that receivers get from {@link Sender#getBootId}. */

@@ -41,5 +41,7 @@ public record TransportSettings(
     }
   }
 
-  int getPacketBytes() { return Limits.getPacketBytes(datagramBytes); }
+  int getPacketBytes() {
+    return Limits.getPacketBytes(datagramBytes);
+  }
 }

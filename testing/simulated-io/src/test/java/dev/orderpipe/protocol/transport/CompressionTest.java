@@ -1,16 +1,15 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.Buffer;
 import static dev.orderpipe.protocol.transport.TestEndpoint.appendText;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.TestEndpoint.Message;
 import dev.orderpipe.simulatedio.Simulation;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -34,20 +33,22 @@ class CompressionTest {
     List<byte[]> datagrams = sendBodies(sender, bodies);
 
     assertThat(datagrams).hasSizeLessThan(150);
-    
+
     assertThat(receiver.receive(datagrams)).map(Message::body).isEqualTo(bodies);
   }
 
   @Test
-void sendsIncompressiblePacketUnchanged() {
-byte[] body = new byte[5000];
-random.nextBytes(body);
-sender.transport.getGroupOutbox(Role.RISK).append(TYPE, new Buffer(body), 0, body.length);
+  void sendsIncompressiblePacketUnchanged() {
+    byte[] body = new byte[5000];
+    random.nextBytes(body);
+    sender.transport.getGroupOutbox(Role.RISK).append(TYPE, new Buffer(body), 0, body.length);
 
-assertThat(receiver.receive(sendBodies(sender, List.of()))).map(Message::body).containsExactly(new String(body, US_ASCII));
-}
+    assertThat(receiver.receive(sendBodies(sender, List.of())))
+        .map(Message::body)
+        .containsExactly(new String(body, US_ASCII));
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(strings = {"ab", "\1\0\0\0too long", "\3\0\0\0\0\1\0", "\2\0\0\0\20x"})
   void rejectsMalformedContent(String body) {
     appendText(sender.transport.getGroupOutbox(Role.RISK), MessageType.COMPRESSED, body);

@@ -1,17 +1,18 @@
 package dev.orderpipe.protocol.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.Simulation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import dev.orderpipe.protocol.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.simulatedio.Simulation;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FragmentationTest {
   private static final NodeId SOURCE = NodeId.of(Role.ORDER, 0);
@@ -29,7 +30,9 @@ class FragmentationTest {
 
     List<byte[]> datagrams = sendBody(body);
 
-    assertThat(datagrams.subList(0, datagrams.size() - 1)).isNotEmpty().allMatch(data -> data.length == 1472);
+    assertThat(datagrams.subList(0, datagrams.size() - 1))
+        .isNotEmpty()
+        .allMatch(data -> data.length == 1472);
     assertThat(receiveBodies(datagrams)).containsExactly(body);
     assertThat(receiver.transport.getReceivedCount(SOURCE)).isEqualTo(datagrams.size());
   }
@@ -76,7 +79,9 @@ class FragmentationTest {
       TestEndpoint.appendText(outbox, MessageType.BATCH, createBody(600));
     }
 
-    assertThat(sender.flushDatagrams()).hasSize(3).allMatch(data -> receiver.receive(data).size() == 2);
+    assertThat(sender.flushDatagrams())
+        .hasSize(3)
+        .allMatch(data -> receiver.receive(data).size() == 2);
   }
 
   private String createBody(int length) {

@@ -28,12 +28,13 @@ class TransportTest {
 
   @Test
   void packsClientMessagesOfEveryLengthIntoEqualDatagrams() {
-TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
+    TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
     List<String> bodies =
         IntStream.rangeClosed(0, order.transport.getMaxMessageLength())
             .mapToObj("x"::repeat)
             .toList();
-    bodies.forEach(body -> appendText(gateway.transport.getOutbox(RISK), MessageType.REQUESTS, body));
+    bodies.forEach(
+        body -> appendText(gateway.transport.getOutbox(RISK), MessageType.REQUESTS, body));
     List<byte[]> datagrams = gateway.flushDatagrams();
     assertThat(datagrams).hasSizeLessThan(bodies.size()).allMatch(data -> data.length == 1472);
     assertThat(risk.receive(datagrams)).map(Message::body).isEqualTo(bodies);

@@ -110,7 +110,12 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
   public ClusterSpec withTinySettings(RandomGenerator random) {
     return new ClusterSpec(
         config,
-        settingsByPartition.stream().map(settings -> shrinkSettings(settings, Limits.getMaxPayloadBytes(config.datagramBytes()), random)).toList());
+        settingsByPartition.stream()
+            .map(
+                settings ->
+                    shrinkSettings(
+                        settings, Limits.getMaxPayloadBytes(config.datagramBytes()), random))
+            .toList());
   }
 
   public ClusterSpec withSpares(int spareCount, Duration refillDelay) {
@@ -145,9 +150,10 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
         .toList();
   }
 
-  private static NodeSettings shrinkSettings(NodeSettings defaults, int payloadBytes, RandomGenerator random) {
+  private static NodeSettings shrinkSettings(
+      NodeSettings defaults, int payloadBytes, RandomGenerator random) {
     SequencerSettings sequencer = defaults.sequencer();
-    
+
     long ringBytes = (long) payloadBytes * Draws.drawLogUniform(random, 32, 1024);
     long repairBytesPerSecond = Draws.drawLogUniform(random, 1 << 20, 64 << 20);
     LinkSettings link =

@@ -1,0 +1,40 @@
+package dev.orderpipe.multicast;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.Transport;
+
+/** How a sender serves a receiver that has not subscribed. Both derive it from the placement. */
+enum CopyMode {
+  IMMEDIATE,
+  /** The receiver has a source on its own machine, so several rounds share a packet. */
+  DEFERRED,
+  /**
+   * The receiver gets the committed log from another sequencer, and only deferred marks from this.
+   */
+  MARKS_ONLY;
+
+  static CopyMode select(Transport transport, NodeId sender, NodeId receiver) {
+    NodeId source = findSource(transport, sender.role(), receiver);
+    if (sender.role() == Role.SEQUENCER) {
+      return sender.slot() == source.slot() ? IMMEDIATE : MARKS_ONLY;
+    }
+    return transport.isSameHost(source, receiver) && !transport.isSameHost(sender, receiver)
+        ? DEFERRED
+        : IMMEDIATE;
+  }
+
+  /**
+   * Returns the one sender whose copy suffices for {@code receiver}: that in its own slot. The log
+   * needs no confirmation, so a sequencer on its machine takes precedence.
+   */
+  static NodeId findSource(Transport transport, Role senderRole, NodeId receiver) {
+    for (int i = 0; senderRole == Role.SEQUENCER && i < NodeId.GROUP_SIZE; i++) {
+      NodeId sequencer = NodeId.of(senderRole, (receiver.slot() + i) % NodeId.GROUP_SIZE);
+      if (transport.isSameHost(sequencer, receiver)) {
+        return sequencer;
+      }
+    }
+    return NodeId.of(senderRole, receiver.slot());
+  }
+}

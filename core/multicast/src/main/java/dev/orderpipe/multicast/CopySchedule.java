@@ -1,0 +1,54 @@
+package dev.orderpipe.multicast;
+
+/** Decides when a sender's next packet of batches and marks leaves for one receiver. */
+final class CopySchedule {
+  private static final long MAX_DEFERRAL_NS = 2_000_000;
+
+  /** From this age a deferred copy leaves just after a round, where it delays no other. */
+  private static final long MIN_DEFERRAL_NS = 1_400_000;
+
+  /** The heartbeat interval doubles from the minimum while nothing changes. */
+  private static final long MIN_HEARTBEAT_INTERVAL_NS = 5_000_000;
+
+  private static final long MAX_HEARTBEAT_INTERVAL_NS = 1_000_000_000;
+  private static final long NO_CHANGE = Long.MAX_VALUE;
+
+  private long oldestChangeNs = NO_CHANGE;
+  private long subscriptionEndNs;
+  private long heartbeatIntervalNs = MIN_HEARTBEAT_INTERVAL_NS;
+  private long deadlineNs;
+
+  /** Records that the sender has new batches or marks. */
+  void recordChange(boolean isDeferred, long nowNs) {
+    oldestChangeNs = Math.min(oldestChangeNs, nowNs);
+    heartbeatIntervalNs = MIN_HEARTBEAT_INTERVAL_NS;
+    boolean waits = isDeferred && nowNs - oldestChangeNs < MIN_DEFERRAL_NS;
+    deadlineNs = Math.min(deadlineNs, waits ? oldestChangeNs + MAX_DEFERRAL_NS : nowNs);
+  }
+
+  void recordSend(long roundIntervalNs, long nowNs) {
+    oldestChangeNs = NO_CHANGE;
+    // In a steady stream the next batch reveals a loss, so heartbeats in between are redundant.
+    deadlineNs = nowNs + Math.max(heartbeatIntervalNs, 2 * roundIntervalNs);
+    heartbeatIntervalNs = Math.min(2 * heartbeatIntervalNs, MAX_HEARTBEAT_INTERVAL_NS);
+  }
+
+  void requestSend() {
+    deadlineNs = 0;
+  }
+
+  void subscribeUntil(long endNs) {
+    subscriptionEndNs = endNs;
+    if (oldestChangeNs != NO_CHANGE) {
+      requestSend();
+    }
+  }
+
+  boolean isSubscribed(long nowNs) {
+    return nowNs < subscriptionEndNs;
+  }
+
+  long getDeadlineNs() {
+    return deadlineNs;
+  }
+}

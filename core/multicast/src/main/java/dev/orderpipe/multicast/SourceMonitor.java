@@ -1,0 +1,101 @@
+package dev.orderpipe.multicast;
+
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.multicast.codec.SubscribeEncoder;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
+import dev.orderpipe.protocol.transport.Outbox;
+import dev.orderpipe.protocol.transport.Transport;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Subscribes a receiver to the other senders while its source lags behind them. A subscription
+ * expires by itself, after a multiple of the lag, so a short stall costs the others little.
+ */
+final class SourceMonitor {
+  private static final long MIN_LAG_NS = 1_000_000;
+  private static final int MIN_SUBSCRIPTION_NS = 10_000_000;
+  private static final int MAX_SUBSCRIPTION_NS = 1_000_000_000;
+  private static final int SUBSCRIPTION_PER_LAG = 4;
+
+  private final SubscribeEncoder subscribe = new SubscribeEncoder();
+  private final Transport transport;
+  private final Role senderRole;
+  private final SenderRings rings;
+  private final Confirmation confirmation;
+  private final Clock clock;
+  private final AtomicLong subscriptionCount;
+
+  /** An index that some sender had announced at {@link #sampleNs}. */
+  private long sampleIndex;
+
+  private long sampleNs;
+  private long renewalNs;
+
+  /** The sequencer that replaces the source, and the index that it must reach to stay selected. */
+  private int substituteSlot;
+
+  private long substituteIndex = Long.MAX_VALUE;
+
+  SourceMonitor(
+      Environment environment,
+      Transport transport,
+      Role senderRole,
+      SenderRings rings,
+      Confirmation confirmation) {
+    this.transport = transport;
+    this.senderRole = senderRole;
+    this.rings = rings;
+    this.confirmation = confirmation;
+    clock = environment.getClock();
+    subscriptionCount = environment.getMetrics().register("link_subscriptions_total");
+  }
+
+  /** Is called after the rings have taken the marks of the sender in {@code slot}. */
+  void onMarks(int slot) {
+    long nowNs = clock.getMonotonicNs();
+    NodeId source = CopyMode.findSource(transport, senderRole, transport.getNode());
+    confirmation.setReliesOnOwnSlot(
+        CopyMode.select(transport, source.getPeer(0), transport.getNode()) == CopyMode.DEFERRED);
+    if (rings.getHighestIndex(source.slot()) >= sampleIndex
+        && !confirmation.isDiverged(source.slot())) {
+      sampleIndex = rings.getHighestIndex();
+      sampleNs = nowNs;
+    }
+    long lagNs = nowNs - sampleNs;
+    if (lagNs < MIN_LAG_NS || nowNs < renewalNs || slot == source.slot()) {
+      return;
+    }
+    int durationNs =
+        Math.clamp(SUBSCRIPTION_PER_LAG * lagNs, MIN_SUBSCRIPTION_NS, MAX_SUBSCRIPTION_NS);
+
+    if (senderRole == Role.SEQUENCER) {
+      // A substitute that fails too is replaced at the next renewal.
+      renewalNs = nowNs + MIN_SUBSCRIPTION_NS / 2;
+      sendSubscribe(selectSubstitute(slot), durationNs);
+    } else {
+      renewalNs = nowNs + durationNs / 2;
+      sendSubscribe(source.getPeer(0), durationNs);
+      sendSubscribe(source.getPeer(1), durationNs);
+    }
+  }
+
+  private NodeId selectSubstitute(int announcingSlot) {
+    if (rings.getHighestIndex(substituteSlot) < substituteIndex) {
+      substituteSlot = announcingSlot;
+    }
+    substituteIndex = rings.getHighestIndex();
+    return NodeId.of(senderRole, substituteSlot);
+  }
+
+  private void sendSubscribe(NodeId sender, int durationNs) {
+    if (CopyMode.select(transport, sender, transport.getNode()) != CopyMode.IMMEDIATE) {
+      Outbox outbox = transport.getOutbox(sender);
+      int offset = outbox.claim(MessageType.SUBSCRIBE, SubscribeEncoder.BLOCK_LENGTH);
+      subscribe.wrap(outbox.getBuffer(), offset).durationNs(durationNs);
+      subscriptionCount.incrementAndGet();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.orderpipe.multicast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.simulatedio.SimulatedPartition;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The links between three machines, each of which has one replica of every stage. */
+class DeferredCopyTest {
+  /** Above the simulated network's delay over two hops, and below the deferral. */
+  private static final Duration TWO_HOPS = Duration.ofMillis(1);
+
+  private static final Duration DEFERRAL = Duration.ofMillis(2);
+
+  private final TestPipeline pipeline =
+      new TestPipeline(1, LinkSettings.DEFAULTS, SimulatedPartition.THREE_MACHINES);
+  private final TestNode order = pipeline.order.getFirst();
+
+  @BeforeEach
+  void publishCommonPrefix() {
+    pipeline.publishBatches(10);
+    pipeline.runUntilIdle();
+  }
+
+  @Test
+  void oneComputationIsEndorsedOnlyOnItsOwnMachine() {
+    order.publishBatch(0);
+
+    pipeline.simulation.runFor(TWO_HOPS);
+    assertThat(listEndorsedIndexes()).containsExactly(11L, 10L, 10L);
+    pipeline.runUntilIdle();
+    assertThat(listEndorsedIndexes()).containsExactly(11L, 10L, 10L);
+  }
+
+  @Test
+  void sendsRemoteCopiesWithinTheDeferralWithoutBeingAsked() {
+    pipeline.network.setInboundLoss("order-1", 1);
+    order.publishBatch(0);
+
+    pipeline.simulation.runFor(TWO_HOPS);
+    assertThat(pipeline.risk)
+        .map(node -> node.receiver.getMatchedMark(0))
+        .containsExactly(11L, 10L, 10L);
+    pipeline.simulation.runFor(DEFERRAL.minus(TWO_HOPS.dividedBy(2)));
+    assertThat(pipeline.risk).map(node -> node.receiver.getMatchedMark(0)).containsOnly(11L);
+  }
+
+  @Test
+  void receiverWithoutSourceGetsImmediateCopiesUntilItsSourceReturns() {
+    pipeline.network.isolate("order-1");
+    pipeline.publishBatches(100);
+    for (int i = 0; i < 10; i++) {
+      pipeline.publishBatches(1, TWO_HOPS);
+      assertThat(listEndorsedIndexes()).containsOnly(order.sender.getHighestIndex());
+    }
+
+    pipeline.network.heal();
+    pipeline.publishBatches(2000);
+    pipeline.simulation.runFor(DEFERRAL.multipliedBy(2));
+    pipeline.publishBatches(1, TWO_HOPS);
+
+    assertThat(pipeline.risk.getFirst().receiver.getMatchedMark(1))
+        .isEqualTo(order.sender.getHighestIndex() - 1);
+  }
+
+  @Test
+  void wrongOutputReachesOnlyItsOwnMachine() {
+    order.publishBatch(/* variant= */ 1);
+    pipeline.runUntilIdle();
+    pipeline.order.subList(1, 3).forEach(node -> node.publishBatch(0));
+    pipeline.runUntilIdle();
+
+    assertThat(pipeline.risk)
+        .map(node -> node.receiver.isOutvoted())
+        .containsExactly(true, false, false);
+    assertThat(pipeline.risk.subList(1, 3))
+        .allMatch(node -> node.inputDigests.equals(pipeline.order.getLast().outputDigests));
+  }
+
+  private List<Long> listEndorsedIndexes() {
+    return pipeline.reply.stream()
+        .map(
+            node ->
+                Math.min(
+                    node.receiver.getEndorsedIndex(), node.receiver.getUpstreamEndorsedIndex()))
+        .toList();
+  }
+}

@@ -187,4 +187,24 @@
     <field name="address" id="3" type="IpAddress"/>
     <field name="port" id="4" type="uint16"/>
   </sbe:message>
+
+  <!-- Order replica to sequencers: the session's requests cause too many file reads. -->
+  <sbe:message name="ReadOverrun" id="70">
+    <field name="sessionId" id="1" type="uint16"/>
+  </sbe:message>
+
+  <!-- Leader to order replicas. Records follow that are not stamped yet. -->
+  <sbe:message name="PrefetchRequests" id="71">
+    <field name="sessionId" id="1" type="uint16"/>
+    <field name="sessionNumber" id="2" type="int64"/>
+    <field name="firstRequestNumber" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Order replica to leader: the files for a PrefetchRequests are in the page cache. -->
+  <sbe:message name="PrefetchDone" id="72">
+    <field name="sessionId" id="1" type="uint16"/>
+    <field name="sessionNumber" id="2" type="int64"/>
+    <field name="endRequestNumber" id="3" type="int64"/>
+    <field name="costPerRequestNs" id="4" type="int32"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -29,6 +29,9 @@ public final class Limits {
   /** An upper bound of the envelope, the tag and all message headers around one batch payload. */
   public static final int MAX_BATCH_OVERHEAD_BYTES = 176;
 
+  /** The records in one {@code PrefetchRequests} message. It fits the smallest datagram. */
+  public static final int MAX_PREFETCH_RECORD_BYTES = 768;
+
   private Limits() {}
 
   /** Returns the capacity of a packet between nodes, which is sent as one or more datagrams. */

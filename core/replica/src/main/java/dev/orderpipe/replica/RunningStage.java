@@ -17,6 +17,7 @@ import dev.orderpipe.replica.snapshot.FileScrubber;
 import dev.orderpipe.replica.snapshot.LoadedStage;
 import dev.orderpipe.replica.snapshot.SnapshotMonitor;
 import dev.orderpipe.replica.stage.BatchApplier;
+import dev.orderpipe.replica.stage.Prefetcher;
 import dev.orderpipe.replica.stage.Responder;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.CorruptFileException;
@@ -45,6 +46,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final ClusterView view;
   private final BatchHistory history;
   private final StateMachine machine;
+  private final Prefetcher prefetcher;
   private final BatchApplier applier;
   private final StageInput input;
   private final StageOutput output;
@@ -79,6 +81,7 @@ final class RunningStage implements Agent, MessageHandler {
     epoch = view.getEpoch();
     transport = context.transport();
     machine = loaded.stage().machine();
+    prefetcher = loaded.stage().prefetcher();
     applier = new BatchApplier(machine, loaded.position(), context.observer());
     input = new StageInput(link, machine, applier);
     Responder responder = loaded.stage().responder();
@@ -128,7 +131,9 @@ final class RunningStage implements Agent, MessageHandler {
     if (holdsStableCheckpoint()) {
       snapshotMonitor.startCheckIfDue(checkpointer.getDurableCheckpoint(), nowNs);
     }
-    return workCount + machine.doWork(nowNs) + (catchUp.isCaughtUp() ? scrubber.doWork(nowNs) : 0);
+    return workCount
+        + machine.doWork(nowNs)
+        + (catchUp.isCaughtUp() ? prefetcher.doWork(nowNs) + scrubber.doWork(nowNs) : 0);
   }
 
   /**
@@ -213,6 +218,9 @@ final class RunningStage implements Agent, MessageHandler {
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     output.onMessage(sender, type, buffer, offset, length);
+    if (catchUp.isCaughtUp()) {
+      prefetcher.onMessage(sender, type, buffer, offset, length);
+    }
     if (decisions != null) {
       decisions.onMessage(sender, type, buffer, offset, length);
     }

@@ -76,6 +76,7 @@ final class Leader {
 
   /** Returns the number of batches appended. */
   int stampBatches(long nowNs) {
+    intake.getPrefetchGates().advanceGates(nowNs);
     awaitingRound = nowNs < pacer.getNextRoundNs() && intake.hasIncompleteRound();
     int batchCount = 0;
     while (log.canAppend() && (stampPolicyRecord() || stampClientInput())) {
@@ -94,7 +95,9 @@ final class Leader {
   }
 
   long getNextDeadlineNs() {
-    return awaitingRound ? pacer.getNextRoundNs() : Long.MAX_VALUE;
+    return Math.min(
+        awaitingRound ? pacer.getNextRoundNs() : Long.MAX_VALUE,
+        intake.getPrefetchGates().getNextDeadlineNs());
   }
 
   private boolean stampPolicyRecord() {

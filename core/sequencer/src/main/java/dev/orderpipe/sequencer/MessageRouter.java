@@ -50,6 +50,8 @@ final class MessageRouter implements MessageHandler {
     } else if (node.role() != Role.SEQUENCER) {
       if (type == MessageType.REPLICA_REPORT && length == ReplicaReportDecoder.BLOCK_LENGTH) {
         onReplicaReport(node, bootId, replicaReport.wrap(buffer, offset, length, VERSION));
+      } else if (type == MessageType.READ_OVERRUN || type == MessageType.PREFETCH_DONE) {
+        clients.onPrefetchMessage(node.slot(), type, buffer, offset, length);
       } else {
         link.onMessage(sender, type, buffer, offset, length);
       }

@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.record.CheckpointDecoder;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
 import dev.orderpipe.simulatedio.Simulation;
@@ -90,6 +91,12 @@ final class FakeChain implements Agent, MessageHandler {
   @Override
   public long getNextDeadlineNs() {
     return Math.min(nextReportNs, link.getNextDeadlineNs());
+  }
+
+  void sendFromOrderReplica(MessageType type, Buffer body) {
+    Transport transport = replicas.getFirst().transport();
+    transport.getGroupOutbox(Role.SEQUENCER).append(type, body, 0, body.capacity());
+    transport.flush();
   }
 
   private void sendReport(SimulatedEndpoint replica) {

@@ -124,7 +124,7 @@ public final class StageHost implements Agent, AutoCloseable {
     applier = new BatchApplier(machine, position, ApplyObserver.NONE);
   }
 
-  private void waitUntil(Worker.Task<Boolean> condition) throws IOException {
+  public void waitUntil(Worker.Task<Boolean> condition) throws IOException {
     long deadlineNs = simulation.getNowNs() + TIMEOUT.toNanos();
     while (!condition.call()) {
       assertTrue(simulation.getNowNs() < deadlineNs, "timeout in simulated time");

@@ -95,14 +95,17 @@ record ServiceFactory(
         context,
         files -> {
           Stage stage = loadStage(snapshots.getFileStore(), files);
-          return new Stage(hooks.decorateStateMachine(stage.machine()), stage.responder());
+          return new Stage(
+              hooks.decorateStateMachine(stage.machine()), stage.responder(), stage.prefetcher());
         });
   }
 
   private Stage loadStage(FileStore store, List<StoredFile> files) throws IOException {
     StorageSettings storage = settings.storage();
     return switch (self.role()) {
-      case ORDER -> new Stage(OrderStateMachine.load(environment, store, storage, files), null);
+      case ORDER ->
+          OrderStateMachine.load(environment, store, storage, files)
+              .createStage(transport, self.slot());
       case RISK -> RiskStateMachine.load(environment, store, files);
       case REPLY ->
           ReplyStateMachine.load(environment, store, storage, files).createStage(transport);

@@ -6,7 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A loaded stage. Only the last stage has a {@code responder}; the others emit to a link. */
-public record Stage(StateMachine machine, @Nullable Responder responder) {
+public record Stage(StateMachine machine, @Nullable Responder responder, Prefetcher prefetcher) {
+  public Stage(StateMachine machine, @Nullable Responder responder) {
+    this(machine, responder, Prefetcher.NONE);
+  }
+
   /** Creates a stage from a snapshot. */
   public interface Loader {
     /**

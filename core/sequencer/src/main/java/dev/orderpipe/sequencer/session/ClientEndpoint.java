@@ -36,6 +36,7 @@ public final class ClientEndpoint {
   private final ClientRoute route = new ClientRoute();
   private final NodeId self;
   private final ReplicatedLog log;
+  private final Transport transport;
   private final Clock clock;
   private final Relay relay;
   private final StatusSender statusSender;
@@ -55,6 +56,7 @@ public final class ClientEndpoint {
       Environment environment) {
     this.self = self;
     this.log = log;
+    this.transport = transport;
     clock = environment.getClock();
     relay = new Relay(transport);
     statusSender = new StatusSender(log, committed, relay);
@@ -69,7 +71,8 @@ public final class ClientEndpoint {
 
   /** Starts taking requests as the leader, and tells every client from where to send again. */
   public SessionIntake startIntake(Stamper stamper, int maxPayloadBytes) {
-    SessionIntake started = new SessionIntake(stamper, statusSender, clock, maxPayloadBytes);
+    SessionIntake started =
+        new SessionIntake(stamper, statusSender, transport, clock, maxPayloadBytes);
     intake = started;
     notifyAllClients();
     return started;
@@ -120,6 +123,15 @@ public final class ClientEndpoint {
       if (!isProbe || probe.relay() != 0) {
         forwardToLeader(type, buffer, offset, length);
       }
+    }
+  }
+
+  /** Handles a message about file reads from the order replica in {@code slot}. */
+  public void onPrefetchMessage(int slot, MessageType type, Buffer buffer, int offset, int length) {
+    if (intake != null) {
+      intake
+          .getPrefetchGates()
+          .onMessage(slot, type, buffer, offset, length, clock.getMonotonicNs());
     }
   }
 

@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.function.IntConsumer;
 
 /**
- * Fills batches round-robin from the non-empty queues. Each turn has the same number of bytes, and
- * continues across the end of a batch, so backlogged sessions get equal shares.
+ * Fills batches round-robin from the queues with released requests. Each turn has the same number
+ * of bytes, and continues across the end of a batch, so backlogged sessions get equal shares.
  */
 final class FairBatcher {
   /** Large enough to amortize the cost of a run at every stage. */
@@ -27,7 +27,7 @@ final class FairBatcher {
     this.runListener = runListener;
   }
 
-  /** Adds a queue that has just become non-empty. */
+  /** Adds a queue that has just got released requests. */
   void addQueue(RequestQueue queue) {
     queues.addLast(queue);
   }
@@ -53,7 +53,7 @@ final class FairBatcher {
       freeBytes -= runBytes;
       turnBytes -= runBytes;
       runListener.accept(queue.getSessionId());
-      if (queue.isEmpty() || turnBytes < MAX_SINGLE_RECORD_RUN_BYTES) {
+      if (!queue.hasReleasedRequests() || turnBytes < MAX_SINGLE_RECORD_RUN_BYTES) {
         endTurn();
       }
     }
@@ -61,7 +61,7 @@ final class FairBatcher {
 
   private void endTurn() {
     RequestQueue queue = queues.removeFirst();
-    if (!queue.isEmpty()) {
+    if (queue.hasReleasedRequests()) {
       queues.addLast(queue);
     }
     turnBytes = QUANTUM_BYTES;

@@ -10,6 +10,8 @@ import dev.orderpipe.protocol.record.BatchWriter;
  * its credit plus one message, and takes memory only as it fills.
  */
 final class RequestQueue {
+  static final long NOT_HELD = Long.MAX_VALUE;
+
   private final int sessionId;
   private final int credit;
   private final Buffer records = new Buffer(0);
@@ -21,6 +23,9 @@ final class RequestQueue {
 
   private long tailNumber;
   private long oldestUnanswered;
+
+  /** Only the requests before this number may be stamped; see {@link PrefetchGate}. */
+  private long releasedNumber = NOT_HELD;
 
   RequestQueue(int sessionId, long nextRequestNumber, int credit) {
     this.sessionId = sessionId;
@@ -73,7 +78,7 @@ final class RequestQueue {
     int reservedBytes = BatchLayout.RUN_HEADER_BYTES;
     int recordCount = 0;
     int end = head;
-    for (; end < tail; recordCount++) {
+    for (; end < tail && headNumber + recordCount < releasedNumber; recordCount++) {
       int recordBytes = BatchLayout.getReservedBytes(records, end);
       if (reservedBytes + recordBytes > maxBytes) {
         break;
@@ -93,6 +98,36 @@ final class RequestQueue {
       tail = 0;
     }
     return reservedBytes;
+  }
+
+  /** Holds all queued and later requests until {@link #releaseRequests}. */
+  void holdRequests() {
+    releasedNumber = headNumber;
+  }
+
+  void releaseRequests(long endNumber) {
+    releasedNumber = endNumber;
+  }
+
+  long getReleasedNumber() {
+    return releasedNumber;
+  }
+
+  boolean hasReleasedRequests() {
+    return headNumber < Math.min(tailNumber, releasedNumber);
+  }
+
+  Buffer getRecords() {
+    return records;
+  }
+
+  /** Returns the offset in {@link #getRecords} of the queued request {@code requestNumber}. */
+  int findOffset(long requestNumber) {
+    int offset = head;
+    for (long number = headNumber; number < requestNumber; number++) {
+      offset += BatchLayout.getRecordLength(records, offset);
+    }
+    return offset;
   }
 
   boolean isEmpty() {

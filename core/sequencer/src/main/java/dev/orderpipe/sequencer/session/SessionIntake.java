@@ -6,6 +6,7 @@ import dev.orderpipe.control.state.SessionTable;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RequestsDecoder;
+import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.SessionChanges.OpenRequest;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.net.InetSocketAddress;
@@ -29,13 +30,20 @@ public final class SessionIntake {
   private final StatusSender statusSender;
   private final Clock clock;
   private final FairBatcher batcher;
+  private final PrefetchGates gates;
 
-  SessionIntake(Stamper stamper, StatusSender statusSender, Clock clock, int maxPayloadBytes) {
+  SessionIntake(
+      Stamper stamper,
+      StatusSender statusSender,
+      Transport transport,
+      Clock clock,
+      int maxPayloadBytes) {
     this.stamper = stamper;
     this.statusSender = statusSender;
     this.clock = clock;
     table = stamper.getState().getSessions();
     batcher = new FairBatcher(maxPayloadBytes, this::announceCredit);
+    gates = new PrefetchGates(sessions, batcher, transport);
     for (int id = 0; id < Sessions.COUNT; id++) {
       InetSocketAddress address = table.getSession(id).address();
       if (address != null) {
@@ -88,14 +96,25 @@ public final class SessionIntake {
             recordBytes);
     if (result == IntakeResult.ACCEPTED) {
       session.getRoute().copyFrom(route);
-      round.addMessage(queue, recordBytes);
-      if (wasEmpty) {
-        batcher.addQueue(queue);
+      if (queue.getReleasedNumber() == RequestQueue.NOT_HELD) {
+        admitRequests(queue, wasEmpty, recordBytes, nowNs);
       }
     } else if (result == IntakeResult.GAP && session.tryReportGap(nowNs)) {
       statusSender.sendStatus(route, session.getId(), session, /* gap= */ true);
     }
     return result;
+  }
+
+  private void admitRequests(RequestQueue queue, boolean wasEmpty, int recordBytes, long nowNs) {
+    gates.recordUnheldRequests(nowNs);
+    round.addMessage(queue, recordBytes);
+    if (wasEmpty) {
+      batcher.addQueue(queue);
+    }
+  }
+
+  public PrefetchGates getPrefetchGates() {
+    return gates;
   }
 
   /** Queues the close of every operator session whose client is gone. */
@@ -196,6 +215,7 @@ public final class SessionIntake {
     ClientSession session = sessions[id];
     if (session != null) {
       batcher.removeQueue(session.getQueue());
+      gates.removeSession(id);
       sessions[id] = null;
     }
   }

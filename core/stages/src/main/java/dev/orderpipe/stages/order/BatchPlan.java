@@ -6,20 +6,34 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.storage.block.ReadMode;
 import dev.orderpipe.storage.index.LookupBatch;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /** The validation results, hashes and index lookups of one batch, computed before it is applied. */
 final class BatchPlan {
+  /** Learns which session's lookup reads a file. */
+  interface SessionReadListener {
+    void onReadStarted(int sessionId, int lookupIndex, ReadMode mode);
+  }
+
   private final RecordValidator validator = new RecordValidator();
-  private final LookupBatch lookups = new LookupBatch();
+  private final LookupBatch lookups;
+  private final IntArrayList lookupSessionIds = new IntArrayList();
 
   /** Both lists grow to the size of the largest batch. */
   private final List<PlannedRecord> records = new ArrayList<>();
 
   private final List<PlannedRecord> undatedRequests = new ArrayList<>();
   private long firstSequence;
+
+  BatchPlan(SessionReadListener listener) {
+    lookups =
+        new LookupBatch(
+            (index, mode) -> listener.onReadStarted(lookupSessionIds.getInt(index), index, mode));
+  }
 
   boolean isFor(BatchReader batch) {
     return firstSequence == batch.getFirstSequence();
@@ -29,6 +43,7 @@ final class BatchPlan {
   void build(BatchReader batch, OrderStageState initialState) {
     firstSequence = batch.getFirstSequence();
     lookups.clear();
+    lookupSessionIds.clear();
     undatedRequests.clear();
     OrderStageState state = initialState;
     batch.reset();
@@ -37,6 +52,7 @@ final class BatchPlan {
         records.add(new PlannedRecord());
       }
       PlannedRecord record = records.get(index);
+      record.sessionId = batch.getSessionId();
       record.validationResult = validator.validate(batch);
       if (record.validationResult == Reason.OK && batch.getRecordType().hasRequestId()) {
         state.hasher().hashRequest(batch, validator.getRequest(), record);
@@ -60,10 +76,10 @@ final class BatchPlan {
   private void addLookups(RequestReader request, OrderStageState state, PlannedRecord record) {
     record.currentDay = state.tradingDay();
     int day = request.isUndated() ? state.tradingDay() : request.getTradingDay();
-    record.lookupIndex = addLookup(day, record.keyHigh, record.keyLow);
+    record.lookupIndex = addLookup(record, day, record.keyHigh, record.keyLow);
     record.orderLookupIndex =
         state.hasMigratedOrders() && request.getType().hasOrderId()
-            ? addLookup(day, record.orderKeyHigh, record.orderKeyLow)
+            ? addLookup(record, day, record.orderKeyHigh, record.orderKeyLow)
             : NO_LOOKUP;
     record.previousDayLookupIndex = NO_LOOKUP;
     if (request.isUndated() && day > 1) {
@@ -76,11 +92,12 @@ final class BatchPlan {
     for (int i = 0; i < undatedRequests.size(); i++) {
       PlannedRecord record = undatedRequests.get(i);
       record.previousDayLookupIndex =
-          addLookup(record.currentDay - 1, record.keyHigh, record.keyLow);
+          addLookup(record, record.currentDay - 1, record.keyHigh, record.keyLow);
     }
   }
 
-  private int addLookup(int day, long keyHigh, int keyLow) {
+  private int addLookup(PlannedRecord record, int day, long keyHigh, int keyLow) {
+    lookupSessionIds.addInt(record.sessionId);
     lookups.add(day, keyHigh, keyLow);
     return lookups.size() - 1;
   }

@@ -1,12 +1,15 @@
 package dev.orderpipe.stages.order;
 
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
@@ -25,16 +28,23 @@ import org.jspecify.annotations.Nullable;
 public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
-  private final BatchPlan plan = new BatchPlan();
-  private final BatchPlan prefetchPlan = new BatchPlan();
+  private final BatchPlan plan;
+  private final BatchPlan prefetchPlan;
+  private final ReadBudgets budgets;
+  private final Metrics metrics;
   private final RequestReader request = new RequestReader();
   private final OrderOutput encoder = new OrderOutput();
   private OrderStageState state;
 
-  private OrderStateMachine(FileStore store, RequestIndex index, OrderStageState state) {
+  private OrderStateMachine(
+      Environment environment, FileStore store, RequestIndex index, OrderStageState state) {
     this.store = store;
     this.index = index;
     this.state = state;
+    budgets = new ReadBudgets(environment.getClock());
+    metrics = environment.getMetrics();
+    plan = new BatchPlan((sessionId, _, mode) -> budgets.recordRead(sessionId, mode));
+    prefetchPlan = new BatchPlan((sessionId, _, mode) -> budgets.recordRead(sessionId, mode));
   }
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
@@ -43,7 +53,13 @@ public final class OrderStateMachine implements StateMachine {
       throws IOException {
     OrderStageState state = OrderStageState.read(store, snapshot);
     return new OrderStateMachine(
-        store, RequestIndex.load(environment, store, settings, snapshot), state);
+        environment, store, RequestIndex.load(environment, store, settings, snapshot), state);
+  }
+
+  /** Returns this machine with the prefetcher of the replica in {@code slot}. */
+  public Stage createStage(Transport transport, int slot) {
+    return new Stage(
+        this, null, new RequestPrefetcher(() -> state, index, budgets, transport, slot, metrics));
   }
 
   @Override
@@ -64,6 +80,7 @@ public final class OrderStateMachine implements StateMachine {
   public void applyRecord(BatchReader input, BatchWriter output) {
     PlannedRecord record = plan.getRecord(input);
     RecordType type = input.getRecordType();
+    budgets.recordRequest(record.sessionId);
     if (record.validationResult != Reason.OK) {
       output.appendDecision(record.validationResult);
     } else if (!type.hasRequestId() || classifyRequest(input, record, output)) {

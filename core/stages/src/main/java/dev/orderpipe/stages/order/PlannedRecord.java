@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Reason;
 final class PlannedRecord {
   static final int NO_LOOKUP = -1;
 
+  int sessionId;
   Reason validationResult = Reason.OK;
 
   // The other fields are set only for a valid record with a request ID.

@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.reply;
 
+import dev.orderpipe.protocol.transport.MessageType;
+
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
@@ -89,7 +91,13 @@ public final class ReplyStateMachine implements StateMachine {
 
   /** Returns this machine with a responder that sends its replies. */
   public Stage createStage(Transport transport) {
-    return new Stage(this, new ReplySender(transport, environment, sessions));
+    return new Stage(this, new ReplySender(transport, environment, sessions), (_, type, buffer, offset, length) -> prefetchDecisions(type, buffer, offset, length));
+  }
+
+  private void prefetchDecisions(MessageType type, Buffer buffer, int offset, int length) {
+    for (int i = 0; type == MessageType.PREFETCH_DECISIONS && i < length / Long.BYTES; i++) {
+      decisions.prefetch(buffer.getLong(offset + i * Long.BYTES));
+    }
   }
 
   @Override

@@ -13,7 +13,23 @@ import org.jspecify.annotations.Nullable;
  * thread, which is far cheaper than two wake-ups, and otherwise runs on one of several workers.
  */
 public final class ReadPool<R extends ReadPool.Read> {
-  private static final int WORKER_COUNT = 8;
+  /** Whether a stamped request waits for the reads. */
+  public enum Purpose {
+    STAMPED("reader-", 8),
+    /**
+     * Has its own workers, and delivers no result after a failure: a file may be closed meanwhile.
+     */
+    UNSTAMPED("prefetch-reader-", 4);
+
+    private final String workerPrefix;
+    private final int workerCount;
+
+    Purpose(String workerPrefix, int workerCount) {
+      this.workerPrefix = workerPrefix;
+      this.workerCount = workerCount;
+    }
+  }
+
   private static final int MAX_PENDING_READS = 64;
 
   /** The parameters, buffers and result of one read. */
@@ -29,17 +45,19 @@ public final class ReadPool<R extends ReadPool.Read> {
   }
 
   private final StoreRuntime runtime;
+  private final Purpose purpose;
   private final ArrayDeque<ReadJob> idleJobs = new ArrayDeque<>();
   private final AtomicLong cachedReadCount;
   private final AtomicLong blockingReadCount;
   private int pendingResultCount;
 
-  public ReadPool(StoreRuntime runtime, Supplier<R> factory) {
+  public ReadPool(StoreRuntime runtime, Purpose purpose, Supplier<R> factory) {
+    this.purpose = purpose;
     this.runtime = runtime;
     cachedReadCount = runtime.registerMetric("cached_reads_total");
     blockingReadCount = runtime.registerMetric("blocking_reads_total");
     for (int i = 0; i < MAX_PENDING_READS; i++) {
-      idleJobs.add(new ReadJob(factory.get(), "reader-" + i % WORKER_COUNT));
+      idleJobs.add(new ReadJob(factory.get(), purpose.workerPrefix + i % purpose.workerCount));
     }
   }
 
@@ -53,16 +71,16 @@ public final class ReadPool<R extends ReadPool.Read> {
   }
 
   /** Starts the idle read. It may deliver its result at once. Its failure fails the store. */
-  public void startRead() {
-    idleJobs.pop().start(/* isPrefetch= */ false);
+  public ReadMode startRead() {
+    return idleJobs.pop().start(/* isPrefetch= */ false);
   }
 
   /**
    * Starts the idle read only to fill the page cache. Its failure is ignored, because its file may
    * be closed meanwhile.
    */
-  public void startPrefetch() {
-    idleJobs.pop().start(/* isPrefetch= */ true);
+  public ReadMode startPrefetch() {
+    return idleJobs.pop().start(/* isPrefetch= */ true);
   }
 
   public boolean hasPendingResults() {
@@ -80,7 +98,7 @@ public final class ReadPool<R extends ReadPool.Read> {
       this.workerName = workerName;
     }
 
-    void start(boolean isPrefetch) {
+    ReadMode start(boolean isPrefetch) {
       this.isPrefetch = isPrefetch;
       pendingResultCount += isPrefetch ? 0 : 1;
       try {
@@ -89,10 +107,12 @@ public final class ReadPool<R extends ReadPool.Read> {
           complete(null);
         } else {
           submitToWorker();
+          return ReadMode.BLOCKING;
         }
       } catch (IOException e) {
         complete(e);
       }
+      return ReadMode.CACHED_ONLY;
     }
 
     @Override
@@ -109,6 +129,8 @@ public final class ReadPool<R extends ReadPool.Read> {
       if (failure == null) {
         pendingResultCount--;
         read.deliverResult();
+      } else if (purpose == Purpose.UNSTAMPED) {
+        pendingResultCount--;
       } else {
         // The result stays pending, so no caller can mistake the failure for an absent entry.
         runtime.recordFailure(failure);

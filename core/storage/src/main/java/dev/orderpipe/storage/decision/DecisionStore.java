@@ -56,7 +56,9 @@ public final class DecisionStore implements AutoCloseable {
       throws IOException {
     this.runtime = runtime;
     this.layout = layout;
-    reads = new ReadPool<>(runtime, () -> new DecisionRead(layout, coldDecisions));
+    reads =
+        new ReadPool<>(
+            runtime, ReadPool.Purpose.STAMPED, () -> new DecisionRead(layout, coldDecisions));
     writeStallCount = runtime.registerMetric("write_stalls_total");
     FileSeries tail = new FileSeries(snapshot, DecisionPage.TAIL_PREFIX);
     FileSeries pages = new FileSeries(snapshot, DecisionPage.FILE_PREFIX);

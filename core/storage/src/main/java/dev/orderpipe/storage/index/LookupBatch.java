@@ -8,9 +8,22 @@ public final class LookupBatch {
   /** Small enough that a group's cache lines stay in the first-level cache. */
   static final int MAX_GROUP_SIZE = 192;
 
+  private final ReadListener readListener;
   private Lookup[] lookups = {new Lookup()};
   private int size;
   private int startedCount;
+
+  public LookupBatch() {
+    this((_, _) -> {});
+  }
+
+  public LookupBatch(ReadListener readListener) {
+    this.readListener = readListener;
+  }
+
+  ReadListener getReadListener() {
+    return readListener;
+  }
 
   public void clear() {
     size = 0;

@@ -11,8 +11,8 @@ final class LookupResolver {
   private final RecentSearch recentSearch = new RecentSearch();
   private final LocatorSearch search;
 
-  LookupResolver(IndexContext context) {
-    reads = new ReadPool<>(context.runtime(), () -> new IndexRead(context.layout()));
+  LookupResolver(IndexContext context, ReadPool.Purpose purpose) {
+    reads = new ReadPool<>(context.runtime(), purpose, () -> new IndexRead(context.layout()));
     search = new LocatorSearch(context.layout(), context.filterCoverage());
   }
 
@@ -41,11 +41,9 @@ final class LookupResolver {
       reads
           .getIdleRead()
           .setTarget(batch.get(batchIndex), search.getCandidates(i), day.getRunFiles());
-      if (isPrefetch) {
-        reads.startPrefetch();
-      } else {
-        reads.startRead();
-      }
+      batch
+          .getReadListener()
+          .onReadStarted(batchIndex, isPrefetch ? reads.startPrefetch() : reads.startRead());
     }
     return end;
   }

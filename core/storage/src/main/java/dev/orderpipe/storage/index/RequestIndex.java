@@ -6,6 +6,7 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.block.ReadPool;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestIndex implements AutoCloseable {
   private final IndexContext context;
   private final LookupResolver resolver;
+  private final LookupResolver unstampedResolver;
   private final List<DayIndex> days = new ArrayList<>();
   private final AtomicLong writeStallCount;
   private @Nullable DayIndex lastUsedDay;
@@ -36,7 +38,8 @@ public final class RequestIndex implements AutoCloseable {
 
   private RequestIndex(IndexContext context, List<StoredFile> snapshot) throws IOException {
     this.context = context;
-    resolver = new LookupResolver(context);
+    resolver = new LookupResolver(context, ReadPool.Purpose.STAMPED);
+    unstampedResolver = new LookupResolver(context, ReadPool.Purpose.UNSTAMPED);
     writeStallCount = context.runtime().registerMetric("write_stalls_total");
     // The newest day gets memory first.
     for (int day : IndexFileNames.listDays(snapshot).reversed()) {
@@ -75,7 +78,7 @@ public final class RequestIndex implements AutoCloseable {
       return false;
     }
     // Only without a stall are all entries that have no file among the cached ones.
-    startLookups(batch, /* isPrefetch= */ false);
+    startLookups(resolver, batch, /* isPrefetch= */ false);
     context.runtime().checkFailure();
     batchInsertCount = 0;
     if (lastUsedDay != null) {
@@ -87,7 +90,16 @@ public final class RequestIndex implements AutoCloseable {
 
   /** Hints that a later batch looks up the keys of {@code batch}, which may be reused at once. */
   public void prefetch(LookupBatch batch) {
-    startLookups(batch, /* isPrefetch= */ true);
+    startLookups(resolver, batch, /* isPrefetch= */ true);
+  }
+
+  /**
+   * Continues lookups whose results are only hints, without delaying {@link #resolve}. Returns
+   * whether all their reads have ended.
+   */
+  public boolean resolveUnstamped(LookupBatch batch) {
+    startLookups(unstampedResolver, batch, /* isPrefetch= */ false);
+    return batch.getStartedCount() == batch.size() && !unstampedResolver.hasPendingResults();
   }
 
   /** Returns whether the key of a resolved {@code lookup} is present now, and sets its entry. */
@@ -152,7 +164,7 @@ public final class RequestIndex implements AutoCloseable {
     context.runtime().close();
   }
 
-  private void startLookups(LookupBatch batch, boolean isPrefetch) {
+  private void startLookups(LookupResolver resolver, LookupBatch batch, boolean isPrefetch) {
     while (batch.getStartedCount() < batch.size() && resolver.hasIdleRead()) {
       int first = batch.getStartedCount();
       int end = batch.findGroupEnd(first, LookupBatch.MAX_GROUP_SIZE);

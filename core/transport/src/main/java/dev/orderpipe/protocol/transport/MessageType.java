@@ -44,6 +44,12 @@ public enum MessageType {
   WITNESS_REQUEST(47, Origin.LOG_MEMBER),
   WITNESS_RESPONSE(48, Origin.REPLICA),
 
+  READ_OVERRUN(70, Origin.REPLICA),
+  PREFETCH_REQUESTS(71, Origin.SEQUENCER),
+  PREFETCH_DONE(72, Origin.REPLICA),
+  /** Order replica to reply replica: the sequence numbers of decisions that it will need. */
+  PREFETCH_DECISIONS(73, Origin.REPLICA),
+
   STATUS_REQUEST(80, Origin.OPERATOR),
   STATUS_RESPONSE(85, Origin.NODE),
   METRIC(86, Origin.NODE),

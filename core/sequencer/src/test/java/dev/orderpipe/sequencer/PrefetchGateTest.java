@@ -1,0 +1,71 @@
+package dev.orderpipe.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.control.PrefetchDoneEncoder;
+import dev.orderpipe.protocol.control.ReadOverrunEncoder;
+import dev.orderpipe.protocol.transport.MessageType;
+import dev.orderpipe.sequencer.FakeChain.Stamp;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PrefetchGateTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestClient heldGateway = cluster.openClient(1);
+  private final TestClient otherGateway = cluster.openClient(2);
+  private final List<Stamp> stamps = cluster.chains.getFirst().stamps;
+
+  PrefetchGateTest() throws IOException {
+    Buffer body = new Buffer(ReadOverrunEncoder.BLOCK_LENGTH);
+    new ReadOverrunEncoder().wrap(body, 0).sessionId(heldGateway.sessionId);
+    sendFromOrderReplica(0, MessageType.READ_OVERRUN, body);
+    heldGateway.sendRequests(0, 3);
+  }
+
+  @Test
+  void otherSessionsPassTheHeldRequests() {
+    otherGateway.sendRequests(0, 1);
+    assertThat(stamps).map(Stamp::sessionId).containsExactly(2);
+  }
+
+  @Test
+  void stampsWhatTwoReplicasHavePrefetched() {
+    confirmPrefetch(0, heldGateway.sessionNumber, 3);
+    confirmPrefetch(1, heldGateway.sessionNumber - 1, 3);
+    assertThat(stamps).isEmpty();
+    confirmPrefetch(2, heldGateway.sessionNumber, 2);
+    assertThat(stamps).map(Stamp::requestNumber).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void stampsInSessionOrderWithoutAnyConfirmation() {
+    heldGateway.sendRequests(3, 1);
+    cluster.simulation.runFor(Duration.ofMillis(30));
+    assertThat(stamps).map(Stamp::requestNumber).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void holdEndsWithoutFurtherReports() {
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    heldGateway.sendRequests(3, 1);
+    assertThat(stamps).hasSize(4);
+  }
+
+  private void confirmPrefetch(int slot, long sessionNumber, long endNumber) {
+    Buffer body = new Buffer(PrefetchDoneEncoder.BLOCK_LENGTH);
+    new PrefetchDoneEncoder()
+        .wrap(body, 0)
+        .sessionId(heldGateway.sessionId)
+        .sessionNumber(sessionNumber)
+        .endRequestNumber(endNumber);
+    sendFromOrderReplica(slot, MessageType.PREFETCH_DONE, body);
+  }
+
+  private void sendFromOrderReplica(int slot, MessageType type, Buffer body) {
+    cluster.chains.get(slot).sendFromOrderReplica(type, body);
+    cluster.simulation.runFor(Duration.ofMillis(8));
+  }
+}

@@ -51,7 +51,8 @@ final class LoggedTraffic {
         case ORDER -> appendOrder();
         case CANCEL -> appendCancel();
         case DEPOSIT -> appendDeposit();
-default -> throw new IllegalStateException("the standard traffic has no " + request.getType());
+        default ->
+            throw new IllegalStateException("the standard traffic has no " + request.getType());
       }
     }
     return reader.wrap(batch.getBuffer(), 0, batch.getLength());

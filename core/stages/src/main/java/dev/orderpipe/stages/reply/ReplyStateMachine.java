@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.reply;
 
-import dev.orderpipe.protocol.transport.MessageType;
-
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
@@ -19,6 +17,7 @@ import dev.orderpipe.protocol.record.RetryDecoder;
 import dev.orderpipe.protocol.record.SessionClosedDecoder;
 import dev.orderpipe.protocol.record.SessionOpenedDecoder;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
+import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
@@ -91,7 +90,10 @@ public final class ReplyStateMachine implements StateMachine {
 
   /** Returns this machine with a responder that sends its replies. */
   public Stage createStage(Transport transport) {
-    return new Stage(this, new ReplySender(transport, environment, sessions), (_, type, buffer, offset, length) -> prefetchDecisions(type, buffer, offset, length));
+    return new Stage(
+        this,
+        new ReplySender(transport, environment, sessions),
+        (_, type, buffer, offset, length) -> prefetchDecisions(type, buffer, offset, length));
   }
 
   private void prefetchDecisions(MessageType type, Buffer buffer, int offset, int length) {

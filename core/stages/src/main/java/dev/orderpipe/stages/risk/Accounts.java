@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.CLOSED_DAY_COUNT;
 
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowCache;
 
 /**
  * The rows of the accounts that have had a deposit or a fill. The getters return 0 for the row
@@ -22,15 +23,21 @@ final class Accounts {
   static final int COLUMN_COUNT = 6;
 
   private final LongTable table;
+  private final RowCache rowCache;
   private final RiskSettings settings;
 
   Accounts(LongTable table, RiskSettings settings) {
     this.table = table;
+    rowCache = new RowCache(table);
     this.settings = settings;
   }
 
   int findRow(long account) {
-    return table.findRow(account);
+    return rowCache.findRow(account);
+  }
+
+  RowCache getRowCache() {
+    return rowCache;
   }
 
   /** Returns {@link LongTable#ABSENT} if the account has no row and the table is full. */

@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.stages.table.LongTable;
+import java.util.Arrays;
 
 /** The risk stage's logged settings and its other scalar state, as a table with one row. */
 final class RiskSettings {
@@ -32,21 +33,30 @@ final class RiskSettings {
   private final LongTable table;
   private final int row;
 
+  /** A copy of the row, which every request reads several times. */
+  private final long[] values = new long[Column.values().length];
+
   RiskSettings(LongTable table) {
     this.table = table;
     row = table.findOrInsertRow(1);
   }
 
+  /** Must follow the loading of the table. */
+  void readValues() {
+    Arrays.setAll(values, column -> table.getValue(row, column));
+  }
+
   long getValue(Column column) {
-    return table.getValue(row, column.index);
+    return values[column.index];
   }
 
   void setValue(Column column, long value) {
+    values[column.index] = value;
     table.setValue(row, column.index, value);
   }
 
   void addToValue(Column column, long difference) {
-    table.addToValue(row, column.index, difference);
+    setValue(column, getValue(column) + difference);
   }
 
   long getTradingDay() {

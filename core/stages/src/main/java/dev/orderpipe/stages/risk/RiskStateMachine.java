@@ -71,6 +71,7 @@ public final class RiskStateMachine implements StateMachine {
       throws IOException {
     RiskStateMachine machine = new RiskStateMachine(environment, store);
     machine.tableSet.load(files);
+    machine.settings.readValues();
     machine.tables.controls.countEngagedSwitches();
     return new Stage(machine, null);
   }

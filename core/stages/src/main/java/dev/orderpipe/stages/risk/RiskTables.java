@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowCache;
 import dev.orderpipe.stages.table.RowPrefetcher;
 import dev.orderpipe.stages.table.RowPrefetcher.Operation;
 import dev.orderpipe.stages.table.TableSet;
@@ -15,7 +16,7 @@ final class RiskTables {
   final FillTotals fills;
   final Controls controls;
 
-  private final RowPrefetcher accountPrefetcher;
+  private final RowCache accountPrefetcher;
   private final RowPrefetcher newOrderPrefetcher;
   private final RowPrefetcher openOrderPrefetcher;
 
@@ -32,7 +33,7 @@ final class RiskTables {
     accounts = new Accounts(accountTable, settings);
     orders = new OpenOrders(orderTable, migratedOrderTable, accounts, settings);
     controls = new Controls(controlTable, clientSwitches, accounts, settings);
-    accountPrefetcher = new RowPrefetcher(accountTable, Operation.FIND);
+    accountPrefetcher = accounts.getRowCache();
     newOrderPrefetcher = new RowPrefetcher(orderTable, Operation.INSERT);
     openOrderPrefetcher = new RowPrefetcher(orderTable, Operation.FIND);
   }
@@ -44,7 +45,7 @@ final class RiskTables {
       if (type == RecordType.NEW_ORDER
           || type == RecordType.NEW_CANCEL
           || type == RecordType.NEW_FILL) {
-        accountPrefetcher.addKey(RiskStateMachine.readAccount(batch));
+        accountPrefetcher.addPrefetchKey(RiskStateMachine.readAccount(batch));
         (type == RecordType.NEW_ORDER ? newOrderPrefetcher : openOrderPrefetcher)
             .addKey(OrderKey.readRowKey(batch));
       }

@@ -208,7 +208,7 @@ final class KeyIndex {
     return (int) entry - 1;
   }
 
-  private static IntBuffer allocateDirectory(int depth) {
+  static IntBuffer allocateDirectory(int depth) {
     return ByteBuffer.allocateDirect(Integer.BYTES << depth)
         .order(ByteOrder.nativeOrder())
         .asIntBuffer();

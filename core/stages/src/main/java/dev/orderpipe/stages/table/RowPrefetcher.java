@@ -11,7 +11,7 @@ public final class RowPrefetcher {
     INSERT
   }
 
-  private static final int GROUP_SIZE = 256;
+  static final int GROUP_SIZE = 256;
 
   private final Rows rows;
   private final KeyIndex index;

@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.io.system.ProcessGroups;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.KeyFiles;
@@ -46,6 +47,9 @@ public final class BackgroundStarter {
     if (!restartCrashedNodes) {
       BackgroundStopper.stopProcesses(
           getSupervisors().stream().map(Supervisor::getPidFile).toList());
+    }
+    if (sharesSession()) {
+      ProcessGroups.startSession();
     }
     Map<NodeConfig, ChildProcess> children = new LinkedHashMap<>();
     for (NodeConfig node : nodes) {
@@ -115,9 +119,13 @@ public final class BackgroundStarter {
     for (Supervisor supervisor : getSupervisors()) {
       PidFile pidFile = supervisor.getPidFile();
       if (!pidFile.isOwned()) {
-        awaitStart(supervisor.startProcess(), pidFile, pidFile::isOwned);
+        awaitStart(supervisor.startProcess(sharesSession()), pidFile, pidFile::isOwned);
       }
     }
+  }
+
+  private boolean sharesSession() {
+    return nodes.stream().anyMatch(node -> ChildProcess.sharesSession(cluster, node));
   }
 
   private List<Supervisor> getSupervisors() {

@@ -29,6 +29,7 @@ public final class ChildNodeMain {
 
   public static void runNode(
       String[] arguments, Function<ClusterDirectory, NodeOpener> createOpener) throws Exception {
+    ChildProcess.detachFromParent();
     PrivateFiles.restrictCreationMask();
     try {
       Cluster cluster = Cluster.open(new ClusterDirectory(Path.of(arguments[1])));

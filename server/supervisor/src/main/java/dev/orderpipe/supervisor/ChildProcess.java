@@ -2,10 +2,12 @@ package dev.orderpipe.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.io.system.ProcessGroups;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Failures;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,12 +22,30 @@ import java.util.stream.Stream;
  * @param outputFile receives its standard output and standard error
  */
 public record ChildProcess(String name, Process process, Path outputFile) {
-  /** Starts a command in its own session, where the terminal's Ctrl-C does not reach it. */
-  static ChildProcess start(ClusterDirectory directory, String name, ProcessBuilder builder)
+  private static final String DETACH_VARIABLE = "ORDERPIPE_START_PROCESS_GROUP";
+
+  /** Completes, in the child, what {@link #start} has begun. */
+  static void detachFromParent() {
+    if (System.getenv(DETACH_VARIABLE) != null) {
+      ProcessGroups.startGroup();
+    }
+  }
+
+  /**
+   * Starts a command where the terminal's Ctrl-C does not reach it.
+   *
+   * @param sharesSession whether it stays in this process's session. Linux schedules by session, so
+   *     only then do the priorities of one node's threads apply against those of another.
+   */
+  static ChildProcess start(
+      ClusterDirectory directory, String name, ProcessBuilder builder, boolean sharesSession)
       throws IOException {
     Path outputFile = Files.createDirectories(directory.getLogDirectory()).resolve(name + ".out");
     List<String> detachedCommand = new ArrayList<>(builder.command());
-    detachedCommand.addFirst(isInstalled("setsid") ? "setsid" : "nohup");
+    if (sharesSession) {
+      builder.environment().put(DETACH_VARIABLE, "1");
+    }
+    detachedCommand.addFirst(!sharesSession && isInstalled("setsid") ? "setsid" : "nohup");
     Process process =
         builder
             .command(detachedCommand)
@@ -43,7 +63,13 @@ public record ChildProcess(String name, Process process, Path outputFile) {
     return start(
         directory,
         node.getFileName(),
-        JavaCommands.createNodeCommand(mainClass, arguments, cluster.config(), node));
+        JavaCommands.createNodeCommand(mainClass, arguments, cluster.config(), node),
+        sharesSession(cluster, node));
+  }
+
+  static boolean sharesSession(Cluster cluster, NodeConfig node) {
+    return HostInspector.THIS_HOST.selectProfile(cluster.config(), node).polling().hasOwnCore()
+        && ProcessGroups.isSupported();
   }
 
   boolean wasFenced() {
@@ -53,10 +79,8 @@ public record ChildProcess(String name, Process process, Path outputFile) {
   /** Describes why the process ended. */
   String describeExit() throws IOException {
     String output =
-        new String(Files.readAllBytes(outputFile), UTF_8)
-            .replaceFirst("\\d+ compiler directives added", "")
-            .replace(Failures.PREFIX, "")
-            .strip();
+        new String(Files.readAllBytes(outputFile), UTF_8).replace(Failures.PREFIX, "").strip();
+
     return name
         + " exited with code "
         + process.exitValue()

@@ -7,7 +7,6 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,23 +38,9 @@ public final class JavaCommands {
     StringJoiner options = new StringJoiner("\n");
     for (String name : HostInspector.THIS_HOST.selectProfile(config, node).jvmOptionFiles()) {
       options.add(readOptions(name));
-      if (name.equals("medium-node")) {
-        options.add(findDirectivesOption());
-      }
     }
     config.tuning().jvmOptions().forEach(options::add);
     return options.add(System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "")).toString();
-  }
-
-  /** The directives are beside the class archive. An option cannot contain white space. */
-  private static String findDirectivesOption() {
-    String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
-    if (classArchive == null) {
-      return "";
-    }
-    Path directives = Path.of(classArchive).resolveSibling("compiler-directives.json");
-    boolean isUsable = Files.exists(directives) && directives.toString().matches("\\S+");
-    return isUsable ? "-XX:CompilerDirectivesFile=" + directives : "";
   }
 
   private static ProcessBuilder createCommand(

@@ -34,6 +34,7 @@ public final class Supervisor {
 
   /** Runs until the PID file is deleted. Fails if the host has a supervisor. */
   public void superviseNodes() throws IOException {
+    ChildProcess.detachFromParent();
     Optional<Closeable> lock = getPidFile().tryAcquire(LaunchMode.BACKGROUND);
     if (lock.isEmpty()) {
       throw CommandException.forFailure(
@@ -67,11 +68,11 @@ public final class Supervisor {
     return HostAgent.getListenAddress(cluster.config(), host);
   }
 
-  ChildProcess startProcess() throws IOException {
+  ChildProcess startProcess(boolean sharesSession) throws IOException {
     List<String> arguments =
         List.of("supervise", cluster.directory().path().toString(), host.getHostAddress());
     return ChildProcess.start(
-        cluster.directory(), getName(), JavaCommands.createToolCommand(arguments));
+        cluster.directory(), getName(), JavaCommands.createToolCommand(arguments), sharesSession);
   }
 
   String getName() {

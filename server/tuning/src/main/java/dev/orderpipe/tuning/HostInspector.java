@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.config.TuningConfig;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,10 +20,13 @@ import java.util.regex.Pattern;
 /**
  * The only class that looks at the processors of this machine.
  *
+ * @param hasCpuQuota whether {@code coreCount} is a container's quota, which spinning would exhaust
  * @param allowsSharedSpinning whether a thread that spins and yields takes no time from others
  */
-public record HostInspector(int coreCount, boolean allowsSharedSpinning) {
+public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSharedSpinning) {
   private static final Duration SPIN_DURATION = Duration.ofMillis(1);
+
+  private static final Duration OWN_CORE_SPIN_DURATION = Duration.ofMillis(3);
 
   /** A smaller machine needs its other cores for the network stack, the compiler and workers. */
   private static final int MIN_SPIN_CORES = 8;
@@ -37,6 +41,10 @@ public record HostInspector(int coreCount, boolean allowsSharedSpinning) {
   /** Inspected once, because polling threads later narrow the affinity masks. */
   public static final HostInspector THIS_HOST = inspectHost();
 
+  public HostInspector(int coreCount, boolean allowsSharedSpinning) {
+    this(coreCount, /* hasCpuQuota= */ false, allowsSharedSpinning);
+  }
+
   /** Returns the profile of {@code node}, which runs on this host. */
   public TuningProfile selectProfile(ClusterConfig cluster, NodeConfig node) {
     int nodeCount = countLocalNodes(cluster, node);
@@ -50,21 +58,29 @@ public record HostInspector(int coreCount, boolean allowsSharedSpinning) {
             : Math.max(1, (double) nodeCount / coreCount);
     // With the shared profile and a core per node, other programs need those cores.
     boolean sharesHost = name == ProfileName.SHARED && nodeCount <= coreCount;
+    int ownCoreIndex = sharesHost ? PollingSettings.NO_CORE : selectOwnCore(cluster, node);
     PollingSettings polling =
         sharesHost ? PollingSettings.createBlocking() : selectPolling(nodeCount);
+    if (ownCoreIndex != PollingSettings.NO_CORE) {
+      polling =
+          PollingSettings.create(
+                  Objects.requireNonNullElse(tuning.spinDuration(), OWN_CORE_SPIN_DURATION),
+                  /* spinsForDisk= */ false)
+              .withOwnCore(ownCoreIndex);
+    } else if (tuning.spinDuration() != null) {
+      polling = PollingSettings.create(tuning.spinDuration(), polling.spinsForDisk());
+    }
     // Datagrams on loopback cost far less than those on a network.
     boolean isSaturated =
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE && !cluster.isSingleMachine();
     return new TuningProfile(
         name,
-        tuning.spinDuration() == null
-            ? polling
-            : PollingSettings.create(tuning.spinDuration(), polling.spinsForDisk()),
+        polling,
         isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
             Math.min(nodesPerCore * nodesPerCore / 4, MAX_ROUND_INTERVAL_PER_DELAY),
             /* pipelinesBursts= */ nodesPerCore <= 0.5),
-        selectJvmOptionFiles(node));
+        selectJvmOptionFiles());
   }
 
   /** Returns the settings for one of this machine's {@code threadCount} polling threads. */
@@ -77,12 +93,33 @@ public record HostInspector(int coreCount, boolean allowsSharedSpinning) {
         : PollingSettings.createBlocking();
   }
 
-  private List<String> selectJvmOptionFiles(NodeConfig node) {
-    boolean hasRemotePeers = !node.address().getAddress().isLoopbackAddress();
+  /**
+   * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. Nodes
+   * on loopback addresses share their machine with the gateways, and are not pinned.
+   */
+  private int selectOwnCore(ClusterConfig cluster, NodeConfig node) {
+    List<InetSocketAddress> localAddresses =
+        cluster.partitions().stream()
+            .flatMap(partition -> partition.nodeAddresses().stream())
+            .filter(address -> node.isOn(address.getAddress()))
+            .toList();
+    int nodeCount = Math.max(localAddresses.size(), countLocalNodes(cluster, node));
+
+    boolean isServer =
+        !cluster.isSingleMachine() && !node.address().getAddress().isLoopbackAddress();
+    return isServer
+            && !hasCpuQuota
+            && nodeCount <= coreCount
+            && !selectPolling(nodeCount).spinsForDisk()
+        ? localAddresses.indexOf(node.address())
+        : PollingSettings.NO_CORE;
+  }
+
+  private List<String> selectJvmOptionFiles() {
     return switch (coreCount) {
       case 1 -> List.of("node", "small-node", "one-core-node");
       case 2 -> List.of("node", "small-node");
-      case 3, 4 -> hasRemotePeers ? List.of("node", "medium-node") : List.of("node");
+
       default -> List.of("node");
     };
   }
@@ -95,10 +132,9 @@ public record HostInspector(int coreCount, boolean allowsSharedSpinning) {
 
   private static HostInspector inspectHost() {
     int count = Runtime.getRuntime().availableProcessors();
-    // A count below the affinity mask's is a cgroup quota, which spinning would exhaust.
+    boolean hasCpuQuota = count != readAffinityCount();
     return new HostInspector(
-        count,
-        count == readAffinityCount() && yieldsTimeSlice(System.getProperty("os.version", "")));
+        count, hasCpuQuota, !hasCpuQuota && yieldsTimeSlice(System.getProperty("os.version", "")));
   }
 
   /** On an older kernel a yielding thread keeps its share, and starves those of lower priority. */

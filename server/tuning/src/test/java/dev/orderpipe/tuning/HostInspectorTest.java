@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,23 @@ class HostInspectorTest {
 
     assertThat(profile.name()).hasToString(expectedName);
     assertThat(profile.timers().logHeartbeatInterval()).hasMillis(expectedHeartbeatMs);
+  }
+
+  @Test
+  void givesEachNodeOfASmallServerItsOwnCore() {
+    List<String> servers = List.of("192.0.2.1", "192.0.2.2", "192.0.2.3");
+    ClusterConfig config =
+        ClusterConfig.createDefault(1, 1, 1, Placement.placeNodes(servers, 9100, 1));
+    List<NodeConfig> nodes = config.getNodesOn(config.getHosts().getFirst().address());
+    HostInspector server = new HostInspector(4, true);
+    HostInspector container = new HostInspector(4, /* hasCpuQuota= */ true, false);
+
+    assertThat(nodes)
+        .map(node -> server.selectProfile(config, node).polling().ownCoreIndex())
+        .containsExactly(0, 1, 2, 3);
+    assertThat(nodes)
+        .noneMatch(node -> container.selectProfile(config, node).polling().hasOwnCore());
+    assertThat(selectProfile(createConfig(3), 4).polling().hasOwnCore()).isFalse();
   }
 
   @Test

@@ -26,11 +26,15 @@ final class IdleSpinner {
   /** Yields and returns true if the caller should poll again, or false if it should block. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   boolean trySpin(long nowNs) {
-    if (score < MIN_SCORE_TO_SPIN || nowNs - waitStartNs >= maxSpinNs) {
+    if (!hasShortWaits() || nowNs - waitStartNs >= maxSpinNs) {
       return false;
     }
     Thread.yield();
     return true;
+  }
+
+  boolean hasShortWaits() {
+    return score >= MIN_SCORE_TO_SPIN;
   }
 
   void endWait(long nowNs) {

@@ -26,6 +26,7 @@ final class Libc {
   static final NativeFunction RECVMSG = new NativeFunction("recvmsg");
   static final NativeFunction SCHED_GETAFFINITY = new NativeFunction("sched_getaffinity");
   static final NativeFunction SCHED_SETAFFINITY = new NativeFunction("sched_setaffinity");
+  static final NativeFunction SCHED_YIELD = new NativeFunction("sched_yield");
   static final NativeFunction SENDMSG = new NativeFunction("sendmsg");
   static final NativeFunction SETSOCKOPT = new NativeFunction("setsockopt");
   static final NativeFunction SOCKET = new NativeFunction("socket");

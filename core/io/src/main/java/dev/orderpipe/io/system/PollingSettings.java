@@ -11,10 +11,27 @@ import java.util.concurrent.TimeUnit;
  * @param spinNs how long an idle thread polls before it blocks, while traffic flows
  * @param spinsForDisk whether latency-critical workers spin as well, and the disk gets a core of
  *     its own
+ * @param ownCoreIndex the one of this process's cores that the thread is pinned to, or {@link
+ *     #NO_CORE}. It then always blocks, and another thread spins for it; see {@link OwnCore}.
  */
-public record PollingSettings(boolean usesNativeCalls, long spinNs, boolean spinsForDisk) {
+public record PollingSettings(
+    boolean usesNativeCalls, long spinNs, boolean spinsForDisk, int ownCoreIndex) {
+  public static final int NO_CORE = -1;
+
   /** For short commands: linking the C library would take longer than it saves. */
   public static final PollingSettings PORTABLE = new PollingSettings(false, 0, false);
+
+  public PollingSettings(boolean usesNativeCalls, long spinNs, boolean spinsForDisk) {
+    this(usesNativeCalls, spinNs, spinsForDisk, NO_CORE);
+  }
+
+  public PollingSettings withOwnCore(int index) {
+    return new PollingSettings(usesNativeCalls, spinNs, /* spinsForDisk= */ false, index);
+  }
+
+  public boolean hasOwnCore() {
+    return ownCoreIndex != NO_CORE;
+  }
 
   /**
    * For a library, which does not know whether a core is free. Spinning saves about 50 us per

@@ -40,6 +40,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final boolean usesNativeCalls;
   private final boolean isSpinning;
   private final boolean spinsForDisk;
+  private final PollingSettings settings;
   private final long workerSpinNs;
   private final IdleSpinner spinner;
   private final Poller poller;
@@ -47,6 +48,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final UringWriterFactory uringWriters;
   private @Nullable LongCycleLog longCycles;
   private @Nullable CycleWatcher watcher;
+  private @Nullable OwnCore ownCore;
   private boolean hasStarted;
   private boolean hadWork;
   private volatile boolean isStopRequested;
@@ -67,7 +69,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(PollingSettings settings, @Nullable Selector selector)
       throws IOException {
     usesNativeCalls = settings.usesNativeCalls() && Linux.isAvailable();
-    isSpinning = settings.spinNs() > 0;
+    this.settings = settings;
+    isSpinning = settings.spinNs() > 0 && !settings.hasOwnCore();
     spinsForDisk = isSpinning && settings.spinsForDisk();
     workerSpinNs = spinsForDisk ? settings.spinNs() : 0;
     spinner = new IdleSpinner(settings.spinNs());
@@ -139,6 +142,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void close() {
     workers.forEach(ThreadWorker::terminate);
     uringWriters.close();
+    if (ownCore != null) {
+      ownCore.close();
+    }
     if (watcher != null) {
       watcher.close();
       watcher = null;
@@ -208,7 +214,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private void awaitWork(long deadlineNs) throws IOException {
     long nowNs = clock.getMonotonicNs();
-    while (nowNs < deadlineNs && state.get() == State.RUNNING && spinner.trySpin(nowNs)) {
+    if (ownCore != null && spinner.hasShortWaits()) {
+      ownCore.preventHalt();
+    }
+    while (isSpinning
+        && nowNs < deadlineNs
+        && state.get() == State.RUNNING
+        && spinner.trySpin(nowNs)) {
       if (poller.poll(0)) {
         return;
       }
@@ -237,6 +249,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (usesNativeCalls && spinsForDisk) {
       DiskAffinity.excludeCurrentThread();
     }
+    if (usesNativeCalls && settings.hasOwnCore()) {
+      ownCore = new OwnCore(settings.ownCoreIndex(), settings.spinNs());
+    }
     if (longCycles != null) {
       watcher = new CycleWatcher(longCycles, clock);
     }
@@ -247,7 +262,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (priority != Priority.BACKGROUND || !isSpinning) {
       setThreadPriority(priority);
     }
-    if (usesNativeCalls) {
+    if (usesNativeCalls && settings.hasOwnCore()) {
+      OwnCore.initializeWorker(priority);
+    } else if (usesNativeCalls) {
       DiskAffinity.excludeCurrentThread();
     }
   }

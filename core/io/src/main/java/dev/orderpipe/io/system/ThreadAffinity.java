@@ -30,6 +30,10 @@ public final class ThreadAffinity {
     return () -> setMask(CURRENT_THREAD, previousMask);
   }
 
+  static BitSet getInitialMask() {
+    return (BitSet) INITIAL_MASK.clone();
+  }
+
   /** Returns an empty set if the thread has ended. */
   static BitSet getMask(int threadId) {
     try (Arena arena = Arena.ofConfined()) {

@@ -1,6 +1,7 @@
 package dev.orderpipe.io.system;
 
 import dev.orderpipe.io.Environment.Priority;
+import java.lang.foreign.Arena;
 
 /** Hints to the Linux scheduler. They need no privilege, and affect only the calling thread. */
 final class ThreadScheduling {
@@ -10,7 +11,19 @@ final class ThreadScheduling {
   /** The default lets every timeout expire 50 us late. */
   private static final long TIMER_SLACK_NS = 1000;
 
+  private static final NativeFunction SCHED_SETSCHEDULER = new NativeFunction("sched_setscheduler");
+  private static final int SCHED_IDLE = 5;
+
   private ThreadScheduling() {}
+
+  /** Cannot be undone without privileges. Returns whether the kernel permitted it. */
+  static boolean enterIdleClass() {
+    try (Arena arena = Arena.ofConfined()) {
+      return SCHED_SETSCHEDULER.call(
+              ThreadAffinity.CURRENT_THREAD, SCHED_IDLE, arena.allocate(Long.BYTES).address())
+          == 0;
+    }
+  }
 
   static void applyToCurrentThread(Priority priority) {
     if (priority == Priority.BACKGROUND) {

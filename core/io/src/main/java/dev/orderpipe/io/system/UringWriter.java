@@ -15,7 +15,7 @@ final class UringWriter implements AsyncWriter {
   private final IoUring ring;
   private final MemorySegment alignedBuffer;
   private final AsyncWriter fallback;
-  private final @Nullable DiskProcessorSpinner spinner;
+  private final @Nullable CoreSpinner spinner;
   private boolean inFlight;
   private int submittedLength;
   private int result;
@@ -24,7 +24,7 @@ final class UringWriter implements AsyncWriter {
       IoUring ring,
       MemorySegment alignedBuffer,
       AsyncWriter fallback,
-      @Nullable DiskProcessorSpinner spinner) {
+      @Nullable CoreSpinner spinner) {
     this.ring = ring;
     this.alignedBuffer = alignedBuffer;
     this.fallback = fallback;
@@ -41,7 +41,7 @@ final class UringWriter implements AsyncWriter {
     submittedLength = length;
     result = length;
     if (spinner != null) {
-      spinner.onWriteStarted();
+      spinner.extendSpinning();
     }
     if (!inFlight) {
       fallback.startWrite(file, position, source, length);

@@ -18,8 +18,11 @@ import org.slf4j.LoggerFactory;
 final class UringWriterFactory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UringWriterFactory.class);
 
+  /** A synchronous write interrupts the disk's processor twice. See journal/disk-stalls.md. */
+  private static final long DISK_SPIN_NS = 2_000_000;
+
   private final boolean spinsForDisk;
-  private @Nullable DiskProcessorSpinner spinner;
+  private @Nullable CoreSpinner spinner;
 
   UringWriterFactory(boolean spinsForDisk) {
     this.spinsForDisk = spinsForDisk;
@@ -43,9 +46,9 @@ final class UringWriterFactory implements AutoCloseable {
     }
   }
 
-  private @Nullable DiskProcessorSpinner getOrStartSpinner() {
+  private @Nullable CoreSpinner getOrStartSpinner() {
     if (spinsForDisk && spinner == null) {
-      spinner = new DiskProcessorSpinner();
+      spinner = new CoreSpinner("disk-spinner", DISK_SPIN_NS, DiskAffinity::tryMoveToDiskProcessor);
     }
     return spinner;
   }

@@ -1,5 +1,7 @@
 package dev.orderpipe.benchmarks.gateway;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import dev.orderpipe.client.ClusterAccess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +20,8 @@ public record FrontEndBenchmark(
     Path directory, String gatewayCores, int warmUpSeconds, int measuredSeconds) {
   private static final int LIBRARY_GATEWAY_ID = 2;
   private static final int FUNDING_GATEWAY_ID = 3;
-  private static final String CLIENT_NAME = "benchmark";
+  private static final String LAUNCHER = "./orderpipe";
+private static final String CLIENT_NAME = "benchmark";
 
   private enum Api {
     LIBRARY,
@@ -33,7 +36,7 @@ public record FrontEndBenchmark(
       return new Run(
           Api.valueOf(parts[0].toUpperCase(Locale.ROOT)),
           Integer.parseInt(parts[1]),
-          parts.length > 2 ? parts[2] : "./orderpipe");
+          parts.length > 2 ? parts[2] : LAUNCHER);
     }
   }
 
@@ -45,15 +48,11 @@ public record FrontEndBenchmark(
             arguments[1],
             Integer.parseInt(arguments[2]),
             Integer.parseInt(arguments[3]));
-    List<Run> runs = Stream.of(arguments).skip(4).map(Run::parse).toList();
-    benchmark.fundAccounts(runs.getFirst().launcher);
-    for (Run run : runs) {
-      benchmark.measureRun(run);
-    }
+    List<List<Run>> groups = Stream.of(arguments).skip(4).map(text -> Stream.of(text.split("\\+", -1)).map(Run::parse).toList()).toList(); benchmark.fundAccounts(); for (List<Run> group : groups) { benchmark.measureConcurrently(group); }
   }
 
-  /** Uses {@code launcher}, because another build's cluster may have another wire format. */
-  private void fundAccounts(String launcher) throws IOException, InterruptedException {
+  /** Uses the launcher, because another build's cluster may have another wire format. */
+  private void fundAccounts() throws IOException, InterruptedException {
     List<String> lines =
         new ArrayList<>(
             List.of("time_us,gateway,type,account,id,symbol,side,quantity,price,amount,order_id"));
@@ -62,8 +61,7 @@ public record FrontEndBenchmark(
     }
     Path file = Files.write(directory.resolve("funds.csv"), lines);
     Process replay =
-        new ProcessBuilder(
-                launcher,
+        new ProcessBuilder(LAUNCHER,
                 "replay",
                 directory.toString(),
                 file.toString(),
@@ -76,11 +74,18 @@ public record FrontEndBenchmark(
     }
   }
 
-  private void measureRun(Run run) throws Exception {
+  private void measureConcurrently(List<Run> runs) throws Exception {
+    try (var gateway = new GatewayProcess(runs.getLast().launcher, directory, gatewayCores); ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (var report : runs.stream().map(run -> threads.submit(() -> measureRun(run, gateway))).toList()) {
+        System.out.print(report.get());
+      }
+    }
+  }
+
+private String measureRun(Run run, GatewayProcess gateway) throws Exception {
     int endSecond = warmUpSeconds + measuredSeconds;
     LoadRun load = new LoadRun(run.rate, endSecond);
-    try (var gateway = new GatewayProcess(run.launcher, directory, gatewayCores);
-        Driver driver = createDriver(run.api, load::recordAcceptance)) {
+    try (Driver driver = createDriver(run.api, load::recordAcceptance)) {
       CompletableFuture<Duration> timeAfterWarmUp =
           CompletableFuture.supplyAsync(
               gateway::getProcessorTime,
@@ -89,9 +94,7 @@ public record FrontEndBenchmark(
       Duration processorTime = gateway.getProcessorTime().minus(timeAfterWarmUp.join());
       load.awaitAnswers(driver);
       String label = "api=%s rate=%d launcher=%s".formatted(run.api, run.rate, run.launcher);
-      System.out.printf(
-          "%s phase=warm-up %s%n", label, load.createReport(0, warmUpSeconds).formatKeyValues());
-      System.out.printf(
+      return String.format("%s phase=warm-up %s%n", label, load.createReport(0, warmUpSeconds).formatKeyValues()) + String.format(Locale.ROOT, 
           "%s phase=measured %s gateway_cores=%.2f%n",
           label,
           load.createReport(warmUpSeconds, endSecond).formatKeyValues(),

@@ -112,7 +112,16 @@ abstract class GatewaySessionCases extends GatewayCases {
         .hasSize(2);
   }
 
-  private String awaitLogText(String expected) throws Exception {
+  @Test void aFencedGatewayLogsItsClientsOutAndIsNotRestarted() throws Exception {
+    GatewayProcess first = fixture.startGateway(5);
+    try (RawFixClient client = RawFixClient.logOn(first, fixture.getTreasury());
+        var _ = fixture.startGateway(5, "--warm-up=1").process()) {
+      assertThat(client.readMessage()).contains("|35=5|", "the gateway is stopping");
+      first.process().awaitResult().assertExitCode(3);
+    }
+  }
+
+private String awaitLogText(String expected) throws Exception {
     for (int attempt = 0;
         attempt < 600 && !gateway.process().readErrorOutput().contains(expected);
         attempt++) {

@@ -76,7 +76,7 @@ record Operations(BlockingPipeline pipeline, Client client) {
     // The gateway has validated every other field.
     if (answer.reason() == Reason.MALFORMED) {
       throw new IllegalArgumentException(
-          TRADING_DAY + " or order_day is later than the current trading day");
+          TRADING_DAY + " is later than the current trading day");
     }
     return Response.fromAnswer(answer);
   }

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 
 /** An unencrypted connection. */
-record PlainStream(SocketChannel channel) implements ByteStream {
+public record PlainStream(SocketChannel channel) implements ByteStream {
   @Override
   public boolean readBytes(ByteBuffer target) throws IOException {
     if (channel.read(target) < 0) {

@@ -118,10 +118,7 @@ final class TcpConnection implements Protocol.Peer {
     boolean isUsable = !stream.isBusy();
     boolean isWriting = isUsable && !output.writeTo(stream);
     if (protocol.isFinished()) {
-      if (isUsable) {
-        stream.finishOutput();
-      }
-      key.channel().close();
+      closeConnection();
       return;
     }
     boolean isReading = isUsable && protocol.isReading();
@@ -136,6 +133,7 @@ final class TcpConnection implements Protocol.Peer {
     if (!protocol.isFinished()) {
       protocol.onDisconnect(cause);
     }
-    TcpServer.closeChannel(key.channel());
-  }
+    closeConnection(); }
+
+private void closeConnection() { try { if (!stream.isBusy()) { stream.finishOutput(); } } catch (IOException e) { LOG.debug("cannot finish the output to {}", address, e); } TcpServer.closeChannel(key.channel()); }
 }

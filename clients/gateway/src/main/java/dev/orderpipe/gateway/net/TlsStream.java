@@ -69,7 +69,7 @@ final class TlsStream implements ByteStream {
     writeBytes(ByteBuffer.allocate(0));
   }
 
-  /** Returns whether any record was consumed. */
+  /** Returns whether a record was consumed, or the handshake has a step that needs no input. */
   private boolean decryptRecords(ByteBuffer target) throws SSLException {
     receivedRecords.flip();
     SSLEngineResult result;
@@ -83,7 +83,7 @@ final class TlsStream implements ByteStream {
       Thread.startVirtualThread(this::runTasks);
       return true;
     }
-    return hasConsumed;
+    return hasConsumed || (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP && !unsentRecord.hasRemaining());
   }
 
   private void runTasks() {

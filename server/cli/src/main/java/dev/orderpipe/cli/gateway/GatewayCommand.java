@@ -1,5 +1,8 @@
 package dev.orderpipe.cli.gateway;
 
+import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
+import java.nio.file.Files;
+import java.time.Duration;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.traffic.TimeoutOption;
 import dev.orderpipe.client.ClusterAccess;
@@ -10,6 +13,7 @@ import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -37,6 +41,9 @@ public final class GatewayCommand implements Callable<Integer> {
       description = "The gateway ID. It fences any other process that uses this ID.")
   private int gatewayId;
 
+@Option(names = "--warm-up", paramLabel = "SECONDS", defaultValue = "${env:ORDERPIPE_WARM_UP_SECONDS:-2}", description = "Compile the FIX path for this long before connecting. Default: ${DEFAULT-VALUE}.")
+private int warmUpSeconds;
+
   @Option(
       names = "--ignore-fix-tags",
       paramLabel = "TAG",
@@ -56,11 +63,25 @@ public final class GatewayCommand implements Callable<Integer> {
     ClusterAccess access = readAccess();
     var frontEnds =
         new GatewayServer.FrontEnds(fix, http, readClients(), createFieldPolicy(access));
-    throw CommandException.forFencedNode(
+    if (fix != null && warmUpSeconds > 0) { warmUpFix(frontEnds.fieldPolicy()); }
+throw CommandException.forFencedNode(
         GatewayServer.serveClients(access, settings, frontEnds, () -> reportReadiness(frontEnds)));
   }
 
-  private void reportReadiness(GatewayServer.FrontEnds frontEnds) {
+  private void warmUpFix(FieldPolicy policy) {
+    try {
+      Path scratchDirectory = Files.createTempDirectory("orderpipe-warm-up-");
+      try {
+        FixWarmUp.sendTraffic(policy, Duration.ofSeconds(warmUpSeconds), scratchDirectory);
+      } finally {
+        FileTrees.deleteTree(scratchDirectory);
+      }
+    } catch (IOException e) {
+      spec.commandLine().getErr().println("warning: the warm-up failed, so the first FIX requests will be slower: " + e);
+    }
+  }
+
+private void reportReadiness(GatewayServer.FrontEnds frontEnds) {
     Logging.logEventsToConsole();
     spec.commandLine()
         .getOut()

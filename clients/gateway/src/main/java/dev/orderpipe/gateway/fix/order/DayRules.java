@@ -40,7 +40,7 @@ final class DayRules {
    */
   static int selectDay(FixRequest request, TradingCalendar calendar, long nowMillis) {
     int today = calendar.currentDay();
-    if (request.orderDay != 0 && request.orderDay < today) {
+    if (request.orderDay != 0 && request.orderDay != today) {
       return request.orderDay;
     }
     if (!calendar.isStartConfirmed()) {

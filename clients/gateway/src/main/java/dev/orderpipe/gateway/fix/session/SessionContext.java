@@ -31,6 +31,10 @@ public final class SessionContext {
 
   final Clock clock;
   final SessionLog log;
+
+/** Separate, so that strangers cannot exhaust the rate of the clients' events. */
+final SessionLog unauthenticatedLog;
+
   final ClientRegistry clients;
   final Executor diskExecutor;
   final Function<SessionOutput, Application> applicationFactory;
@@ -45,7 +49,7 @@ public final class SessionContext {
     this.clients = clients;
     this.diskExecutor = diskExecutor;
     this.applicationFactory = applicationFactory;
-    log = new SessionLog(clock);
+    log = new SessionLog(clock); unauthenticatedLog = new SessionLog(clock);
   }
 
   public Protocol createConnection(Protocol.Peer peer) {

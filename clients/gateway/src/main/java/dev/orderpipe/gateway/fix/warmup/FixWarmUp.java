@@ -1,0 +1,56 @@
+package dev.orderpipe.gateway.fix.warmup;
+
+import dev.orderpipe.gateway.auth.AccountSet;
+import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.fix.order.FieldPolicy;
+import dev.orderpipe.gateway.fix.order.OrderApplication;
+import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.TcpServer;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.system.SystemClock;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.Selector;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+/**
+ * Makes the JVM compile the FIX path, on a private server whose requests reach no cluster. See
+ * journal/fix-engine.md.
+ */
+public final class FixWarmUp {
+  private static final int SESSION_COUNT = 4;
+  private static final int MIN_CYCLE_COUNT = 100;
+private static final int MAX_BURST_LENGTH = 4;
+
+  private FixWarmUp() {}
+
+  /** Runs for {@code duration}, and returns the number of requests. Fills {@code scratchDirectory}. */
+  public static long sendTraffic(FieldPolicy policy, Duration duration, Path scratchDirectory) throws IOException {
+    ClientRegistry clients = new ClientRegistry(scratchDirectory);
+    String password = clients.addClient(WarmUpClient.NAME, new Permissions(AccountSet.parse("1"), Set.of()));
+    Clock clock = new SystemClock();
+    AcceptingPipeline pipeline = new AcceptingPipeline(Instant.now());
+    SessionContext sessions = new SessionContext(clock, clients, Runnable::run, output -> new OrderApplication(pipeline, policy, clock, output));
+    Endpoint endpoint = new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+    try (Selector selector = Selector.open();
+        TcpServer server = new TcpServer(endpoint, selector, sessions::createConnection)) {
+      for (int index = 0; index < SESSION_COUNT; index++) {
+        long endNs = clock.getMonotonicNs() + duration.toNanos() / SESSION_COUNT;
+        try (WarmUpClient client = new WarmUpClient(server.getPort(), password, clock)) {
+          for (int cycle = 0; cycle < MIN_CYCLE_COUNT || clock.getMonotonicNs() < endNs; cycle++) {
+            client.sendRequests(cycle % (MAX_BURST_LENGTH + 1));
+            selector.selectNow(key -> ((Runnable) key.attachment()).run());
+            server.doWork(clock.getMonotonicNs());
+            pipeline.acceptRequests();
+          }
+        }
+      }
+    }
+    return pipeline.acceptRequests();
+  }
+}

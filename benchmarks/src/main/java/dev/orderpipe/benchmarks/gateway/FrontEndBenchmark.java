@@ -1,7 +1,5 @@
 package dev.orderpipe.benchmarks.gateway;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import dev.orderpipe.client.ClusterAccess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ public record FrontEndBenchmark(
   private static final int LIBRARY_GATEWAY_ID = 2;
   private static final int FUNDING_GATEWAY_ID = 3;
   private static final String LAUNCHER = "./orderpipe";
-private static final String CLIENT_NAME = "benchmark";
+  private static final String CLIENT_NAME = "benchmark";
 
   private enum Api {
     LIBRARY,
@@ -48,7 +48,15 @@ private static final String CLIENT_NAME = "benchmark";
             arguments[1],
             Integer.parseInt(arguments[2]),
             Integer.parseInt(arguments[3]));
-    List<List<Run>> groups = Stream.of(arguments).skip(4).map(text -> Stream.of(text.split("\\+", -1)).map(Run::parse).toList()).toList(); benchmark.fundAccounts(); for (List<Run> group : groups) { benchmark.measureConcurrently(group); }
+    List<List<Run>> groups =
+        Stream.of(arguments)
+            .skip(4)
+            .map(text -> Stream.of(text.split("\\+", -1)).map(Run::parse).toList())
+            .toList();
+    benchmark.fundAccounts();
+    for (List<Run> group : groups) {
+      benchmark.measureConcurrently(group);
+    }
   }
 
   /** Uses the launcher, because another build's cluster may have another wire format. */
@@ -61,7 +69,8 @@ private static final String CLIENT_NAME = "benchmark";
     }
     Path file = Files.write(directory.resolve("funds.csv"), lines);
     Process replay =
-        new ProcessBuilder(LAUNCHER,
+        new ProcessBuilder(
+                LAUNCHER,
                 "replay",
                 directory.toString(),
                 file.toString(),
@@ -75,14 +84,16 @@ private static final String CLIENT_NAME = "benchmark";
   }
 
   private void measureConcurrently(List<Run> runs) throws Exception {
-    try (var gateway = new GatewayProcess(runs.getLast().launcher, directory, gatewayCores); ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (var report : runs.stream().map(run -> threads.submit(() -> measureRun(run, gateway))).toList()) {
+    try (var gateway = new GatewayProcess(runs.getLast().launcher, directory, gatewayCores);
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (var report :
+          runs.stream().map(run -> threads.submit(() -> measureRun(run, gateway))).toList()) {
         System.out.print(report.get());
       }
     }
   }
 
-private String measureRun(Run run, GatewayProcess gateway) throws Exception {
+  private String measureRun(Run run, GatewayProcess gateway) throws Exception {
     int endSecond = warmUpSeconds + measuredSeconds;
     LoadRun load = new LoadRun(run.rate, endSecond);
     try (Driver driver = createDriver(run.api, load::recordAcceptance)) {
@@ -94,11 +105,14 @@ private String measureRun(Run run, GatewayProcess gateway) throws Exception {
       Duration processorTime = gateway.getProcessorTime().minus(timeAfterWarmUp.join());
       load.awaitAnswers(driver);
       String label = "api=%s rate=%d launcher=%s".formatted(run.api, run.rate, run.launcher);
-      return String.format("%s phase=warm-up %s%n", label, load.createReport(0, warmUpSeconds).formatKeyValues()) + String.format(Locale.ROOT, 
-          "%s phase=measured %s gateway_cores=%.2f%n",
-          label,
-          load.createReport(warmUpSeconds, endSecond).formatKeyValues(),
-          processorTime.toMillis() / 1000.0 / measuredSeconds);
+      return String.format(
+              "%s phase=warm-up %s%n", label, load.createReport(0, warmUpSeconds).formatKeyValues())
+          + String.format(
+              Locale.ROOT,
+              "%s phase=measured %s gateway_cores=%.2f%n",
+              label,
+              load.createReport(warmUpSeconds, endSecond).formatKeyValues(),
+              processorTime.toMillis() / 1000.0 / measuredSeconds);
     }
   }
 

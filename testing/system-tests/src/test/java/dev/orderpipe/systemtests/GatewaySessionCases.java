@@ -112,7 +112,8 @@ abstract class GatewaySessionCases extends GatewayCases {
         .hasSize(2);
   }
 
-  @Test void aFencedGatewayLogsItsClientsOutAndIsNotRestarted() throws Exception {
+  @Test
+  void aFencedGatewayLogsItsClientsOutAndIsNotRestarted() throws Exception {
     GatewayProcess first = fixture.startGateway(5);
     try (RawFixClient client = RawFixClient.logOn(first, fixture.getTreasury());
         var _ = fixture.startGateway(5, "--warm-up=1").process()) {
@@ -121,7 +122,7 @@ abstract class GatewaySessionCases extends GatewayCases {
     }
   }
 
-private String awaitLogText(String expected) throws Exception {
+  private String awaitLogText(String expected) throws Exception {
     for (int attempt = 0;
         attempt < 600 && !gateway.process().readErrorOutput().contains(expected);
         attempt++) {

@@ -75,8 +75,7 @@ record Operations(BlockingPipeline pipeline, Client client) {
   private static Response createDecisionResponse(Answer answer) {
     // The gateway has validated every other field.
     if (answer.reason() == Reason.MALFORMED) {
-      throw new IllegalArgumentException(
-          TRADING_DAY + " is later than the current trading day");
+      throw new IllegalArgumentException(TRADING_DAY + " is later than the current trading day");
     }
     return Response.fromAnswer(answer);
   }

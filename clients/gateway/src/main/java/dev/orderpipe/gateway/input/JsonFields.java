@@ -38,7 +38,9 @@ public final class JsonFields {
     try {
       object = MAPPER.readTree(json);
     } catch (JsonProcessingException e) {
-      String line = e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr(); throw new IllegalArgumentException("malformed JSON" + line + ": " + e.getOriginalMessage(), e);
+      String line = e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
+      throw new IllegalArgumentException(
+          "malformed JSON" + line + ": " + e.getOriginalMessage(), e);
     } catch (IOException e) {
       throw new IllegalArgumentException("malformed JSON: " + e.getMessage(), e);
     }

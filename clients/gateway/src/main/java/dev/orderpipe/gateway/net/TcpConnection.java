@@ -133,7 +133,17 @@ final class TcpConnection implements Protocol.Peer {
     if (!protocol.isFinished()) {
       protocol.onDisconnect(cause);
     }
-    closeConnection(); }
+    closeConnection();
+  }
 
-private void closeConnection() { try { if (!stream.isBusy()) { stream.finishOutput(); } } catch (IOException e) { LOG.debug("cannot finish the output to {}", address, e); } TcpServer.closeChannel(key.channel()); }
+  private void closeConnection() {
+    try {
+      if (!stream.isBusy()) {
+        stream.finishOutput();
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot finish the output to {}", address, e);
+    }
+    TcpServer.closeChannel(key.channel());
+  }
 }

@@ -83,7 +83,9 @@ final class TlsStream implements ByteStream {
       Thread.startVirtualThread(this::runTasks);
       return true;
     }
-    return hasConsumed || (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP && !unsentRecord.hasRemaining());
+    return hasConsumed
+        || (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP
+            && !unsentRecord.hasRemaining());
   }
 
   private void runTasks() {

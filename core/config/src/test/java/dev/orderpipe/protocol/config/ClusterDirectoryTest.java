@@ -113,7 +113,7 @@ class ClusterDirectoryTest {
           gateways = 7       | gateways = 4294967297  | line 6: gateways is out of range
           cluster_id = "f    | cluster_id = "x        | line 4: invalid cluster_id
           cluster_id =       | # cluster_id =         | cluster_id is missing
-          ring_mib =         | ring_mib = 1 #         | line 25: ring_mib must be between
+          ring_mib =         | ring_mib = 1 #         | line 27: ring_mib must be between
           [[partition]]      | [partition]            | must be written [[partition]]
           risk =             | # risk =               | partition 0: risk is missing
           , "127.0.0.1:9102" | ''                     | sequencer must list 3 addresses, but lists 2

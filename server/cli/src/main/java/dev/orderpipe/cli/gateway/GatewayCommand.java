@@ -1,8 +1,5 @@
 package dev.orderpipe.cli.gateway;
 
-import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
-import java.nio.file.Files;
-import java.time.Duration;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.traffic.TimeoutOption;
 import dev.orderpipe.client.ClusterAccess;
@@ -10,12 +7,15 @@ import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.GatewayServer;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
+import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.supervisor.support.CommandException;
-import dev.orderpipe.supervisor.support.Logging;
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Logging;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -41,8 +41,13 @@ public final class GatewayCommand implements Callable<Integer> {
       description = "The gateway ID. It fences any other process that uses this ID.")
   private int gatewayId;
 
-@Option(names = "--warm-up", paramLabel = "SECONDS", defaultValue = "${env:ORDERPIPE_WARM_UP_SECONDS:-2}", description = "Compile the FIX path for this long before connecting. Default: ${DEFAULT-VALUE}.")
-private int warmUpSeconds;
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      defaultValue = "${env:ORDERPIPE_WARM_UP_SECONDS:-2}",
+      description =
+          "Compile the FIX path for this long before connecting. Default: ${DEFAULT-VALUE}.")
+  private int warmUpSeconds;
 
   @Option(
       names = "--ignore-fix-tags",
@@ -63,8 +68,10 @@ private int warmUpSeconds;
     ClusterAccess access = readAccess();
     var frontEnds =
         new GatewayServer.FrontEnds(fix, http, readClients(), createFieldPolicy(access));
-    if (fix != null && warmUpSeconds > 0) { warmUpFix(frontEnds.fieldPolicy()); }
-throw CommandException.forFencedNode(
+    if (fix != null && warmUpSeconds > 0) {
+      warmUpFix(frontEnds.fieldPolicy());
+    }
+    throw CommandException.forFencedNode(
         GatewayServer.serveClients(access, settings, frontEnds, () -> reportReadiness(frontEnds)));
   }
 
@@ -77,11 +84,13 @@ throw CommandException.forFencedNode(
         FileTrees.deleteTree(scratchDirectory);
       }
     } catch (IOException e) {
-      spec.commandLine().getErr().println("warning: the warm-up failed, so the first FIX requests will be slower: " + e);
+      spec.commandLine()
+          .getErr()
+          .println("warning: the warm-up failed, so the first FIX requests will be slower: " + e);
     }
   }
 
-private void reportReadiness(GatewayServer.FrontEnds frontEnds) {
+  private void reportReadiness(GatewayServer.FrontEnds frontEnds) {
     Logging.logEventsToConsole();
     spec.commandLine()
         .getOut()

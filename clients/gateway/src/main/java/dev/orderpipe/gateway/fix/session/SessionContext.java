@@ -32,8 +32,8 @@ public final class SessionContext {
   final Clock clock;
   final SessionLog log;
 
-/** Separate, so that strangers cannot exhaust the rate of the clients' events. */
-final SessionLog unauthenticatedLog;
+  /** Separate, so that strangers cannot exhaust the rate of the clients' events. */
+  final SessionLog unauthenticatedLog;
 
   final ClientRegistry clients;
   final Executor diskExecutor;
@@ -49,7 +49,8 @@ final SessionLog unauthenticatedLog;
     this.clients = clients;
     this.diskExecutor = diskExecutor;
     this.applicationFactory = applicationFactory;
-    log = new SessionLog(clock); unauthenticatedLog = new SessionLog(clock);
+    log = new SessionLog(clock);
+    unauthenticatedLog = new SessionLog(clock);
   }
 
   public Protocol createConnection(Protocol.Peer peer) {

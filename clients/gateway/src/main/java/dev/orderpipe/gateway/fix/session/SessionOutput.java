@@ -20,7 +20,8 @@ public final class SessionOutput {
   private final SessionContext context;
   private final Protocol.Peer peer;
   private String targetCompId = "UNKNOWN";
-  private SessionLog log; private String logName;
+  private SessionLog log;
+  private String logName;
   private long nextSequenceNumber = 1;
   private long lastSendNs;
   private boolean isClosed;
@@ -28,7 +29,8 @@ public final class SessionOutput {
   SessionOutput(SessionContext context, Protocol.Peer peer) {
     this.context = context;
     this.peer = peer;
-    log = context.unauthenticatedLog; logName = peer.getAddress();
+    log = context.unauthenticatedLog;
+    logName = peer.getAddress();
   }
 
   /** Returns a message to which the caller adds fields, and then calls {@link #sendMessage}. */
@@ -66,7 +68,8 @@ public final class SessionOutput {
   void registerSession() {
     context.outputsByClient.put(targetCompId, this);
     logName = targetCompId + " at " + peer.getAddress();
-    log = context.log; log.logEvent(logName, "logged on");
+    log = context.log;
+    log.logEvent(logName, "logged on");
   }
 
   long getLastSendNs() {

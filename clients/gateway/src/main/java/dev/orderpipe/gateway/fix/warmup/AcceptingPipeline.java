@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+
 /** Stands in for the cluster during the warm-up, and accepts every request in the next cycle. */
 final class AcceptingPipeline implements Pipeline {
   /** At most one burst of {@link WarmUpClient}. */
@@ -20,13 +21,17 @@ final class AcceptingPipeline implements Pipeline {
   private long acceptedCount;
 
   AcceptingPipeline(Instant now) {
-    calendar = new TradingCalendar(1, Instant.EPOCH, Instant.EPOCH, LocalDate.ofInstant(now, ZoneOffset.UTC), now);
+    calendar =
+        new TradingCalendar(
+            1, Instant.EPOCH, Instant.EPOCH, LocalDate.ofInstant(now, ZoneOffset.UTC), now);
   }
 
   /** Answers the pending requests, and returns the number of all requests so far. */
   long acceptRequests() {
     while (!listeners.isEmpty()) {
-      listeners.remove().onResult(Result.create(Reason.OK, 0, 1, ++acceptedCount, /* duplicate= */ false));
+      listeners
+          .remove()
+          .onResult(Result.create(Reason.OK, 0, 1, ++acceptedCount, /* duplicate= */ false));
     }
     return acceptedCount;
   }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+
 /**
  * Makes the JVM compile the FIX path, on a private server whose requests reach no cluster. See
  * journal/fix-engine.md.
@@ -25,18 +26,28 @@ import java.util.Set;
 public final class FixWarmUp {
   private static final int SESSION_COUNT = 4;
   private static final int MIN_CYCLE_COUNT = 100;
-private static final int MAX_BURST_LENGTH = 4;
+  private static final int MAX_BURST_LENGTH = 4;
 
   private FixWarmUp() {}
 
-  /** Runs for {@code duration}, and returns the number of requests. Fills {@code scratchDirectory}. */
-  public static long sendTraffic(FieldPolicy policy, Duration duration, Path scratchDirectory) throws IOException {
+  /**
+   * Runs for {@code duration}, and returns the number of requests. Fills {@code scratchDirectory}.
+   */
+  public static long sendTraffic(FieldPolicy policy, Duration duration, Path scratchDirectory)
+      throws IOException {
     ClientRegistry clients = new ClientRegistry(scratchDirectory);
-    String password = clients.addClient(WarmUpClient.NAME, new Permissions(AccountSet.parse("1"), Set.of()));
+    String password =
+        clients.addClient(WarmUpClient.NAME, new Permissions(AccountSet.parse("1"), Set.of()));
     Clock clock = new SystemClock();
     AcceptingPipeline pipeline = new AcceptingPipeline(Instant.now());
-    SessionContext sessions = new SessionContext(clock, clients, Runnable::run, output -> new OrderApplication(pipeline, policy, clock, output));
-    Endpoint endpoint = new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+    SessionContext sessions =
+        new SessionContext(
+            clock,
+            clients,
+            Runnable::run,
+            output -> new OrderApplication(pipeline, policy, clock, output));
+    Endpoint endpoint =
+        new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     try (Selector selector = Selector.open();
         TcpServer server = new TcpServer(endpoint, selector, sessions::createConnection)) {
       for (int index = 0; index < SESSION_COUNT; index++) {

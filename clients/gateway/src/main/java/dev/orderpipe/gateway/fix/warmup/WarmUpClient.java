@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+
 /** Sends orders and cancels on one connection, and discards the reports. */
 final class WarmUpClient implements Closeable {
   static final String NAME = "warm-up";
@@ -57,7 +58,8 @@ final class WarmUpClient implements Closeable {
 
   private void appendRequest(long number) {
     boolean isCancel = number % 3 == 0;
-    FIXMessage request = beginMessage(isCancel ? FIX44MsgTypes.OrderCancelRequest : FIX44MsgTypes.NewOrderSingle);
+    FIXMessage request =
+        beginMessage(isCancel ? FIX44MsgTypes.OrderCancelRequest : FIX44MsgTypes.NewOrderSingle);
     request.addField(FIX44Tags.Account).setInt(1);
     request.addField(FIX44Tags.ClOrdID).setString("R".repeat((int) (number % 40)) + number);
     request.addField(FIX44Tags.Symbol).setString("BRK.B");

@@ -26,6 +26,7 @@
     <module>core/stages</module>
     <module>server/tuning</module>
     <module>server/node</module>
+    <module>server/warmup</module>
     <module>server/supervisor</module>
     <module>server/monitor</module>
     <module>server/audit</module>
@@ -82,6 +83,11 @@
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-tuning</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-warmup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
-      <artifactId>orderpipe-node</artifactId>
+      <artifactId>orderpipe-warmup</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -75,11 +75,7 @@ public final class SimulatedHost implements Agent {
     }
   }
 
-  public void runWarmUp(StoreWarmUp.Workload workload) throws IOException {
-    CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    StoreWarmUp warmUp = new StoreWarmUp(workload, () -> finished.complete(true));
-    waitUntil(() -> warmUp.doWork(simulation.getNowNs()) == 0 && finished.isDone());
-  }
+  
 
   public CompletableFuture<List<StoredFile>> startSnapshot(SnapshotWriter writer) {
     CompletableFuture<List<StoredFile>> result = new CompletableFuture<>();

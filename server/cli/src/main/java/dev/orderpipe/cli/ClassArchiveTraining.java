@@ -1,5 +1,7 @@
 package dev.orderpipe.cli;
 
+import dev.orderpipe.cli.traffic.SenderWarmUp;
+import dev.orderpipe.supervisor.ToolWarmUp;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
@@ -27,7 +29,7 @@ final class ClassArchiveTraining {
     Cluster cluster =
         Cluster.create(
             new ClusterDirectory(Path.of(directory)),
-            TemporaryCluster.createConfig(1).withLimits(createLimits()));
+            TemporaryCluster.createConfig(1));
     for (NodeConfig node : cluster.config().getNodes()) {
       Thread.ofPlatform().daemon().start(() -> runNode(cluster.directory(), node));
     }
@@ -35,24 +37,11 @@ final class ClassArchiveTraining {
       if (Polling.waitUntil(START_TIMEOUT, () -> runCommand("status", directory, "--json") == 0)) {
         runCommand("status", directory);
         runCommand("account", directory, "1");
-        runCommand("warm-up", directory, "--seconds=2");
+        SenderWarmUp.warmUpProcess(cluster.config());
       }
     } finally {
       cluster.clearSharedMemory(cluster.config().getNodes());
     }
-  }
-
-  /** Frequent checkpoints, because a node's first one otherwise links its lambdas for 100 ms. */
-  private static ResourceLimits createLimits() {
-    ResourceLimits defaults = ResourceLimits.DEFAULT;
-    return new ResourceLimits(
-        defaults.maxOpenOrders(),
-        defaults.logRetentionMib(),
-        defaults.minFreeDiskMib(),
-        defaults.indexMemoryMib(),
-        /* checkpointIntervalRequests= */ 1000,
-        defaults.ringMib(),
-        defaults.auditRecordMib());
   }
 
   private static void runNode(ClusterDirectory directory, NodeConfig node) {

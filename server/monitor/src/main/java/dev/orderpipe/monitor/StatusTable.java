@@ -133,7 +133,8 @@ public final class StatusTable {
     if (summary.leader()) {
       detail.add("leader of view " + summary.findStatus().orElseThrow().view());
     }
-    if (summary.ejectionCause() != null) {
+    if (summary.isWarmingUp()) { detail.add("warming up"); }
+if (summary.ejectionCause() != null) {
       detail.add("ejected for " + summary.ejectionCause());
     }
     summary

@@ -23,6 +23,7 @@ public final class Node implements Agent {
   private final MessageHandler handler;
   private final SlotOccupancy occupancy;
   private final int maxPollsPerCycle;
+private long datagramCount;
 
   private Node(
       Transport transport,
@@ -93,6 +94,7 @@ public final class Node implements Agent {
   @Override
   public int doWork(long nowNs) {
     int workCount = pollTransport();
+datagramCount += workCount;
     workCount += service.doWork(nowNs);
     occupancy.checkContact(nowNs);
     transport.flush();
@@ -113,7 +115,9 @@ public final class Node implements Agent {
     return service.getNextDeadlineNs();
   }
 
-  public NodeStatus getStatus() {
+  public long getDatagramCount() { return datagramCount; }
+
+public NodeStatus getStatus() {
     return service.getStatus();
   }
 }

@@ -26,7 +26,10 @@ public record NodeDisks(Disk data, Disk proof) {
     LogDisks.trustDisk(data, proof, acceptDataLoss);
   }
 
-  /** Fails if the data belongs to another node, or if a setting that is fixed has changed. */
+  /** Returns whether no node has started on these disks yet. */
+public boolean isNew() throws IOException { return data.listFiles(OwnerFile.NAME).isEmpty(); }
+
+/** Fails if the data belongs to another node, or if a setting that is fixed has changed. */
   public void checkOwner(ClusterConfig cluster, NodeConfig node) throws IOException {
     new OwnerFile(data, cluster, node).checkOwner();
   }

@@ -43,7 +43,8 @@ public final class BackgroundStarter {
   }
 
   /** Starts the nodes that are not running, waits until they answer, and returns their number. */
-  public int startNodes(boolean restartCrashedNodes) throws IOException {
+  public int startNodes(boolean restartCrashedNodes, Duration warmUpLimit) throws IOException {
+Map<String, String> variables = Map.of(NodeWarmUp.LIMIT_VARIABLE, Long.toString(warmUpLimit.toSeconds()));
     if (!restartCrashedNodes) {
       BackgroundStopper.stopProcesses(
           getSupervisors().stream().map(Supervisor::getPidFile).toList());
@@ -56,7 +57,7 @@ public final class BackgroundStarter {
       if (!isRunning(node)) {
         children.put(
             node,
-            ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class));
+            ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, variables));
       }
     }
     try {
@@ -70,7 +71,7 @@ public final class BackgroundStarter {
     } finally {
       // One node's failure must not leave the others unsupervised.
       if (restartCrashedNodes) {
-        startSupervisors();
+        startSupervisors(variables);
       }
     }
     return children.size();
@@ -115,11 +116,11 @@ public final class BackgroundStarter {
     }
   }
 
-  private void startSupervisors() throws IOException {
+  private void startSupervisors(Map<String, String> variables) throws IOException {
     for (Supervisor supervisor : getSupervisors()) {
       PidFile pidFile = supervisor.getPidFile();
       if (!pidFile.isOwned()) {
-        awaitStart(supervisor.startProcess(sharesSession()), pidFile, pidFile::isOwned);
+        awaitStart(supervisor.startProcess(sharesSession(), variables), pidFile, pidFile::isOwned);
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.MemoryBudget;
@@ -58,16 +60,14 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
-        startLogging(mode);
-        if (HostInspector.THIS_HOST.coreCount() > 2) {
-          StoreWarmUpThread.start(
-              node.id().role(),
-              cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
-        }
+        boolean isNewNode = storage.getDisks().isNew();
+startLogging(mode);
+        
         cluster.syncConfiguration();
         cluster.revokePublicAccess(node);
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
-        environment.run(openNode(identity, environment, addArchive(storage.getDisks()), opener));
+        Node opened = openNode(identity, environment, addArchive(storage.getDisks()), opener);
+environment.run(addWarmUp(opened, environment.getMetrics(), isNewNode));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
@@ -87,7 +87,15 @@ public final class NodeRunner {
         : disks;
   }
 
-  private Node openNode(
+  private Agent addWarmUp(Node opened, Metrics metrics, boolean isNewNode) {
+int localNodeCount = cluster.config().getNodesOn(node.address().getAddress()).size();
+if (NodeWarmUp.getLimit(profile).isZero() || !NodeWarmUp.fitsMemory(MemoryProbe.readNodeMemory(), localNodeCount)) { return opened; }
+NodeWarmUp warmUp = new NodeWarmUp(opened, metrics, isNewNode);
+warmUp.start(cluster.config(), profile, cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
+return warmUp;
+}
+
+private Node openNode(
       NodeIdentity identity, Environment environment, NodeDisks disks, NodeOpener opener)
       throws IOException {
     NodeSettings settings =

@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor;
 
+import java.util.Map;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -36,7 +37,7 @@ final class SupervisedNode {
       LOG.warn(
           "Starting a node: {}",
           exited == null ? node.name() + " is not running" : exited.describeExit());
-      child = ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class);
+      child = ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, Map.of());
     } catch (IOException e) {
       LOG.error("Cannot start {}: {}", node.name(), e.toString());
     }

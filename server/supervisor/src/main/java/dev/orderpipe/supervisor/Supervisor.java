@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor;
 
+import java.util.Map;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
@@ -68,11 +69,11 @@ public final class Supervisor {
     return HostAgent.getListenAddress(cluster.config(), host);
   }
 
-  ChildProcess startProcess(boolean sharesSession) throws IOException {
+  ChildProcess startProcess(boolean sharesSession, Map<String, String> variables) throws IOException {
     List<String> arguments =
         List.of("supervise", cluster.directory().path().toString(), host.getHostAddress());
     return ChildProcess.start(
-        cluster.directory(), getName(), JavaCommands.createToolCommand(arguments), sharesSession);
+        cluster.directory(), getName(), JavaCommands.createToolCommand(arguments), sharesSession, variables);
   }
 
   String getName() {

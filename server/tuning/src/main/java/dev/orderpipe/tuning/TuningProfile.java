@@ -15,7 +15,7 @@ public record TuningProfile(
     PollingSettings polling,
     Timers timers,
     Batching batching,
-    List<String> jvmOptionFiles) {
+    Duration warmUpLimit, List<String> jvmOptionFiles) {
   /**
    * The intervals of periodic work under load.
    *

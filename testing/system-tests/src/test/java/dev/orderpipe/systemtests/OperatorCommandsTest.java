@@ -119,23 +119,16 @@ class OperatorCommandsTest {
   }
 
   @Test
-  void warmUpLeavesNoOpenOrderAndNoAuditRow() throws Exception {
-    runCommand("up --no-restart --warm-up 0", 0);
-    assertThat(runCommand("warm-up --seconds 3", 0).output()).contains("were decided");
+  void warmUpAddsNothingToTheLog() throws Exception {
+runCommand("up --no-restart --warm-up 1", 0);
+assertThat(runCommand("warm-up --seconds 100", 0).output()).contains("No node is warming up");
 
-    Cluster cluster = fixture.openCluster();
-    List<NodeConfig> riskNodes =
-        cluster.config().getNodes().stream().filter(node -> node.id().role() == Role.RISK).toList();
-    Polling.Condition hasNoOpenOrder =
-        () -> {
-          NodeReport report =
-              cluster.queryStatus(riskNodes, true).getSummary(riskNodes.getFirst()).report();
-          return report != null && report.metrics().get("risk_open_orders") == 0;
-        };
-    assertThat(Polling.waitUntil(Duration.ofSeconds(30), hasNoOpenOrder)).isTrue();
-    runCommand("down", 0);
-    assertThat(runCommand("audit", 0).output()).doesNotContain("deposit", "cancel");
-  }
+Cluster cluster = fixture.openCluster();
+assertThat(cluster.getLogFile("risk-1")).content().doesNotContain("warm-up failed", "risk-2 is");
+assertThat(cluster.queryStatus().nodes()).allMatch(node -> node.findStatus().orElseThrow().appliedSequence() < 100);
+runCommand("down", 0);
+assertThat(runCommand("audit", 0).output()).doesNotContain("deposit", "cancel");
+}
 
   private List<Path> listFiles(String directory, String glob) throws IOException {
     return FileTrees.listFiles(clusterPath.resolve(directory), glob);

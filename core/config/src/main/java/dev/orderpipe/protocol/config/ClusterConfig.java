@@ -96,7 +96,9 @@ public record ClusterConfig(
     return createCopy(copy -> copy.datagramBytes = datagramBytes);
   }
 
-  public ClusterConfig withLimits(ResourceLimits limits) {
+  public ClusterConfig withCompression(boolean compression) { return createCopy(copy -> copy.compression = compression); }
+
+public ClusterConfig withLimits(ResourceLimits limits) {
     return createCopy(copy -> copy.limits = limits);
   }
 
@@ -191,8 +193,7 @@ public record ClusterConfig(
         clusterId,
         copy.accountCount,
         copy.gatewayCount,
-        copy.datagramBytes,
-        compression,
+        copy.datagramBytes, copy.compression,
         copy.limits,
         tuning,
         copy.endOfDay,
@@ -207,6 +208,7 @@ public record ClusterConfig(
     long accountCount = accountCount();
     int gatewayCount = gatewayCount();
     int datagramBytes = datagramBytes();
+boolean compression = compression();
     ResourceLimits limits = limits();
     List<PartitionConfig> partitions = partitions();
     RefillConfig refill = refill();

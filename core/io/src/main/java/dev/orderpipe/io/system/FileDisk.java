@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system;
 
+import java.util.function.Consumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
@@ -30,6 +31,7 @@ public final class FileDisk implements Disk, Closeable {
 
   private final Path directory;
   private final DirectoryLock lock;
+private final Consumer<Closeable> onOpen;
 
   /** Kept because each lookup parses the mount table. */
   private final FileStore fileStore;
@@ -38,7 +40,11 @@ public final class FileDisk implements Disk, Closeable {
       Linux.isAvailable() ? new GradualDeleter() : null;
 
   /** Creates {@code directory} if it is missing. Fails if it is in use. */
-  public FileDisk(Path directory) throws IOException {
+  public FileDisk(Path directory) throws IOException { this(directory, _ -> {}); }
+
+/** {@code onOpen} gets each opened file, for an owner that must close what its users leave open. */
+public FileDisk(Path directory, Consumer<Closeable> onOpen) throws IOException {
+this.onOpen = onOpen;
     this.directory = directory;
     Directories.createDurably(directory);
     fileStore = Files.getFileStore(directory);
@@ -65,8 +71,13 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public DiskFile open(String name, Mode mode) throws IOException {
-    Path path = resolveName(name);
-    return switch (mode) {
+    DiskFile file = openFile(resolveName(name), mode);
+onOpen.accept(file);
+return file;
+}
+
+private DiskFile openFile(Path path, Mode mode) throws IOException {
+return switch (mode) {
       case READ ->
           Linux.isAvailable()
               ? new CachedReadFile(path, FileChannel.open(path, READ))

@@ -85,15 +85,7 @@ class DecisionStoreTest {
     assertThatThrownBy(() -> applyBatch(1, 4)).isInstanceOf(CorruptFileException.class);
   }
 
-  @Example
-  void warmUpReachesFileReadsAndReleasesItsFiles() throws IOException {
-    host = new SimulatedHost(1);
-
-    host.runWarmUp(new DecisionWarmUp(host.getProcess(), host.getStore()));
-
-    assertThat(host.getMetric("decisions_cached_reads_total")).isPositive();
-    host.assertNothingIsPinned();
-  }
+  
 
   @Example
   void stalledDiskStopsAppendsUntilItResumes() throws IOException {

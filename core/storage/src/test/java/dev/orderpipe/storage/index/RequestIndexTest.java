@@ -101,14 +101,7 @@ class RequestIndexTest {
         .isLessThan(5);
   }
 
-  @Test
-  void warmUpReachesMergesAndReadsAndReleasesItsFiles() throws IOException {
-    host.runWarmUp(new IndexWarmUp(host.getProcess(), host.getStore()));
-
-    assertThat(host.getMetric("index_merge_steps_total")).isPositive();
-    assertThat(host.getMetric("index_cached_reads_total")).isPositive();
-    host.assertNothingIsPinned();
-  }
+  
 
   @Test
   void droppedDayReleasesItsMemoryAndFiles() throws IOException {

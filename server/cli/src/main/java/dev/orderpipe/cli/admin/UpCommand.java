@@ -1,5 +1,8 @@
 package dev.orderpipe.cli.admin;
 
+import dev.orderpipe.supervisor.NodeWarmUp;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
@@ -38,8 +41,7 @@ public final class UpCommand implements Callable<Integer> {
   /** The cluster is available with majorities, but a user expects all nodes to be active. */
   private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(5);
 
-  /** On fewer cores 12 JVMs compile for minutes, so a short warm-up gains nothing. */
-  private static final int MIN_WARM_UP_CORES = 4;
+  private static final Duration PREALLOCATION_TIMEOUT = Duration.ofSeconds(6);
 
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
@@ -58,11 +60,8 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      defaultValue = "${env:ORDERPIPE_WARM_UP_SECONDS:-" + WarmUpCommand.DEFAULT_SECONDS + "}",
-      description =
-          "At the first start on at least 4 cores: the time limit for preallocating the logs, and"
-              + " without --host the duration of 'warm-up'. Default: ${DEFAULT-VALUE}.")
-  private int warmUpSeconds;
+      description = "The time limit of each node's private warm-up; 0 also skips preallocating the logs. The default depends on the machine.")
+private @Nullable Integer warmUpSeconds;
 
   @Override
   public Integer call() throws IOException {
@@ -76,16 +75,12 @@ public final class UpCommand implements Callable<Integer> {
           "this machine has no node, and with --no-restart no supervisor that could take one");
     }
     warnIfUnformatted(cluster, nodes);
-    boolean warmsUp =
-        isFirstStart
-            && warmUpSeconds > 0
-            && HostInspector.THIS_HOST.coreCount() >= MIN_WARM_UP_CORES;
+    Duration warmUpLimit = selectWarmUpLimit(cluster, nodes);
     List<InetAddress> hosts = host.selectHosts(cluster.config());
     BackgroundStarter starter = BackgroundStarter.createChecked(cluster, hosts);
-    if (warmsUp) {
-      preallocateLogs(cluster, nodes);
+    if (isFirstStart && warmUpLimit.isPositive()) { preallocateLogs(cluster, nodes);
     }
-    int startedCount = starter.startNodes(!noRestart);
+    int startedCount = starter.startNodes(!noRestart, warmUpLimit);
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "%d local nodes are running (%d started now). Logs: %s%n",
@@ -95,19 +90,24 @@ public final class UpCommand implements Callable<Integer> {
       awaitAvailable(cluster);
       boolean healthy =
           Polling.waitUntil(ACTIVATION_TIMEOUT, () -> cluster.queryStatus().areAllNodesActive());
-      if (warmsUp) {
-        WarmUpCommand.warmUpCluster(cluster.directory(), warmUpSeconds, output);
-      }
+      
       output.println(
           cluster.queryStatus().describeState()
               + (healthy ? "." : ". Not all nodes are active yet."));
     }
-    return 0;
-  }
+    if (startedCount == nodes.size() && warmUpLimit.isPositive()) {
+NodeWarmUp.awaitEnd(cluster, nodes, warmUpLimit.plus(ACTIVATION_TIMEOUT));
+}
+return 0; }
+
+private Duration selectWarmUpLimit(Cluster cluster, List<NodeConfig> nodes) {
+if (warmUpSeconds != null) { OptionRanges.checkRange("--warm-up", warmUpSeconds, 0, 3600); return Duration.ofSeconds(warmUpSeconds); }
+return nodes.isEmpty() ? Duration.ZERO : NodeWarmUp.getLimit(HostInspector.THIS_HOST.selectProfile(cluster.config(), nodes.getFirst()));
+}
 
   private void preallocateLogs(Cluster cluster, List<NodeConfig> nodes) {
     try {
-      LogPreallocator.preallocateLogs(cluster, nodes, Duration.ofSeconds(warmUpSeconds));
+      LogPreallocator.preallocateLogs(cluster, nodes, PREALLOCATION_TIMEOUT);
     } catch (IOException e) {
       spec.commandLine()
           .getErr()

@@ -1,5 +1,7 @@
 package dev.orderpipe.cli.traffic;
 
+import dev.orderpipe.workload.replay.Replay;
+import dev.orderpipe.supervisor.ToolWarmUp;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.monitor.LongCycleReport;
@@ -79,7 +81,8 @@ public final class BenchCommand implements Callable<Integer> {
     String settings =
         "system=orderpipe %s datagram_bytes=%d threads=%d"
             .formatted(options.formatKeyValues(), config.datagramBytes(), scope.threadCount());
-    ProgressPrinter progress = new ProgressPrinter(output);
+    if (plan.warmUpSeconds() == 0 && plan.phases().getFirst().getRequestCount() >= Replay.MIN_WARM_UP_ROWS && shareOptions == null) { SenderWarmUp.warmUpProcess(config); }
+ProgressPrinter progress = new ProgressPrinter(output);
     try {
       LoadRun run = new LoadRun(directory.getDirectory(), plan, scope, progress);
       run.setTakeOver(takeOver.isSet());

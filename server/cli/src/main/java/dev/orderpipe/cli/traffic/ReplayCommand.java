@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.traffic;
 
+import dev.orderpipe.supervisor.ToolWarmUp;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Outcome;
@@ -75,7 +76,7 @@ public final class ReplayCommand implements Callable<Integer> {
         new ReplaySettings(timeoutOption.getTimeout(), refuseOverload, takeOver.isSet());
     ReplayProgress progress = new ReplayProgress(spec.commandLine().getErr());
     try (RequestFile requests = readRequests(progress);
-        Replay replay = Replay.connect(directory.getDirectory(), requests, settings, progress);
+        Replay replay = warmUpAndConnect(requests, settings, progress);
         OutputStream results = new FileOutputStream(resultFile.toFile())) {
       AnswerCounts counts = replay.execute(results);
       printSummary(counts);
@@ -90,7 +91,12 @@ public final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private RequestFile readRequests(ReplayProgress progress) throws IOException {
+  private Replay warmUpAndConnect(RequestFile requests, ReplaySettings settings, ReplayProgress progress) throws IOException {
+if (requests.getRowCount() >= Replay.MIN_WARM_UP_ROWS) { SenderWarmUp.warmUpProcess(directory.getDirectory().readConfig()); }
+return Replay.connect(directory.getDirectory(), requests, settings, progress);
+}
+
+private RequestFile readRequests(ReplayProgress progress) throws IOException {
     int gatewayCount = directory.getDirectory().readConfig().gatewayCount();
     try (InputStream input = new FileInputStream(requestFile.toFile())) {
       if (Files.isRegularFile(resultFile) && Files.isSameFile(requestFile, resultFile)) {

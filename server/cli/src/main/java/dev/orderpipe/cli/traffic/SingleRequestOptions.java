@@ -26,7 +26,7 @@ final class SingleRequestOptions {
 
   Result sendRequest(long account, Request request) throws IOException {
     if (ScratchAccounts.contains(account)) {
-      throw CommandException.forBadInput("account " + account + " is reserved for warm-up");
+      throw CommandException.forBadInput("account " + account + " is reserved");
     }
     GatewaySettings settings =
         GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());

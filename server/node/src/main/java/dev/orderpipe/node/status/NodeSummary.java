@@ -23,7 +23,9 @@ public record NodeSummary(
     return ejectionCause == null ? NodeState.ACTIVE : NodeState.EJECTED;
   }
 
-  public Optional<NodeStatus> findStatus() {
+  public boolean isWarmingUp() { return report != null && report.getMetric(SummaryMetrics.WARMING_UP) != 0; }
+
+public Optional<NodeStatus> findStatus() {
     return Optional.ofNullable(report).map(NodeReport::status);
   }
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor.support;
 
+import java.io.Closeable;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -17,6 +18,8 @@ import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.FileSize;
 import java.io.IOException;
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,7 +34,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level %logger{0}: %msg%n";
   private static final FileSize MAX_FILE_SIZE = FileSize.valueOf("16MB");
 
-  /** Keeps one old file. Logback's policies parse the path as a pattern, and fail on "%" or "(". */
+  private static final ThreadLocal<Boolean> MUTED = new InheritableThreadLocal<>();
+
+private static final class MutingFilter extends Filter<ILoggingEvent> {
+@Override public FilterReply decide(ILoggingEvent event) { return MUTED.get() == null ? FilterReply.NEUTRAL : FilterReply.DENY; }
+}
+
+/** Keeps one old file. Logback's policies parse the path as a pattern, and fail on "%" or "(". */
   private static final class RenamePolicy extends RollingPolicyBase {
     private final Path file;
 
@@ -62,7 +71,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  public static void logEventsToConsole() {
+  /** Discards the events of this thread until the result is closed, and those of threads that it starts. */
+public static Closeable muteThread() {
+MUTED.set(true);
+return MUTED::remove;
+}
+
+public static void logEventsToConsole() {
     logEventsTo(createConsoleAppender(getLoggerContext()));
   }
 
@@ -87,7 +102,8 @@ public final class Logging extends ContextAwareBase implements Configurator {
     queue.setContext(context);
     queue.setNeverBlock(true);
     queue.addAppender(target);
-    queue.start();
+    queue.addFilter(new MutingFilter());
+queue.start();
     Runtime.getRuntime().addShutdownHook(new Thread(queue::stop, "log-flush"));
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
@@ -109,6 +125,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
     encoder.start();
     appender.setContext(context);
     appender.setEncoder(encoder);
+appender.addFilter(new MutingFilter());
     appender.start();
     return appender;
   }

@@ -12,26 +12,22 @@ import java.util.function.LongUnaryOperator;
 final class RequestFactory {
   private final Request request = new Request();
   private final Workload workload;
-  private final LongUnaryOperator accountMapping;
+  
   private final RequestId ids;
   private final RequestId orderIds;
   private final String fundingId;
 
   RequestFactory(Workload workload) {
-    this(workload, LongUnaryOperator.identity());
-  }
-
-  /** {@code accountMapping} gives the account to use for each account of the workload. */
-  RequestFactory(Workload workload, LongUnaryOperator accountMapping) {
+    
     this.workload = workload;
-    this.accountMapping = accountMapping;
+    
     ids = new RequestId(workload);
     orderIds = new RequestId(workload);
     fundingId = "funding-" + workload.getSeed();
   }
 
   Request createRequest(GeneratedRequest source) {
-    long account = accountMapping.applyAsLong(source.getAccount());
+    long account = source.getAccount();
     AsciiText id = ids.moveTo(source.getKey());
     Request content =
         switch (source.getType()) {
@@ -65,19 +61,19 @@ final class RequestFactory {
 
   Request createDecisionQuery(GeneratedRequest source) {
     return request.setDecisionQuery(
-        accountMapping.applyAsLong(source.getAccount()), ids.moveTo(source.getKey()));
+        source.getAccount(), ids.moveTo(source.getKey()));
   }
 
   Request createFunding(int account) {
     return request.setDeposit(
-        accountMapping.applyAsLong(account), fundingId, workload.getFunding(account));
+        account, fundingId, workload.getFunding(account));
   }
 
   Request createFundingQuery(int account) {
-    return request.setDecisionQuery(accountMapping.applyAsLong(account), fundingId);
+    return request.setDecisionQuery(account, fundingId);
   }
 
   Request createAccountQuery(int account) {
-    return request.setAccountQuery(accountMapping.applyAsLong(account));
+    return request.setAccountQuery(account);
   }
 }

@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.AnswerCounts;
 import dev.orderpipe.workload.history.History;
-import dev.orderpipe.workload.load.WarmUp;
 import dev.orderpipe.workload.send.GatewayGroup;
 import dev.orderpipe.workload.send.GatewayLoop;
 import java.io.IOException;
@@ -29,13 +28,8 @@ public final class Replay implements AutoCloseable {
   /** Sending pauses this many rows after the oldest one without a result. */
   private static final int MAX_WINDOW = 1 << 22;
 
-  /**
-   * Before a file of this length, the sender compiles its own request path. The cluster rejects
-   * that traffic, because the scratch accounts do not exist for gateways.
-   */
-  private static final long MIN_WARM_UP_ROWS = 200_000;
-
-  private static final int WARM_UP_SECONDS = 2;
+  /** Before a file of this length, the sender compiles its own request path. */
+public static final long MIN_WARM_UP_ROWS = 200_000;
 
   private final RequestFile requests;
   private final ReplaySettings settings;
@@ -111,7 +105,7 @@ public final class Replay implements AutoCloseable {
     SpoolReader rows = requests.openReader();
     if (connected && requests.getRowCount() >= MIN_WARM_UP_ROWS) {
       warmUpFileHandling();
-      WarmUp.sendRequests(loop, WARM_UP_SECONDS);
+      
     }
     loop.startInBackground(
         new ReplaySender(rows, history, settings, loop.getGateways(), loop.selectStartTimeNs()));

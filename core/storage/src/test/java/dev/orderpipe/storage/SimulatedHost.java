@@ -75,8 +75,6 @@ public final class SimulatedHost implements Agent {
     }
   }
 
-  
-
   public CompletableFuture<List<StoredFile>> startSnapshot(SnapshotWriter writer) {
     CompletableFuture<List<StoredFile>> result = new CompletableFuture<>();
     writer.write(

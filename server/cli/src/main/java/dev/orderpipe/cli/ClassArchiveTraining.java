@@ -1,10 +1,8 @@
 package dev.orderpipe.cli;
 
 import dev.orderpipe.cli.traffic.SenderWarmUp;
-import dev.orderpipe.supervisor.ToolWarmUp;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.supervisor.ChildNodeMain;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
@@ -27,9 +25,7 @@ final class ClassArchiveTraining {
   public static void main(String[] arguments) throws IOException {
     String directory = arguments[0];
     Cluster cluster =
-        Cluster.create(
-            new ClusterDirectory(Path.of(directory)),
-            TemporaryCluster.createConfig(1));
+        Cluster.create(new ClusterDirectory(Path.of(directory)), TemporaryCluster.createConfig(1));
     for (NodeConfig node : cluster.config().getNodes()) {
       Thread.ofPlatform().daemon().start(() -> runNode(cluster.directory(), node));
     }

@@ -133,8 +133,10 @@ public final class StatusTable {
     if (summary.leader()) {
       detail.add("leader of view " + summary.findStatus().orElseThrow().view());
     }
-    if (summary.isWarmingUp()) { detail.add("warming up"); }
-if (summary.ejectionCause() != null) {
+    if (summary.isWarmingUp()) {
+      detail.add("warming up");
+    }
+    if (summary.ejectionCause() != null) {
       detail.add("ejected for " + summary.ejectionCause());
     }
     summary

@@ -23,7 +23,7 @@ public final class Node implements Agent {
   private final MessageHandler handler;
   private final SlotOccupancy occupancy;
   private final int maxPollsPerCycle;
-private long datagramCount;
+  private long datagramCount;
 
   private Node(
       Transport transport,
@@ -94,7 +94,7 @@ private long datagramCount;
   @Override
   public int doWork(long nowNs) {
     int workCount = pollTransport();
-datagramCount += workCount;
+    datagramCount += workCount;
     workCount += service.doWork(nowNs);
     occupancy.checkContact(nowNs);
     transport.flush();
@@ -115,9 +115,11 @@ datagramCount += workCount;
     return service.getNextDeadlineNs();
   }
 
-  public long getDatagramCount() { return datagramCount; }
+  public long getDatagramCount() {
+    return datagramCount;
+  }
 
-public NodeStatus getStatus() {
+  public NodeStatus getStatus() {
     return service.getStatus();
   }
 }

@@ -27,9 +27,11 @@ public record NodeDisks(Disk data, Disk proof) {
   }
 
   /** Returns whether no node has started on these disks yet. */
-public boolean isNew() throws IOException { return data.listFiles(OwnerFile.NAME).isEmpty(); }
+  public boolean isNew() throws IOException {
+    return data.listFiles(OwnerFile.NAME).isEmpty();
+  }
 
-/** Fails if the data belongs to another node, or if a setting that is fixed has changed. */
+  /** Fails if the data belongs to another node, or if a setting that is fixed has changed. */
   public void checkOwner(ClusterConfig cluster, NodeConfig node) throws IOException {
     new OwnerFile(data, cluster, node).checkOwner();
   }

@@ -44,7 +44,8 @@ public final class BackgroundStarter {
 
   /** Starts the nodes that are not running, waits until they answer, and returns their number. */
   public int startNodes(boolean restartCrashedNodes, Duration warmUpLimit) throws IOException {
-Map<String, String> variables = Map.of(NodeWarmUp.LIMIT_VARIABLE, Long.toString(warmUpLimit.toSeconds()));
+    Map<String, String> variables =
+        Map.of(NodeWarmUp.LIMIT_VARIABLE, Long.toString(warmUpLimit.toSeconds()));
     if (!restartCrashedNodes) {
       BackgroundStopper.stopProcesses(
           getSupervisors().stream().map(Supervisor::getPidFile).toList());
@@ -57,7 +58,8 @@ Map<String, String> variables = Map.of(NodeWarmUp.LIMIT_VARIABLE, Long.toString(
       if (!isRunning(node)) {
         children.put(
             node,
-            ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, variables));
+            ChildProcess.startNode(
+                cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, variables));
       }
     }
     try {

@@ -1,8 +1,5 @@
 package dev.orderpipe.supervisor;
 
-import java.util.Map;
-import dev.orderpipe.tuning.HostInspector;
-import dev.orderpipe.io.system.ProcessGroups;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.io.system.ProcessGroups;
@@ -17,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -34,19 +32,26 @@ public record ChildProcess(String name, Process process, Path outputFile) {
     }
   }
 
-/**
- * Starts a command where the terminal's Ctrl-C does not reach it.
- *
- * @param sharesSession whether it stays in this process's session. Linux schedules by session, so only then
- *     do the priorities of one node's threads apply against those of another.
- */
-static ChildProcess start(ClusterDirectory directory, String name, ProcessBuilder builder, boolean sharesSession, Map<String, String> variables)
+  /**
+   * Starts a command where the terminal's Ctrl-C does not reach it.
+   *
+   * @param sharesSession whether it stays in this process's session. Linux schedules by session, so
+   *     only then do the priorities of one node's threads apply against those of another.
+   */
+  static ChildProcess start(
+      ClusterDirectory directory,
+      String name,
+      ProcessBuilder builder,
+      boolean sharesSession,
+      Map<String, String> variables)
       throws IOException {
     Path outputFile = Files.createDirectories(directory.getLogDirectory()).resolve(name + ".out");
     List<String> detachedCommand = new ArrayList<>(builder.command());
     builder.environment().putAll(variables);
-if (sharesSession) { builder.environment().put(DETACH_VARIABLE, "1"); }
-detachedCommand.addFirst(!sharesSession && isInstalled("setsid") ? "setsid" : "nohup");
+    if (sharesSession) {
+      builder.environment().put(DETACH_VARIABLE, "1");
+    }
+    detachedCommand.addFirst(!sharesSession && isInstalled("setsid") ? "setsid" : "nohup");
     Process process =
         builder
             .command(detachedCommand)
@@ -57,14 +62,21 @@ detachedCommand.addFirst(!sharesSession && isInstalled("setsid") ? "setsid" : "n
   }
 
   static ChildProcess startNode(
-      Cluster cluster, NodeConfig node, LaunchMode mode, Class<?> mainClass, Map<String, String> variables) throws IOException {
+      Cluster cluster,
+      NodeConfig node,
+      LaunchMode mode,
+      Class<?> mainClass,
+      Map<String, String> variables)
+      throws IOException {
     ClusterDirectory directory = cluster.directory();
     List<String> arguments = ChildNodeMain.createArguments(directory, node, mode);
 
     return start(
         directory,
         node.getFileName(),
-        JavaCommands.createNodeCommand(mainClass, arguments, cluster.config(), node), sharesSession(cluster, node), variables);
+        JavaCommands.createNodeCommand(mainClass, arguments, cluster.config(), node),
+        sharesSession(cluster, node),
+        variables);
   }
 
   static boolean sharesSession(Cluster cluster, NodeConfig node) {

@@ -50,7 +50,7 @@ public final class JavaCommands {
     command.addAll(List.of(jvmOptions.strip().split("\\s+")));
     String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
     // The JVM accepts only one of the two.
-if (classArchive != null && !jvmOptions.contains("-XX:AOTCache=")) {
+    if (classArchive != null && !jvmOptions.contains("-XX:AOTCache=")) {
       command.add("-XX:SharedArchiveFile=" + classArchive);
       command.add("-D" + CLASS_ARCHIVE_PROPERTY + "=" + classArchive);
     }

@@ -1,8 +1,8 @@
 package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.MemoryBudget;
 import dev.orderpipe.node.Node;
@@ -61,13 +61,13 @@ public final class NodeRunner {
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
         boolean isNewNode = storage.getDisks().isNew();
-startLogging(mode);
-        
+        startLogging(mode);
+
         cluster.syncConfiguration();
         cluster.revokePublicAccess(node);
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
         Node opened = openNode(identity, environment, addArchive(storage.getDisks()), opener);
-environment.run(addWarmUp(opened, environment.getMetrics(), isNewNode));
+        environment.run(addWarmUp(opened, environment.getMetrics(), isNewNode));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
@@ -88,14 +88,20 @@ environment.run(addWarmUp(opened, environment.getMetrics(), isNewNode));
   }
 
   private Agent addWarmUp(Node opened, Metrics metrics, boolean isNewNode) {
-int localNodeCount = cluster.config().getNodesOn(node.address().getAddress()).size();
-if (NodeWarmUp.getLimit(profile).isZero() || !NodeWarmUp.fitsMemory(MemoryProbe.readNodeMemory(), localNodeCount)) { return opened; }
-NodeWarmUp warmUp = new NodeWarmUp(opened, metrics, isNewNode);
-warmUp.start(cluster.config(), profile, cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
-return warmUp;
-}
+    int localNodeCount = cluster.config().getNodesOn(node.address().getAddress()).size();
+    if (NodeWarmUp.getLimit(profile).isZero()
+        || !NodeWarmUp.fitsMemory(MemoryProbe.readNodeMemory(), localNodeCount)) {
+      return opened;
+    }
+    NodeWarmUp warmUp = new NodeWarmUp(opened, metrics, isNewNode);
+    warmUp.start(
+        cluster.config(),
+        profile,
+        cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
+    return warmUp;
+  }
 
-private Node openNode(
+  private Node openNode(
       NodeIdentity identity, Environment environment, NodeDisks disks, NodeOpener opener)
       throws IOException {
     NodeSettings settings =

@@ -1,32 +1,33 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.node.HostMemory;
-import dev.orderpipe.warmup.WarmUp;
 import dev.orderpipe.io.Agent;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.Closeable;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.node.HostMemory;
+import dev.orderpipe.node.Node;
+import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.node.status.SummaryMetrics;
+import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
-import java.time.Duration;
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Logging;
+import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.tuning.TuningProfile;
+import dev.orderpipe.warmup.WarmUp;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.orderpipe.supervisor.support.Logging;
-import dev.orderpipe.io.Metrics;
-import dev.orderpipe.node.Node;
-import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.NodeStatus;
-import dev.orderpipe.node.status.NodeSummary;
-import java.nio.file.Path;
-import dev.orderpipe.supervisor.support.Polling;
-import dev.orderpipe.node.status.SummaryMetrics;
-import dev.orderpipe.tuning.TuningProfile;
 
 /**
- * Runs a {@link WarmUp} beside a node while that has nothing to do. The node never waits for it. A node that
- * starts under load skips it, because real traffic compiles the same code and needs the cores.
+ * Runs a {@link WarmUp} beside a node while that has nothing to do. The node never waits for it. A
+ * node that starts under load skips it, because real traffic compiles the same code and needs the
+ * cores.
  */
 public final class NodeWarmUp implements Agent {
   /** The environment variable with the time limit in seconds; 0 disables the warm-up. */
@@ -40,11 +41,11 @@ public final class NodeWarmUp implements Agent {
 
   private static final int MAX_BUSY_STEPS = 50;
 
-/** A warm-up takes up to 400 MB. */
-private static final long MIN_BYTES_PER_NODE = 900L << 20;
+  /** A warm-up takes up to 400 MB. */
+  private static final long MIN_BYTES_PER_NODE = 900L << 20;
 
-/** Twice the JVM's ZUncommitDelay. */
-private static final Duration UNCOMMIT_DURATION = Duration.ofSeconds(2);
+  /** Twice the JVM's ZUncommitDelay. */
+  private static final Duration UNCOMMIT_DURATION = Duration.ofSeconds(2);
 
   private final Node node;
   private final AtomicLong runningGauge;
@@ -66,31 +67,37 @@ private static final Duration UNCOMMIT_DURATION = Duration.ofSeconds(2);
   public static Duration getLimit(TuningProfile profile) {
     String seconds = System.getenv(LIMIT_VARIABLE);
     if (seconds != null && !seconds.matches("\\d{1,6}")) {
-      throw CommandException.forBadInput(LIMIT_VARIABLE + " must be a number of seconds, but is \"" + seconds + '"');
+      throw CommandException.forBadInput(
+          LIMIT_VARIABLE + " must be a number of seconds, but is \"" + seconds + '"');
     }
     return seconds == null ? profile.warmUpLimit() : Duration.ofSeconds(Long.parseLong(seconds));
   }
 
   static boolean fitsMemory(HostMemory memory, int nodeCount) {
-return Math.min(memory.maxHeapBytes(), memory.machineBytes() / nodeCount) >= MIN_BYTES_PER_NODE;
-}
+    return Math.min(memory.maxHeapBytes(), memory.machineBytes() / nodeCount) >= MIN_BYTES_PER_NODE;
+  }
 
-/** Returns whether none of {@code nodes} is warming up after at most {@code timeout}. */
-  public static boolean awaitEnd(Cluster cluster, List<NodeConfig> nodes, Duration timeout) throws IOException {
+  /** Returns whether none of {@code nodes} is warming up after at most {@code timeout}. */
+  public static boolean awaitEnd(Cluster cluster, List<NodeConfig> nodes, Duration timeout)
+      throws IOException {
     // A node that has just become active starts its warm-up within two steps.
     Polling.sleep(STEP.multipliedBy(3));
     return Polling.waitUntil(
         timeout,
-        () -> cluster.queryStatus(nodes, /* includeMetrics= */ false).nodes().stream().noneMatch(NodeSummary::isWarmingUp));
+        () ->
+            cluster.queryStatus(nodes, /* includeMetrics= */ false).nodes().stream()
+                .noneMatch(NodeSummary::isWarmingUp));
   }
 
   void start(ClusterConfig config, TuningProfile profile, Path scratchDirectory) {
     Runnable task =
         () -> {
           try {
-long requestCount = runWarmUp(config, profile, scratchDirectory);
-LOG.info("The warm-up ended after {} private requests", requestCount);
-if (requestCount > 0) { releaseMemory(); }
+            long requestCount = runWarmUp(config, profile, scratchDirectory);
+            LOG.info("The warm-up ended after {} private requests", requestCount);
+            if (requestCount > 0) {
+              releaseMemory();
+            }
           } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed, so the first requests will be slower", e);
           } finally {
@@ -119,7 +126,8 @@ if (requestCount > 0) { releaseMemory(); }
     return node.getNextDeadlineNs();
   }
 
-  private long runWarmUp(ClusterConfig config, TuningProfile profile, Path scratchDirectory) throws IOException {
+  private long runWarmUp(ClusterConfig config, TuningProfile profile, Path scratchDirectory)
+      throws IOException {
     FileTrees.deleteTree(scratchDirectory);
     if (!awaitIdleNode()) {
       return 0;
@@ -137,14 +145,14 @@ if (requestCount > 0) { releaseMemory(); }
   }
 
   /** The first collection only lets cleaners run. The compilers finish their queues meanwhile. */
-private static void releaseMemory() throws IOException {
-System.gc();
-Polling.sleep(STEP);
-System.gc();
-Polling.sleep(UNCOMMIT_DURATION);
-}
+  private static void releaseMemory() throws IOException {
+    System.gc();
+    Polling.sleep(STEP);
+    System.gc();
+    Polling.sleep(UNCOMMIT_DURATION);
+  }
 
-/** Returns false if the node has been busy for so long that it is warm. */
+  /** Returns false if the node has been busy for so long that it is warm. */
   private boolean awaitIdleNode() throws IOException {
     int busyStepCount = 0;
     while (busy || !(serving || isNewNode)) {

@@ -1,8 +1,8 @@
 package dev.orderpipe.supervisor;
 
-import java.util.Map;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +37,9 @@ final class SupervisedNode {
       LOG.warn(
           "Starting a node: {}",
           exited == null ? node.name() + " is not running" : exited.describeExit());
-      child = ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, Map.of());
+      child =
+          ChildProcess.startNode(
+              cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, Map.of());
     } catch (IOException e) {
       LOG.error("Cannot start {}: {}", node.name(), e.toString());
     }

@@ -1,6 +1,5 @@
 package dev.orderpipe.supervisor;
 
-import java.util.Map;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
@@ -15,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -69,11 +69,16 @@ public final class Supervisor {
     return HostAgent.getListenAddress(cluster.config(), host);
   }
 
-  ChildProcess startProcess(boolean sharesSession, Map<String, String> variables) throws IOException {
+  ChildProcess startProcess(boolean sharesSession, Map<String, String> variables)
+      throws IOException {
     List<String> arguments =
         List.of("supervise", cluster.directory().path().toString(), host.getHostAddress());
     return ChildProcess.start(
-        cluster.directory(), getName(), JavaCommands.createToolCommand(arguments), sharesSession, variables);
+        cluster.directory(),
+        getName(),
+        JavaCommands.createToolCommand(arguments),
+        sharesSession,
+        variables);
   }
 
   String getName() {

@@ -85,7 +85,14 @@ public final class TemporaryCluster implements AutoCloseable {
     checkOpen();
     Invariants.check(!children.containsKey(node), "a node is killed before it is started again");
     try (Closeable _ = ThreadAffinity.restoreInitialMask()) {
-      children.put(node, ChildProcess.startNode(cluster, node, LaunchMode.ATTACHED, mainClass, Map.of(NodeWarmUp.LIMIT_VARIABLE, "0")));
+      children.put(
+          node,
+          ChildProcess.startNode(
+              cluster,
+              node,
+              LaunchMode.ATTACHED,
+              mainClass,
+              Map.of(NodeWarmUp.LIMIT_VARIABLE, "0")));
     }
   }
 

@@ -27,11 +27,11 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   private static final Duration SPIN_DURATION = Duration.ofMillis(1);
 
   private static final Duration OWN_CORE_SPIN_DURATION = Duration.ofMillis(3);
-private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(8);
+  private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(8);
 
-private static final int MAX_SMALL_MACHINE_CORES = 2;
+  private static final int MAX_SMALL_MACHINE_CORES = 2;
 
-/** A smaller machine needs its other cores for the network stack, the compiler and workers. */
+  /** A smaller machine needs its other cores for the network stack, the compiler and workers. */
   private static final int MIN_SPIN_CORES = 8;
 
   /** With more polling threads per core, the cores are saturated under any load. */
@@ -77,14 +77,17 @@ private static final int MAX_SMALL_MACHINE_CORES = 2;
     boolean isSaturated =
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE && !cluster.isSingleMachine();
     boolean isSmall = coreCount <= MAX_SMALL_MACHINE_CORES && nodeCount >= coreCount;
-return new TuningProfile(
+    return new TuningProfile(
         name,
         polling,
         isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
             Math.min(nodesPerCore * nodesPerCore / 4, MAX_ROUND_INTERVAL_PER_DELAY),
             /* pipelinesBursts= */ nodesPerCore <= 0.5),
-        nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || isSmall ? Duration.ZERO : WARM_UP_LIMIT, selectJvmOptionFiles(isSmall));
+        nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || isSmall
+            ? Duration.ZERO
+            : WARM_UP_LIMIT,
+        selectJvmOptionFiles(isSmall));
   }
 
   /** Returns the settings for one of this machine's {@code threadCount} polling threads. */
@@ -120,9 +123,13 @@ return new TuningProfile(
   }
 
   private List<String> selectJvmOptionFiles(boolean isSmall) {
-if (!isSmall) { return List.of("node"); }
-return coreCount == 1 ? List.of("node", "small-node", "one-core-node") : List.of("node", "small-node");
-}
+    if (!isSmall) {
+      return List.of("node");
+    }
+    return coreCount == 1
+        ? List.of("node", "small-node", "one-core-node")
+        : List.of("node", "small-node");
+  }
 
   /** A moved node may start before the rest of its chain is assigned to this machine. */
   private static int countLocalNodes(ClusterConfig cluster, NodeConfig node) {

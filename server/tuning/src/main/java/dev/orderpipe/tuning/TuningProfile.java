@@ -15,7 +15,8 @@ public record TuningProfile(
     PollingSettings polling,
     Timers timers,
     Batching batching,
-    Duration warmUpLimit, List<String> jvmOptionFiles) {
+    Duration warmUpLimit,
+    List<String> jvmOptionFiles) {
   /**
    * The intervals of periodic work under load.
    *

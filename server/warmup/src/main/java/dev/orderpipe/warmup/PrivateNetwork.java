@@ -1,16 +1,17 @@
 package dev.orderpipe.warmup;
 
 import dev.orderpipe.io.BulkMessage;
-import java.io.Closeable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.net.ConnectException;
 import dev.orderpipe.io.DatagramSocket;
-import java.util.HashMap;
+import dev.orderpipe.io.Network;
+import java.io.Closeable;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Map;
-import dev.orderpipe.io.Network;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * Real UDP sockets on free loopback ports, so that the compiler sees the production classes. Bulk
  * exchanges are method calls.
@@ -44,7 +45,8 @@ final class PrivateNetwork implements Network {
   }
 
   @Override
-  public void exchange(InetSocketAddress target, byte[] request, BulkMessage response) throws IOException {
+  public void exchange(InetSocketAddress target, byte[] request, BulkMessage response)
+      throws IOException {
     BulkHandler handler = handlers.get(target);
     if (handler == null) {
       throw new ConnectException("no private node listens on " + target);

@@ -1,37 +1,38 @@
 package dev.orderpipe.warmup;
 
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import java.nio.file.Files;
-import dev.orderpipe.io.Agent;
-import java.util.ArrayList;
-import java.io.Closeable;
 import dev.orderpipe.client.ClusterAccess;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import java.util.Deque;
+import dev.orderpipe.consensus.LogSettings;
+import dev.orderpipe.consensus.store.StoreSettings;
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.io.system.FileDisk;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import dev.orderpipe.protocol.auth.Key;
-import java.util.List;
-import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.node.Node;
-import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
-import org.jspecify.annotations.Nullable;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
-import java.nio.file.Path;
 import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.storage.StorageSettings;
-import dev.orderpipe.consensus.store.StoreSettings;
 import dev.orderpipe.tuning.TuningProfile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
+
 /** Twelve production nodes on the calling thread, with their own key, ports and small files. */
 final class PrivatePipeline implements Agent, Closeable {
   static final int ACCOUNT_COUNT = 2000;
@@ -63,23 +64,34 @@ final class PrivatePipeline implements Agent, Closeable {
   private long pauseEndNs;
 
   /** Takes from {@code model} the settings that select code paths. */
-  PrivatePipeline(Environment system, ClusterConfig model, ClusterDirectory directory) throws IOException {
+  PrivatePipeline(Environment system, ClusterConfig model, ClusterDirectory directory)
+      throws IOException {
     this.system = system;
     network = new PrivateNetwork(system.getNetwork());
     Files.createDirectories(directory.path());
-directory.getKeyFiles().generateKeys(GATEWAY_COUNT);
-nodeKey = directory.getKeyFiles().readNodeKey();
-    List<InetAddress> modelHosts = model.partitions().getFirst().nodeAddresses().stream().map(InetSocketAddress::getAddress).toList();
+    directory.getKeyFiles().generateKeys(GATEWAY_COUNT);
+    nodeKey = directory.getKeyFiles().readNodeKey();
+    List<InetAddress> modelHosts =
+        model.partitions().getFirst().nodeAddresses().stream()
+            .map(InetSocketAddress::getAddress)
+            .toList();
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (InetAddress host : modelHosts) {
-      addresses.add(network.reserveAddress(InetAddress.ofLiteral("127.0.0." + (1 + modelHosts.indexOf(host)))));
+      addresses.add(
+          network.reserveAddress(
+              InetAddress.ofLiteral("127.0.0." + (1 + modelHosts.indexOf(host)))));
     }
     config =
-        ClusterConfig.createDefault(system.getRandom().nextLong(), ACCOUNT_COUNT, GATEWAY_COUNT, List.of(new PartitionConfig(addresses)))
+        ClusterConfig.createDefault(
+                system.getRandom().nextLong(),
+                ACCOUNT_COUNT,
+                GATEWAY_COUNT,
+                List.of(new PartitionConfig(addresses)))
             .withDatagramBytes(model.datagramBytes())
             .withCompression(model.compression())
-            .withLimits(LIMITS).withTestCluster(true);
-directory.writeConfig(config);
+            .withLimits(LIMITS)
+            .withTestCluster(true);
+    directory.writeConfig(config);
   }
 
   void startNodes(Path directory, TuningProfile profile) throws IOException {
@@ -89,7 +101,8 @@ directory.writeConfig(config);
       NodeDisks disks = new NodeDisks(openDisk(path), openDisk(path.resolve("proof")));
       disks.format(node.id().role());
       NodeIdentity identity = new NodeIdentity(config, node, nodeKey, /* pid= */ 0);
-      Environment environment = new PrivateEnvironment(system, network, new Metrics(), resources::push);
+      Environment environment =
+          new PrivateEnvironment(system, network, new Metrics(), resources::push);
       nodes.add(Node.open(identity, settings, environment, disks, NodeHooks.NONE));
     }
   }
@@ -120,7 +133,10 @@ directory.writeConfig(config);
   public long getNextDeadlineNs() {
     long deadlineNs = Long.MAX_VALUE;
     for (int i = 0; i < nodes.size(); i++) {
-      deadlineNs = Math.min(deadlineNs, nodes.get(i).equals(pausedNode) ? pauseEndNs : nodes.get(i).getNextDeadlineNs());
+      deadlineNs =
+          Math.min(
+              deadlineNs,
+              nodes.get(i).equals(pausedNode) ? pauseEndNs : nodes.get(i).getNextDeadlineNs());
     }
     return deadlineNs;
   }
@@ -137,8 +153,15 @@ directory.writeConfig(config);
     NodeSettings defaults = NodeSettings.createDefault(config, 0, profile);
     StoreSettings store = defaults.log().store();
     StoreSettings smallStore =
-        new StoreSettings(store.maxPayloadBytes(), store.maxFrameBytes(), SEGMENT_BYTES, /* retentionBytes= */ 0, /* cacheBytes= */ 4 * store.maxFrameBytes(), store.maxWritesInFlight());
-    LogSettings log = new LogSettings(smallStore, defaults.log().pipelineDepth(), defaults.log().repairBytes());
+        new StoreSettings(
+            store.maxPayloadBytes(),
+            store.maxFrameBytes(),
+            SEGMENT_BYTES,
+            /* retentionBytes= */ 0,
+            /* cacheBytes= */ 4 * store.maxFrameBytes(),
+            store.maxWritesInFlight());
+    LogSettings log =
+        new LogSettings(smallStore, defaults.log().pipelineDepth(), defaults.log().repairBytes());
     return new NodeSettings(log, defaults.sequencer(), defaults.replica(), STORAGE, profile);
   }
 

@@ -1,18 +1,19 @@
 package dev.orderpipe.warmup;
 
-import dev.orderpipe.io.Agent;
-import java.util.ArrayList;
 import dev.orderpipe.client.AsciiText;
-import dev.orderpipe.io.Environment;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewaySettings;
-import java.io.IOException;
-import dev.orderpipe.protocol.Limits;
-import java.util.List;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.record.Side;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+
 /** Rounds of varied requests, each sent when the previous one has been answered. */
 final class SyntheticTraffic implements Agent {
   private static final int MAX_ROUND_SIZE = 256;
@@ -32,7 +33,12 @@ final class SyntheticTraffic implements Agent {
 
   SyntheticTraffic(Environment environment, PrivatePipeline pipeline) throws IOException {
     for (int gatewayId = 1; gatewayId <= PrivatePipeline.GATEWAY_COUNT; gatewayId++) {
-      gateways.add(new Gateway(environment, pipeline.createAccess(gatewayId), GatewaySettings.DEFAULT, (_, result) -> countResult(result)));
+      gateways.add(
+          new Gateway(
+              environment,
+              pipeline.createAccess(gatewayId),
+              GatewaySettings.DEFAULT,
+              (_, result) -> countResult(result)));
     }
   }
 
@@ -80,12 +86,19 @@ final class SyntheticTraffic implements Agent {
     formatId(number, id, 0);
     if (number % 2 == 0) {
       Side side = number % 4 == 0 ? Side.BUY : Side.SELL;
-      return request.setOrder(getAccount(number), id, SYMBOLS.get((int) (number % SYMBOLS.size())), side, 1 + number % 997, 1 + number % 99_991);
+      return request.setOrder(
+          getAccount(number),
+          id,
+          SYMBOLS.get((int) (number % SYMBOLS.size())),
+          side,
+          1 + number % 997,
+          1 + number % 99_991);
     } else if (number % 21 == 0 || number < 4L * PrivatePipeline.ACCOUNT_COUNT) {
       return request.setDeposit(getAccount(number), id, 100_000_000);
     }
     long orderNumber = drawEarlierNumber() & -2;
-    return request.setCancel(getAccount(orderNumber), id, formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH));
+    return request.setCancel(
+        getAccount(orderNumber), id, formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH));
   }
 
   /** Varies the length, because hashing and copying have a branch for each remainder. */

@@ -1,22 +1,24 @@
 package dev.orderpipe.warmup;
 
-import java.util.function.BooleanSupplier;
-import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
-import java.io.Closeable;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import java.time.Duration;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import dev.orderpipe.io.system.SystemEnvironment;
-import java.util.concurrent.TimeUnit;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.tuning.TuningProfile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Makes the JVM load and compile the request path, by sending traffic through a pipeline that exists only in
- * this process. Nothing of it reaches a real log. One thread must create, run and close it. See journal/warm-up.md.
+ * Makes the JVM load and compile the request path, by sending traffic through a pipeline that
+ * exists only in this process. Nothing of it reaches a real log. One thread must create, run and
+ * close it. See journal/warm-up.md.
  */
 public final class WarmUp implements Closeable {
   private static final long REQUEST_COUNT = 120_000;
@@ -37,18 +39,22 @@ public final class WarmUp implements Closeable {
 
   private final SystemEnvironment environment = new SystemEnvironment();
   private final AgentPair agent;
-private final SyntheticTraffic traffic;
+  private final SyntheticTraffic traffic;
   private @Nullable PrivatePipeline pipeline;
   private long nextFailoverCount = REQUESTS_PER_FAILOVER / 10;
 
-  /** Makes {@code scratchDirectory} a cluster directory, which the caller deletes after {@link #close}. */
-  public WarmUp(ClusterConfig model, TuningProfile profile, Path scratchDirectory) throws IOException {
+  /**
+   * Makes {@code scratchDirectory} a cluster directory, which the caller deletes after {@link
+   * #close}.
+   */
+  public WarmUp(ClusterConfig model, TuningProfile profile, Path scratchDirectory)
+      throws IOException {
     try {
       environment.recordLongCycles();
       pipeline = new PrivatePipeline(environment, model, new ClusterDirectory(scratchDirectory));
       pipeline.startNodes(scratchDirectory, profile);
       traffic = new SyntheticTraffic(environment, pipeline);
-agent = new AgentPair(traffic, pipeline);
+      agent = new AgentPair(traffic, pipeline);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -58,7 +64,7 @@ agent = new AgentPair(traffic, pipeline);
   /** Sends traffic for about {@code duration}, or until the warm-up is complete. */
   public void runFor(Duration duration) {
     PrivatePipeline nodes = Objects.requireNonNull(pipeline);
-    
+
     Clock clock = environment.getClock();
     long endNs = clock.getMonotonicNs() + duration.toNanos();
     while (!isComplete() && clock.getMonotonicNs() < endNs) {
@@ -71,11 +77,13 @@ agent = new AgentPair(traffic, pipeline);
   }
 
   /** Sends no traffic, but serves the clients of the scratch directory until {@code isFinished}. */
-public void serveUntil(BooleanSupplier isFinished) {
-while (!isFinished.getAsBoolean()) { environment.runCycle(Objects.requireNonNull(pipeline)); }
-}
+  public void serveUntil(BooleanSupplier isFinished) {
+    while (!isFinished.getAsBoolean()) {
+      environment.runCycle(Objects.requireNonNull(pipeline));
+    }
+  }
 
-public long getDecidedCount() {
+  public long getDecidedCount() {
     return traffic.getDecidedCount();
   }
 

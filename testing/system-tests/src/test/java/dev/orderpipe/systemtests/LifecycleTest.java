@@ -41,7 +41,8 @@ class LifecycleTest {
 
     fixture.runCommand("down").assertExitCode(0);
     assertThat(fixture.findProcesses()).isEmpty();
-    assertThat(fixture.runCommand("status").assertExitCode(1).output()).contains("unknown state", "12 not answering");
+    assertThat(fixture.runCommand("status").assertExitCode(1).output())
+        .contains("unknown state", "12 not answering");
   }
 
   @Test

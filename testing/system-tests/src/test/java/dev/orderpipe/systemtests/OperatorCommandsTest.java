@@ -7,17 +7,12 @@ import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
-import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.FileTrees;
-import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -120,15 +115,18 @@ class OperatorCommandsTest {
 
   @Test
   void warmUpAddsNothingToTheLog() throws Exception {
-runCommand("up --no-restart --warm-up 1", 0);
-assertThat(runCommand("warm-up --seconds 100", 0).output()).contains("No node is warming up");
+    runCommand("up --no-restart --warm-up 1", 0);
+    assertThat(runCommand("warm-up --seconds 100", 0).output()).contains("No node is warming up");
 
-Cluster cluster = fixture.openCluster();
-assertThat(cluster.getLogFile("risk-1")).content().doesNotContain("warm-up failed", "risk-2 is");
-assertThat(cluster.queryStatus().nodes()).allMatch(node -> node.findStatus().orElseThrow().appliedSequence() < 100);
-runCommand("down", 0);
-assertThat(runCommand("audit", 0).output()).doesNotContain("deposit", "cancel");
-}
+    Cluster cluster = fixture.openCluster();
+    assertThat(cluster.getLogFile("risk-1"))
+        .content()
+        .doesNotContain("warm-up failed", "risk-2 is");
+    assertThat(cluster.queryStatus().nodes())
+        .allMatch(node -> node.findStatus().orElseThrow().appliedSequence() < 100);
+    runCommand("down", 0);
+    assertThat(runCommand("audit", 0).output()).doesNotContain("deposit", "cancel");
+  }
 
   private List<Path> listFiles(String directory, String glob) throws IOException {
     return FileTrees.listFiles(clusterPath.resolve(directory), glob);

@@ -96,9 +96,11 @@ public record ClusterConfig(
     return createCopy(copy -> copy.datagramBytes = datagramBytes);
   }
 
-  public ClusterConfig withCompression(boolean compression) { return createCopy(copy -> copy.compression = compression); }
+  public ClusterConfig withCompression(boolean compression) {
+    return createCopy(copy -> copy.compression = compression);
+  }
 
-public ClusterConfig withLimits(ResourceLimits limits) {
+  public ClusterConfig withLimits(ResourceLimits limits) {
     return createCopy(copy -> copy.limits = limits);
   }
 
@@ -193,7 +195,8 @@ public ClusterConfig withLimits(ResourceLimits limits) {
         clusterId,
         copy.accountCount,
         copy.gatewayCount,
-        copy.datagramBytes, copy.compression,
+        copy.datagramBytes,
+        copy.compression,
         copy.limits,
         tuning,
         copy.endOfDay,
@@ -208,7 +211,7 @@ public ClusterConfig withLimits(ResourceLimits limits) {
     long accountCount = accountCount();
     int gatewayCount = gatewayCount();
     int datagramBytes = datagramBytes();
-boolean compression = compression();
+    boolean compression = compression();
     ResourceLimits limits = limits();
     List<PartitionConfig> partitions = partitions();
     RefillConfig refill = refill();

@@ -1,6 +1,5 @@
 package dev.orderpipe.io.system;
 
-import java.util.function.Consumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +31,7 @@ public final class FileDisk implements Disk, Closeable {
 
   private final Path directory;
   private final DirectoryLock lock;
-private final Consumer<Closeable> onOpen;
+  private final Consumer<Closeable> onOpen;
 
   /** Kept because each lookup parses the mount table. */
   private final FileStore fileStore;
@@ -40,11 +40,15 @@ private final Consumer<Closeable> onOpen;
       Linux.isAvailable() ? new GradualDeleter() : null;
 
   /** Creates {@code directory} if it is missing. Fails if it is in use. */
-  public FileDisk(Path directory) throws IOException { this(directory, _ -> {}); }
+  public FileDisk(Path directory) throws IOException {
+    this(directory, _ -> {});
+  }
 
-/** {@code onOpen} gets each opened file, for an owner that must close what its users leave open. */
-public FileDisk(Path directory, Consumer<Closeable> onOpen) throws IOException {
-this.onOpen = onOpen;
+  /**
+   * {@code onOpen} gets each opened file, for an owner that must close what its users leave open.
+   */
+  public FileDisk(Path directory, Consumer<Closeable> onOpen) throws IOException {
+    this.onOpen = onOpen;
     this.directory = directory;
     Directories.createDurably(directory);
     fileStore = Files.getFileStore(directory);
@@ -72,12 +76,12 @@ this.onOpen = onOpen;
   @Override
   public DiskFile open(String name, Mode mode) throws IOException {
     DiskFile file = openFile(resolveName(name), mode);
-onOpen.accept(file);
-return file;
-}
+    onOpen.accept(file);
+    return file;
+  }
 
-private DiskFile openFile(Path path, Mode mode) throws IOException {
-return switch (mode) {
+  private DiskFile openFile(Path path, Mode mode) throws IOException {
+    return switch (mode) {
       case READ ->
           Linux.isAvailable()
               ? new CachedReadFile(path, FileChannel.open(path, READ))

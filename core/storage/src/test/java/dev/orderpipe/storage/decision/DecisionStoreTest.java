@@ -85,8 +85,6 @@ class DecisionStoreTest {
     assertThatThrownBy(() -> applyBatch(1, 4)).isInstanceOf(CorruptFileException.class);
   }
 
-  
-
   @Example
   void stalledDiskStopsAppendsUntilItResumes() throws IOException {
     createStore(1, 4);

@@ -101,8 +101,6 @@ class RequestIndexTest {
         .isLessThan(5);
   }
 
-  
-
   @Test
   void droppedDayReleasesItsMemoryAndFiles() throws IOException {
     checked.applyBatch(createKeys(10 * RUN_ENTRIES + 20));

@@ -1,15 +1,14 @@
 package dev.orderpipe.cli.admin;
 
-import dev.orderpipe.supervisor.NodeWarmUp;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.BackgroundStarter;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.NodeWarmUp;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.tuning.HostInspector;
@@ -22,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -60,8 +60,10 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      description = "The time limit of each node's private warm-up; 0 also skips preallocating the logs. The default depends on the machine.")
-private @Nullable Integer warmUpSeconds;
+      description =
+          "The time limit of each node's private warm-up; 0 also skips preallocating the logs. The"
+              + " default depends on the machine.")
+  private @Nullable Integer warmUpSeconds;
 
   @Override
   public Integer call() throws IOException {
@@ -78,7 +80,8 @@ private @Nullable Integer warmUpSeconds;
     Duration warmUpLimit = selectWarmUpLimit(cluster, nodes);
     List<InetAddress> hosts = host.selectHosts(cluster.config());
     BackgroundStarter starter = BackgroundStarter.createChecked(cluster, hosts);
-    if (isFirstStart && warmUpLimit.isPositive()) { preallocateLogs(cluster, nodes);
+    if (isFirstStart && warmUpLimit.isPositive()) {
+      preallocateLogs(cluster, nodes);
     }
     int startedCount = starter.startNodes(!noRestart, warmUpLimit);
     PrintWriter output = spec.commandLine().getOut();
@@ -90,20 +93,27 @@ private @Nullable Integer warmUpSeconds;
       awaitAvailable(cluster);
       boolean healthy =
           Polling.waitUntil(ACTIVATION_TIMEOUT, () -> cluster.queryStatus().areAllNodesActive());
-      
+
       output.println(
           cluster.queryStatus().describeState()
               + (healthy ? "." : ". Not all nodes are active yet."));
     }
     if (startedCount == nodes.size() && warmUpLimit.isPositive()) {
-NodeWarmUp.awaitEnd(cluster, nodes, warmUpLimit.plus(ACTIVATION_TIMEOUT));
-}
-return 0; }
+      NodeWarmUp.awaitEnd(cluster, nodes, warmUpLimit.plus(ACTIVATION_TIMEOUT));
+    }
+    return 0;
+  }
 
-private Duration selectWarmUpLimit(Cluster cluster, List<NodeConfig> nodes) {
-if (warmUpSeconds != null) { OptionRanges.checkRange("--warm-up", warmUpSeconds, 0, 3600); return Duration.ofSeconds(warmUpSeconds); }
-return nodes.isEmpty() ? Duration.ZERO : NodeWarmUp.getLimit(HostInspector.THIS_HOST.selectProfile(cluster.config(), nodes.getFirst()));
-}
+  private Duration selectWarmUpLimit(Cluster cluster, List<NodeConfig> nodes) {
+    if (warmUpSeconds != null) {
+      OptionRanges.checkRange("--warm-up", warmUpSeconds, 0, 3600);
+      return Duration.ofSeconds(warmUpSeconds);
+    }
+    return nodes.isEmpty()
+        ? Duration.ZERO
+        : NodeWarmUp.getLimit(
+            HostInspector.THIS_HOST.selectProfile(cluster.config(), nodes.getFirst()));
+  }
 
   private void preallocateLogs(Cluster cluster, List<NodeConfig> nodes) {
     try {

@@ -1,19 +1,12 @@
 package dev.orderpipe.cli.admin;
 
-import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.NodeWarmUp;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.support.OptionRanges;
-import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.NodeWarmUp;
 import dev.orderpipe.supervisor.support.CommandException;
-import dev.orderpipe.workload.send.GatewayGroup;
-import dev.orderpipe.workload.send.GatewayLoop;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,9 +17,9 @@ import picocli.CommandLine.Spec;
 /** The {@code warm-up} command. */
 @Command(
     name = "warm-up",
-    description = "Wait until no node is warming up. Idle nodes do that by themselves after their start.")
+    description =
+        "Wait until no node is warming up. Idle nodes do that by themselves after their start.")
 public final class WarmUpCommand implements Callable<Integer> {
-  
 
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
@@ -42,8 +35,14 @@ public final class WarmUpCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     OptionRanges.checkPositive("--seconds", seconds);
     Cluster cluster = Cluster.open(directory.getDirectory());
-if (!cluster.queryStatus().getState().isDeciding()) { throw CommandException.forFailure("the cluster decides no request; see 'orderpipe status'"); }
-boolean ended = NodeWarmUp.awaitEnd(cluster, cluster.config().getNodes(), Duration.ofSeconds(seconds));
-spec.commandLine().getOut().println(ended ? "No node is warming up." : "Some nodes are still warming up.");
-return 0; }
+    if (!cluster.queryStatus().getState().isDeciding()) {
+      throw CommandException.forFailure("the cluster decides no request; see 'orderpipe status'");
+    }
+    boolean ended =
+        NodeWarmUp.awaitEnd(cluster, cluster.config().getNodes(), Duration.ofSeconds(seconds));
+    spec.commandLine()
+        .getOut()
+        .println(ended ? "No node is warming up." : "Some nodes are still warming up.");
+    return 0;
+  }
 }

@@ -1,7 +1,5 @@
 package dev.orderpipe.cli.traffic;
 
-import dev.orderpipe.workload.replay.Replay;
-import dev.orderpipe.supervisor.ToolWarmUp;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.monitor.LongCycleReport;
@@ -14,6 +12,7 @@ import dev.orderpipe.workload.load.LoadPlan;
 import dev.orderpipe.workload.load.LoadResult;
 import dev.orderpipe.workload.load.LoadRun;
 import dev.orderpipe.workload.load.LoadScope;
+import dev.orderpipe.workload.replay.Replay;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -81,8 +80,12 @@ public final class BenchCommand implements Callable<Integer> {
     String settings =
         "system=orderpipe %s datagram_bytes=%d threads=%d"
             .formatted(options.formatKeyValues(), config.datagramBytes(), scope.threadCount());
-    if (plan.warmUpSeconds() == 0 && plan.phases().getFirst().getRequestCount() >= Replay.MIN_WARM_UP_ROWS && shareOptions == null) { SenderWarmUp.warmUpProcess(config); }
-ProgressPrinter progress = new ProgressPrinter(output);
+    if (plan.warmUpSeconds() == 0
+        && plan.phases().getFirst().getRequestCount() >= Replay.MIN_WARM_UP_ROWS
+        && shareOptions == null) {
+      SenderWarmUp.warmUpProcess(config);
+    }
+    ProgressPrinter progress = new ProgressPrinter(output);
     try {
       LoadRun run = new LoadRun(directory.getDirectory(), plan, scope, progress);
       run.setTakeOver(takeOver.isSet());

@@ -1,6 +1,5 @@
 package dev.orderpipe.cli.traffic;
 
-import dev.orderpipe.supervisor.ToolWarmUp;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Outcome;
@@ -91,12 +90,15 @@ public final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private Replay warmUpAndConnect(RequestFile requests, ReplaySettings settings, ReplayProgress progress) throws IOException {
-if (requests.getRowCount() >= Replay.MIN_WARM_UP_ROWS) { SenderWarmUp.warmUpProcess(directory.getDirectory().readConfig()); }
-return Replay.connect(directory.getDirectory(), requests, settings, progress);
-}
+  private Replay warmUpAndConnect(
+      RequestFile requests, ReplaySettings settings, ReplayProgress progress) throws IOException {
+    if (requests.getRowCount() >= Replay.MIN_WARM_UP_ROWS) {
+      SenderWarmUp.warmUpProcess(directory.getDirectory().readConfig());
+    }
+    return Replay.connect(directory.getDirectory(), requests, settings, progress);
+  }
 
-private RequestFile readRequests(ReplayProgress progress) throws IOException {
+  private RequestFile readRequests(ReplayProgress progress) throws IOException {
     int gatewayCount = directory.getDirectory().readConfig().gatewayCount();
     try (InputStream input = new FileInputStream(requestFile.toFile())) {
       if (Files.isRegularFile(resultFile) && Files.isSameFile(requestFile, resultFile)) {

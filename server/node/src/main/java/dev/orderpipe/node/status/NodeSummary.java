@@ -23,9 +23,11 @@ public record NodeSummary(
     return ejectionCause == null ? NodeState.ACTIVE : NodeState.EJECTED;
   }
 
-  public boolean isWarmingUp() { return report != null && report.getMetric(SummaryMetrics.WARMING_UP) != 0; }
+  public boolean isWarmingUp() {
+    return report != null && report.getMetric(SummaryMetrics.WARMING_UP) != 0;
+  }
 
-public Optional<NodeStatus> findStatus() {
+  public Optional<NodeStatus> findStatus() {
     return Optional.ofNullable(report).map(NodeReport::status);
   }
 }

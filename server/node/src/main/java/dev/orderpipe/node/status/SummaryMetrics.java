@@ -10,7 +10,7 @@ public final class SummaryMetrics {
   public static final String OPEN_ORDERS = "risk_open_orders";
   public static final String MAX_OPEN_ORDERS = "risk_max_open_orders";
   public static final String WARMING_UP = "node_warming_up";
-public static final String FREE_DISK_BYTES = "disk_free_bytes";
+  public static final String FREE_DISK_BYTES = "disk_free_bytes";
   public static final String AUDIT_START_SECONDS = "audit_start_timestamp_seconds";
   public static final String AUDIT_COMPLETE = "audit_complete";
   public static final String AUDIT_REQUIRED_BYTES = "audit_required_bytes";
@@ -18,7 +18,8 @@ public static final String FREE_DISK_BYTES = "disk_free_bytes";
 
   static final List<String> NAMES =
       List.of(
-          WARMING_UP, FIRM_KILL_SWITCH,
+          WARMING_UP,
+          FIRM_KILL_SWITCH,
           KILL_SWITCHES,
           OPEN_ORDERS,
           MAX_OPEN_ORDERS,

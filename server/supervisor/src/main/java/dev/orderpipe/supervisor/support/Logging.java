@@ -1,6 +1,5 @@
 package dev.orderpipe.supervisor.support;
 
-import java.io.Closeable;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -11,15 +10,16 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.RollingPolicyBase;
 import ch.qos.logback.core.rolling.RolloverFailure;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import ch.qos.logback.core.util.FileSize;
-import java.io.IOException;
-import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.core.util.FileSize;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -36,11 +36,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
   private static final ThreadLocal<Boolean> MUTED = new InheritableThreadLocal<>();
 
-private static final class MutingFilter extends Filter<ILoggingEvent> {
-@Override public FilterReply decide(ILoggingEvent event) { return MUTED.get() == null ? FilterReply.NEUTRAL : FilterReply.DENY; }
-}
+  private static final class MutingFilter extends Filter<ILoggingEvent> {
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      return MUTED.get() == null ? FilterReply.NEUTRAL : FilterReply.DENY;
+    }
+  }
 
-/** Keeps one old file. Logback's policies parse the path as a pattern, and fail on "%" or "(". */
+  /** Keeps one old file. Logback's policies parse the path as a pattern, and fail on "%" or "(". */
   private static final class RenamePolicy extends RollingPolicyBase {
     private final Path file;
 
@@ -71,13 +74,16 @@ private static final class MutingFilter extends Filter<ILoggingEvent> {
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  /** Discards the events of this thread until the result is closed, and those of threads that it starts. */
-public static Closeable muteThread() {
-MUTED.set(true);
-return MUTED::remove;
-}
+  /**
+   * Discards the events of this thread until the result is closed, and those of threads that it
+   * starts.
+   */
+  public static Closeable muteThread() {
+    MUTED.set(true);
+    return MUTED::remove;
+  }
 
-public static void logEventsToConsole() {
+  public static void logEventsToConsole() {
     logEventsTo(createConsoleAppender(getLoggerContext()));
   }
 
@@ -103,7 +109,7 @@ public static void logEventsToConsole() {
     queue.setNeverBlock(true);
     queue.addAppender(target);
     queue.addFilter(new MutingFilter());
-queue.start();
+    queue.start();
     Runtime.getRuntime().addShutdownHook(new Thread(queue::stop, "log-flush"));
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.detachAndStopAllAppenders();
@@ -125,7 +131,7 @@ queue.start();
     encoder.start();
     appender.setContext(context);
     appender.setEncoder(encoder);
-appender.addFilter(new MutingFilter());
+    appender.addFilter(new MutingFilter());
     appender.start();
     return appender;
   }

@@ -6,21 +6,20 @@ import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
-import java.util.function.LongUnaryOperator;
 
 /** Expresses a workload in the gateway API. Every method returns the same, reused request. */
 final class RequestFactory {
   private final Request request = new Request();
   private final Workload workload;
-  
+
   private final RequestId ids;
   private final RequestId orderIds;
   private final String fundingId;
 
   RequestFactory(Workload workload) {
-    
+
     this.workload = workload;
-    
+
     ids = new RequestId(workload);
     orderIds = new RequestId(workload);
     fundingId = "funding-" + workload.getSeed();
@@ -60,13 +59,11 @@ final class RequestFactory {
   }
 
   Request createDecisionQuery(GeneratedRequest source) {
-    return request.setDecisionQuery(
-        source.getAccount(), ids.moveTo(source.getKey()));
+    return request.setDecisionQuery(source.getAccount(), ids.moveTo(source.getKey()));
   }
 
   Request createFunding(int account) {
-    return request.setDeposit(
-        account, fundingId, workload.getFunding(account));
+    return request.setDeposit(account, fundingId, workload.getFunding(account));
   }
 
   Request createFundingQuery(int account) {

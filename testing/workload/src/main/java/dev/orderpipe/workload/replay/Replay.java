@@ -29,7 +29,7 @@ public final class Replay implements AutoCloseable {
   private static final int MAX_WINDOW = 1 << 22;
 
   /** Before a file of this length, the sender compiles its own request path. */
-public static final long MIN_WARM_UP_ROWS = 200_000;
+  public static final long MIN_WARM_UP_ROWS = 200_000;
 
   private final RequestFile requests;
   private final ReplaySettings settings;
@@ -105,7 +105,6 @@ public static final long MIN_WARM_UP_ROWS = 200_000;
     SpoolReader rows = requests.openReader();
     if (connected && requests.getRowCount() >= MIN_WARM_UP_ROWS) {
       warmUpFileHandling();
-      
     }
     loop.startInBackground(
         new ReplaySender(rows, history, settings, loop.getGateways(), loop.selectStartTimeNs()));

@@ -1,0 +1,45 @@
+# A core for each node of a small server
+
+## Problem
+
+Three emulated servers of 4 cores had a p99 of 10 ms and more at 400,000 requests/s, with about 2.5 cores in use.
+The [long cycles](long-cycles.md) were mostly waits for a core. All figures here are p50 / p99 in ms, without compression
+and before the data path was restructured.
+
+## The restricted compiler
+
+One run of 10 s each, after 15 s of load. The host withheld the CPU seconds in brackets.
+
+| Polling | C2 only for per-request code | C2 for all code |
+|---|---|---|
+| Blocking | 8.8, with refusals (32) | 3.3 / 10.3 (22) |
+| Spinning and yielding | 3.5 / 13.6 (7) | 1.8 / 5.9 (1) |
+| That, with the JVM's default inlining and traps | 2.6 / 11.2 (2) | 1.6 / 5.8 (0) |
+
+The [restriction](restart-time.md#compiler-options) doubled the latency, and is gone. Spinning left run-queue waits of 5 to 14 ms
+in every second: no core is free for the workers, and a thread that has yielded is not woken, so it preempts nobody.
+
+## Scheduler settings
+
+A script changed the settings of a blocking cluster every 3 s. A cell is the median of four seconds; each column is one run.
+
+| Setting | A session per node | The same | One session | The same |
+|---|---|---|---|---|
+| As built | 3.8 / 10.0 | 2.5 / 5.2 | 2.7 / 8.0 | 2.3 / 5.7 |
+| Workers in `SCHED_IDLE` | 4.6 / 11.7 | | 2.3 / 5.1 | |
+| A yielding `SCHED_IDLE` loop per core | 2.3 / 6.9 | | 2.4 / 6.6 | |
+| Both | 2.2 / 6.2 | | 2.0 / 4.7 | |
+| Idle workers, and pinned polling threads | | 2.4 / 6.6 | | 2.0 / 5.2 |
+| **All three** | 2.4 / 8.3 | 2.2 / 4.6 | 2.0 / 4.0 | 1.7 / 5.1 |
+| That, with workers on their own node's core | 3.9 / 13.6 | 2.1 / 4.4 | 2.1 / 5.6 | 1.8 / 4.5 |
+
+[Earlier attempts](idle-strategy.md) with the same settings had gained nothing. Each node had its own session then, and Linux
+compares scheduling classes only within a session's group.
+
+## Result
+
+Built into the nodes, over seconds 2 to 16 of one run each: the median second went from 1.9 / 5.1 to 1.3 / 3.2.
+
+Compiler and collector threads keep their priority. The idle class cannot be left without privileges, and a restarted node
+needs its compiler while every core is busy. The price is that a loaded server looks fully used, and that another program in
+the nodes' session can starve their workers.

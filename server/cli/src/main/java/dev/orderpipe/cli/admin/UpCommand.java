@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.BackgroundStarter;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.LogPreallocator;
 import dev.orderpipe.supervisor.NodeWarmUp;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;

@@ -1,4 +1,4 @@
-package dev.orderpipe.cli.admin;
+package dev.orderpipe.supervisor;
 
 import dev.orderpipe.consensus.store.SegmentReserve;
 import dev.orderpipe.consensus.store.StoreSettings;
@@ -8,7 +8,6 @@ import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,13 +18,13 @@ import java.util.List;
 import java.util.Queue;
 
 /** Fills the {@link SegmentReserve} of stopped sequencers, one file at a time in rotation. */
-final class LogPreallocator {
+public final class LogPreallocator {
   /** Beyond the configured minimum. A cluster that stays idle never needs its reserve. */
   private static final long MIN_FREE_MIB = 16 << 10;
 
   private LogPreallocator() {}
 
-  static void preallocateLogs(Cluster cluster, List<NodeConfig> nodes, Duration timeout)
+  public static void preallocateLogs(Cluster cluster, List<NodeConfig> nodes, Duration timeout)
       throws IOException {
     List<FileDisk> disks = new ArrayList<>();
     try {

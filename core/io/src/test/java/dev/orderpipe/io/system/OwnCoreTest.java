@@ -1,0 +1,56 @@
+package dev.orderpipe.io.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Environment;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+
+class OwnCoreTest {
+  private static final String SCHED_IDLE = "5";
+  private static final int POLICY_FIELD_INDEX = 40;
+
+  private record IdleAgent() implements Agent {
+    @Override
+    public int doWork(long nowNs) {
+      return 0;
+    }
+
+    @Override
+    public long getNextDeadlineNs() {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  @Test
+  void pinsOnlyThePollingThreadAndDemotesItsWorkers() throws IOException {
+    Assumptions.assumeTrue(Linux.isAvailable());
+    List<Object> workerState = new ArrayList<>();
+    try (Closeable _ = ThreadAffinity.restoreInitialMask();
+        SystemEnvironment environment =
+            new SystemEnvironment(PollingSettings.createBlocking().withOwnCore(0))) {
+      environment
+          .createWorker("worker", Environment.Priority.BACKGROUND)
+          .submit(OwnCoreTest::readMaskAndPolicy, workerState::addAll, workerState::add);
+      while (workerState.isEmpty()) {
+        environment.runCycle(new IdleAgent());
+      }
+
+      assertThat(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD).cardinality()).isOne();
+      assertThat(workerState).containsExactly(ThreadAffinity.getInitialMask(), SCHED_IDLE);
+    }
+  }
+
+  private static List<Object> readMaskAndPolicy() throws IOException {
+    String[] fields = Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1);
+    return List.of(
+        ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD), fields[POLICY_FIELD_INDEX]);
+  }
+}

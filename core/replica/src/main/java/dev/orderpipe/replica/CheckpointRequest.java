@@ -1,7 +1,6 @@
 package dev.orderpipe.replica;
 
 import dev.orderpipe.multicast.LinkReceiver;
-import dev.orderpipe.protocol.Role;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,15 +14,14 @@ final class CheckpointRequest {
   /** Stalled or full disks can prevent a checkpoint although the partition is available. */
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Role stage;
   private final ClusterView view;
   private final LinkReceiver link;
   private long minIndex;
+  private long initialStableIndex;
   private long deadlineNs;
   private long previousTransferNs = Long.MAX_VALUE;
 
-  CheckpointRequest(Role stage, ClusterView view, LinkReceiver link, long nowNs) {
-    this.stage = stage;
+  CheckpointRequest(ClusterView view, LinkReceiver link, long nowNs) {
     this.link = link;
     this.view = view;
     renew(nowNs);
@@ -31,6 +29,7 @@ final class CheckpointRequest {
 
   void renew(long nowNs) {
     minIndex = view.getCommitIndex() - MAX_REPLAYED_BATCHES;
+    initialStableIndex = view.getStableCheckpoint().index();
     deadlineNs = nowNs + TIMEOUT_NS;
   }
 
@@ -57,15 +56,10 @@ final class CheckpointRequest {
         && !isReplayFasterThanCheckpoint();
   }
 
-  /**
-   * The order stage replays slowest, and does not wait for the snapshots of the other stages. But
-   * the leader starts no checkpoint while another has yet to become stable.
-   */
+  /** One that was not stable yet at the request is almost as new as the next one would be. */
   private boolean isReplayFasterThanCheckpoint() {
     long index = view.getNewestCheckpoint().index();
-    return stage == Role.ORDER
-        ? index > view.getStableCheckpoint().index() && !link.hasLeftRings(index)
-        : link.isRecent(index);
+    return index > initialStableIndex && !link.hasLeftRings(index);
   }
 
   long getDeadlineNs() {

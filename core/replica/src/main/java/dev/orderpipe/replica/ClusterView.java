@@ -18,13 +18,11 @@ final class ClusterView {
   private long viewNumber;
   private long commitIndex;
   private boolean available;
+  private boolean hasEjectedNode;
   private int epoch;
   private CheckpointId stableCheckpoint = CheckpointId.INITIAL;
   private CheckpointId orderCheckpoint = CheckpointId.INITIAL;
   private long fallbackIndex;
-  private long fallbackDigest;
-  private long formerFallbackIndex;
-  private long formerFallbackDigest;
 
   ClusterView(Role stage) {
     stageIndex = Role.STAGES.indexOf(stage);
@@ -42,17 +40,17 @@ final class ClusterView {
     updateOrderCheckpoint(state);
     epoch = state.epoch();
     fallbackIndex = state.fallbackIndex();
-    fallbackDigest = state.fallbackDigests(stageIndex);
-    formerFallbackIndex = state.formerFallbackIndex();
-    formerFallbackDigest = state.formerFallbackDigests(stageIndex);
+
     if (state.stableIndex() != stableCheckpoint.index()) {
       long inputDigest =
           stageIndex == 0 ? state.stableLogDigest() : state.stableDigests(stageIndex - 1);
       stableCheckpoint =
           new CheckpointId(state.stableIndex(), inputDigest, state.stableDigests(stageIndex));
     }
+    hasEjectedNode = false;
     for (int i = 0; i < NodeId.COUNT; i++) {
       ejectionCauses[i] = EjectionCause.get(state.ejectionCauses(i));
+      hasEjectedNode |= ejectionCauses[i] != EjectionCause.NONE;
     }
   }
 
@@ -108,18 +106,12 @@ final class ClusterView {
         : stableCheckpoint;
   }
 
-  /** Returns whether {@code checkpoint} is the stable one, or one of its two predecessors. */
-  boolean permitsReplayFrom(CheckpointId checkpoint) {
-    long index = checkpoint.index();
-    long digest = checkpoint.outputDigest();
-    boolean wasStable =
-        (index == fallbackIndex && digest == fallbackDigest)
-            || (index == formerFallbackIndex && digest == formerFallbackDigest);
-    return checkpoint.equals(stableCheckpoint) || (wasStable && index < stableCheckpoint.index());
-  }
-
   Retention createRetention() {
     return new Retention(stableCheckpoint.index(), fallbackIndex, commitIndex);
+  }
+
+  boolean hasEjectedNode() {
+    return hasEjectedNode;
   }
 
   boolean isEjected(NodeId node) {

@@ -1,14 +1,13 @@
 package dev.orderpipe.replica;
 
 import dev.orderpipe.multicast.LinkReceiver;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a process first loads the newest checkpoint that it found on its disk. */
+/** Decides whether a process loads the newest checkpoint on its disk before any is announced. */
 final class LocalCheckpoint {
   private static final long WAIT_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -18,7 +17,6 @@ final class LocalCheckpoint {
    */
   private static final int WAIT_STEP_COUNT = 4;
 
-  private final Role stage;
   private final ClusterView view;
   private final LinkReceiver link;
   private long deadlineNs;
@@ -29,7 +27,6 @@ final class LocalCheckpoint {
   LocalCheckpoint(ReplicaContext context, ClusterView view, LinkReceiver link) throws IOException {
     this.view = view;
     this.link = link;
-    stage = context.self().role();
     checkpoint =
         context.snapshots().listCheckpoints().stream()
             .max(Comparator.comparingLong(CheckpointId::index))
@@ -46,7 +43,7 @@ final class LocalCheckpoint {
       return null;
     }
     checkpoint = null;
-    return view.getEpoch() == 0 || isReplayFasterThanTransfer(local) ? local : null;
+    return view.getEpoch() == 0 ? local : null;
   }
 
   /** Returns whether the timeout has expired. */
@@ -61,13 +58,5 @@ final class LocalCheckpoint {
   /** If batches arrive, an announcement is only queued behind them. */
   long getDeadlineNs() {
     return checkpoint == null || link.getHighestIndex() > 0 ? Long.MAX_VALUE : deadlineNs;
-  }
-
-  /** Consecutive snapshots of the risk stage share no files. */
-  private boolean isReplayFasterThanTransfer(CheckpointId local) {
-    return stage == Role.RISK
-        && view.isAvailable()
-        && view.permitsReplayFrom(local)
-        && link.isRecent(local.index());
   }
 }

@@ -6,7 +6,6 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.replica.snapshot.LoadedStage;
@@ -102,7 +101,7 @@ final class Recovery implements Agent {
       return transfer.doWork(nowNs);
     }
     if (request == null) {
-      request = new CheckpointRequest(self.role(), view, link, nowNs);
+      request = new CheckpointRequest(view, link, nowNs);
     }
     if (request.isPending(nowNs)) {
       awaitCheckpoint();
@@ -199,10 +198,7 @@ final class Recovery implements Agent {
     long nowNs = clock.getMonotonicNs();
     LOG.info(
         "{} has fetched {} in {} ms", self, target, TimeUnit.NANOSECONDS.toMillis(nowNs - startNs));
-    // Consecutive snapshots of the risk stage share no files.
-    if (self.role() != Role.RISK
-        && request != null
-        && request.tryRenewAfterTransfer(startIndex, nowNs - startNs, nowNs)) {
+    if (request != null && request.tryRenewAfterTransfer(startIndex, nowNs - startNs, nowNs)) {
       nextAttemptNs = 0;
     } else {
       loadTarget();

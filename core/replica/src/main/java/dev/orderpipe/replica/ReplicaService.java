@@ -21,6 +21,7 @@ import dev.orderpipe.replica.snapshot.SnapshotCleaner;
 import dev.orderpipe.replica.snapshot.SnapshotServer;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StreamPosition;
+import dev.orderpipe.storage.BackgroundTurns;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class ReplicaService implements NodeService {
   private final Recovery recovery;
   private final SnapshotCleaner cleaner;
   private final Reporter reporter;
+  private final BackgroundTurns turns;
   private @Nullable RunningStage running;
   private ReplicaState state = ReplicaState.LOADING;
 
@@ -73,6 +75,8 @@ public final class ReplicaService implements NodeService {
             snapshotWorker,
             context.getMetrics());
     reporter = new Reporter(context, link, history, diskSpace);
+    turns = context.snapshots().getFileStore().getTurns();
+    turns.assignSlot(context.self().slot(), environment.getClock());
     stateNonce = createStateNonce();
     for (DiscardCause cause : DiscardCause.values()) {
       context.getMetrics().register(cause.getMetricName());
@@ -165,6 +169,8 @@ public final class ReplicaService implements NodeService {
           view.getEpoch(),
           history.getLastIndex());
     }
+    turns.setDelaysWrites(
+        state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode());
     CheckpointId checkpoint =
         running == null ? CheckpointId.INITIAL : running.getDurableCheckpoint();
     reporter.setCondition(view.getEpoch(), stateNonce, state, checkpoint);

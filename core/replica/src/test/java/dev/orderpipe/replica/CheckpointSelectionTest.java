@@ -24,28 +24,12 @@ final class CheckpointSelectionTest {
   }
 
   @Test
-  void riskReplicaReplaysFromItsFallbackAndWritesTheStableCheckpointBeforeItIsLive() {
+  void riskReplicaFetchesOnlyTheFilesThatItMissed() {
     risk.crash();
-    long stableIndex = pipeline.createStableCheckpoint();
-    startRiskReplicaWithKnownRings();
-    pipeline.sendBatchesUntil(() -> risk.service.getStatus().caughtUp());
 
-    assertThat(risk.listFiles(".manifest"))
-        .anyMatch(name -> name.contains("-" + stableIndex + "-"));
-    pipeline.assertConverges();
-    assertThat(risk.loadedIndexes).containsExactly(localIndex);
-    assertThat(risk.getFetchedBytes()).isZero();
-  }
+    assertRestartLoadsNewStableCheckpoint();
 
-  @Test
-  void riskReplicaReplaysFromACheckpointBeforeTheFallback() {
-    risk.crash();
-    pipeline.createStableCheckpoint();
-    pipeline.createStableCheckpoint();
-    startRiskReplicaWithKnownRings();
-
-    pipeline.assertConverges();
-    assertThat(risk.loadedIndexes).containsExactly(localIndex);
+    assertThat(risk.getFetchedBytes()).isPositive().isLessThan(SummingMachine.SEGMENT_BYTES);
   }
 
   @Test
@@ -105,17 +89,6 @@ final class CheckpointSelectionTest {
     SummingMachine preloaded = restartOrderReplicaWithoutSequencer();
 
     assertThat(order.machine).isNotSameAs(preloaded);
-  }
-
-  @Test
-  void localCheckpointIsIgnoredIfTheFallbackHasAnotherDigest() {
-    risk.crash();
-    long stableIndex = pipeline.createStableCheckpoint();
-    pipeline.sequencer.replaceFallbackDigests();
-    startRiskReplicaWithKnownRings();
-
-    pipeline.assertConverges();
-    assertThat(risk.loadedIndexes).containsExactly(stableIndex);
   }
 
   @Test

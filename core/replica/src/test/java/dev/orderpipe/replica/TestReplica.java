@@ -76,6 +76,12 @@ final class TestReplica implements ApplyObserver {
   }
 
   private Stage loadStage(FileStore store, List<StoredFile> files) throws IOException {
+    if (id.role() == Role.RISK) {
+      // The real risk stage reads all its files.
+      for (StoredFile file : files) {
+        store.verify(file);
+      }
+    }
     machine = new SummingMachine(process, store, files);
     if (loadsWrongState) {
       machine.corruptSum();

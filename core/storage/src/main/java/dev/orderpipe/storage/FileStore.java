@@ -2,7 +2,6 @@ package dev.orderpipe.storage;
 
 import dev.orderpipe.io.Disk;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +14,23 @@ import org.jspecify.annotations.Nullable;
  * ignores all others. A reader that finds a file corrupt deletes it.
  */
 public final class FileStore {
-  private final WriteBufferPool writeBuffers = new WriteBufferPool();
+  private final BufferPool writeBuffers = new BufferPool(PartialFile.CHUNK_BYTES);
+  private final BufferPool readBuffers = new BufferPool(StoredFileReader.CHUNK_BYTES);
   private final Disk disk;
   private final ContentDirectory directory;
   private final WritePacer pacer;
+  private final BackgroundTurns turns;
 
   /** Opens the store on {@code disk}, and deletes the files that a crash left incomplete. */
   public FileStore(Disk disk) throws IOException {
     this.disk = disk;
     directory = new ContentDirectory(disk);
     pacer = new WritePacer(disk);
+    turns = new BackgroundTurns(pacer);
+  }
+
+  public BackgroundTurns getTurns() {
+    return turns;
   }
 
   /** Starts a new file with the logical {@code name}, which only a recovery will read. */
@@ -49,7 +55,7 @@ public final class FileStore {
 
   /** Opens {@code file} for sequential reading, with verification of its hash. */
   public StoredFileReader openReader(StoredFile file) throws IOException {
-    return new StoredFileReader(openRandomReader(file));
+    return new StoredFileReader(openDirectReader(file), readBuffers);
   }
 
   /** Opens {@code file} for reads at any position. Only its header and length are verified. */
@@ -60,7 +66,7 @@ public final class FileStore {
   /** Reads all of {@code file}, and throws {@link CorruptFileException} unless it is intact. */
   public void verify(StoredFile file) throws IOException {
     try (StoredFileReader reader = openReader(file)) {
-      reader.transferTo(OutputStream.nullOutputStream());
+      reader.verifyToEnd();
     }
   }
 
@@ -69,7 +75,7 @@ public final class FileStore {
     FileVerifier verifier = null;
     pin(file);
     try {
-      verifier = contains(file) ? new FileVerifier(disk, directory, openRandomReader(file)) : null;
+      verifier = contains(file) ? new FileVerifier(disk, directory, openDirectReader(file)) : null;
       return verifier;
     } finally {
       if (verifier == null) {
@@ -105,5 +111,9 @@ public final class FileStore {
   /** Deletes every file that is neither pinned nor in {@code referenced}. */
   public void deleteUnreferenced(Collection<StoredFile> referenced) throws IOException {
     directory.deleteUnreferenced(referenced);
+  }
+
+  private DirectReader openDirectReader(StoredFile file) throws IOException {
+    return new DirectReader(disk, openRandomReader(file));
   }
 }

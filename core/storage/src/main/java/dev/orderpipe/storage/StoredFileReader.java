@@ -1,6 +1,5 @@
 package dev.orderpipe.storage;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,31 +12,36 @@ import java.nio.ByteOrder;
  * Until then, bytes may be corrupt.
  */
 public final class StoredFileReader extends InputStream {
-  private static final int MAX_BUFFER_BYTES = 64 << 10;
+  /** Whole blocks, in an array that fits a small page of ZGC. */
+  static final int CHUNK_BYTES = 252 << 10;
 
-  private final RandomFileReader source;
-  private final HashStream128 hash = ContentHash.createStream();
-  private final ByteBuffer buffer;
-  private long filePosition;
+  private final DirectReader source;
+  private final BufferPool buffers;
+  private final byte[] chunk;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private boolean closed;
 
-  StoredFileReader(RandomFileReader source) {
+  StoredFileReader(DirectReader source, BufferPool buffers) {
     this.source = source;
-    int capacity = (int) Math.min(MAX_BUFFER_BYTES, source.getFile().length());
-    buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).limit(0);
+    this.buffers = buffers;
+    chunk = buffers.takeBuffer();
   }
 
-  public long getRemainingBytes() {
-    return source.getFile().length() - filePosition + buffer.remaining();
+  public boolean hasRemaining() throws IOException {
+    if (!buffer.hasRemaining() && !source.isAtEnd()) {
+      buffer = source.readChunk(chunk);
+    }
+    return buffer.hasRemaining();
   }
 
   @Override
   public int read() throws IOException {
-    return bufferBytes(1) ? Byte.toUnsignedInt(buffer.get()) : -1;
+    return hasRemaining() ? Byte.toUnsignedInt(buffer.get()) : -1;
   }
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    if (length > 0 && !bufferBytes(1)) {
+    if (length > 0 && !hasRemaining()) {
       return -1;
     }
     int count = Math.min(length, buffer.remaining());
@@ -48,45 +52,33 @@ public final class StoredFileReader extends InputStream {
   /** Fills the remaining bytes of {@code target}, or throws {@link EOFException}. */
   public void readFully(ByteBuffer target) throws IOException {
     while (target.hasRemaining()) {
-      requireBytes(1);
+      if (!hasRemaining()) {
+        throw new EOFException("unexpected end of " + source.getFile());
+      }
       ByteBuffers.transferBytes(buffer, target);
     }
   }
 
   /** Reads what {@link StoredFileWriter#writeLong} wrote. */
   public long readLong() throws IOException {
-    requireBytes(Long.BYTES);
-    return buffer.getLong();
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    readFully(bytes);
+    return bytes.getLong(0);
+  }
+
+  /** Skips the rest, and throws {@link CorruptFileException} unless the file is intact. */
+  public void verifyToEnd() throws IOException {
+    while (hasRemaining()) {
+      buffer.position(buffer.limit());
+    }
   }
 
   @Override
   public void close() throws IOException {
-    source.close();
-  }
-
-  private void requireBytes(int count) throws IOException {
-    if (!bufferBytes(count)) {
-      throw new EOFException("unexpected end of " + source.getFile());
-    }
-  }
-
-  private boolean bufferBytes(int count) throws IOException {
-    if (buffer.remaining() < count && filePosition < source.getFile().length()) {
-      fillBuffer();
-    }
-    return buffer.remaining() >= count;
-  }
-
-  private void fillBuffer() throws IOException {
-    StoredFile file = source.getFile();
-    int start = buffer.compact().position();
-    int count = (int) Math.min(buffer.remaining(), file.length() - filePosition);
-    source.read(filePosition, buffer.array(), start, count);
-    hash.putBytes(buffer.array(), start, count);
-    filePosition += count;
-    buffer.position(0).limit(start + count);
-    if (filePosition == file.length()) {
-      source.checkHash(ContentHash.of(hash));
+    if (!closed) {
+      closed = true;
+      buffers.releaseBuffer(chunk);
+      source.close();
     }
   }
 }

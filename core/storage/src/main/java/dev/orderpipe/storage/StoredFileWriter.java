@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredFileWriter extends OutputStream {
 
   private final ContentDirectory directory;
-  private final WriteBufferPool buffers;
+  private final BufferPool buffers;
   private final String name;
   private final @Nullable StoredFile expected;
   private final PartialFile target;
@@ -31,7 +31,7 @@ public final class StoredFileWriter extends OutputStream {
   StoredFileWriter(
       ContentDirectory directory,
       WritePacer pacer,
-      WriteBufferPool buffers,
+      BufferPool buffers,
       String name,
       CachePolicy cachePolicy,
       @Nullable StoredFile expected)

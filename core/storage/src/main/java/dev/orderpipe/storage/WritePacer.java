@@ -4,6 +4,7 @@ import dev.orderpipe.io.Disk;
 
 /** Inserts pauses between the writes of a {@link PartialFile}. Thread-safe. */
 final class WritePacer {
+  static final long MAX_STEP_NS = 20_000_000;
   private static final long PAUSE_NS = 1_000_000;
 
   /** Covers a run file, and adds at most 0.4 s to a snapshot file of any length. */
@@ -24,6 +25,13 @@ final class WritePacer {
   void pauseAfterWrite(long fileLength) {
     if (fileLength < MAX_PACED_BYTES && !areWritesUrgent) {
       disk.pause(PAUSE_NS);
+    }
+  }
+
+  /** Blocks for {@code durationNs}, or until writes become urgent. */
+  void pauseUnlessUrgent(long durationNs) {
+    for (long leftNs = durationNs; leftNs > 0 && !areWritesUrgent; leftNs -= MAX_STEP_NS) {
+      disk.pause(Math.min(leftNs, MAX_STEP_NS));
     }
   }
 }

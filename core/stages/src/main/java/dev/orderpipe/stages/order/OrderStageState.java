@@ -37,7 +37,7 @@ record OrderStageState(int tradingDay, long dayStartSequence, RequestHasher hash
       int tradingDay = (int) input.readLong();
       RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
       return new OrderStageState(
-          tradingDay, input.getRemainingBytes() > 0 ? input.readLong() : UNKNOWN_SEQUENCE, hasher);
+          tradingDay, input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE, hasher);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.table;
 
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.StoredFileReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +33,8 @@ final class Format2Reader {
 
   void loadTables() throws IOException {
     insertKeys();
-    try (PackedLongReader input = openFile()) {
+    try (StoredFileReader bytes = store.openReader(file)) {
+      PackedLongReader input = skipMarker(bytes);
       for (int tableId = 0; tableId < tables.size(); tableId++) {
         input.readLong();
       }
@@ -43,7 +45,8 @@ final class Format2Reader {
   private void insertKeys() throws IOException {
     long[][] keys = new long[tables.size()][];
     int[] keyCounts = new int[tables.size()];
-    try (PackedLongReader input = openFile()) {
+    try (StoredFileReader bytes = store.openReader(file)) {
+      PackedLongReader input = skipMarker(bytes);
       for (int tableId = 0; tableId < tables.size(); tableId++) {
         keys[tableId] = new long[(int) input.readLong()];
       }
@@ -64,8 +67,9 @@ final class Format2Reader {
     }
   }
 
-  private PackedLongReader openFile() throws IOException {
-    return new PackedLongReader(store, file, /* firstBlockPosition= */ Long.BYTES);
+  private static PackedLongReader skipMarker(StoredFileReader bytes) throws IOException {
+    bytes.skipNBytes(Long.BYTES);
+    return new PackedLongReader(bytes);
   }
 
   private void readRows(PackedLongReader input, ObjIntConsumer<long[]> consumer)

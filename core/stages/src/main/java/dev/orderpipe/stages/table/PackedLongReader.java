@@ -1,31 +1,33 @@
 package dev.orderpipe.stages.table;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.storage.FileStore;
-import dev.orderpipe.storage.RandomFileReader;
-import dev.orderpipe.storage.StoredFile;
-import java.io.Closeable;
+import dev.orderpipe.storage.StoredFileReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
-/** Reads the values of a {@link PackedLongWriter} from a file whose hash has been verified. */
-final class PackedLongReader implements Closeable {
+/**
+ * Reads the values of a {@link PackedLongWriter} from a file. They may be corrupt until its end is
+ * verified.
+ */
+final class PackedLongReader {
   private static final int LENGTH_MASK = (1 << PackedLongWriter.LENGTH_BITS) - 1;
 
   private final long[] values = new long[PackedLongWriter.MAX_BLOCK_VALUES];
-  private final byte[] bytes = new byte[PackedLongWriter.MAX_BLOCK_BYTES];
+
+  /** Has room for corrupt lengths, of up to 15 bytes. */
+  private final byte[] bytes = new byte[2 * PackedLongWriter.MAX_BLOCK_BYTES];
+
   private final Buffer buffer = new Buffer(bytes);
-  private final RandomFileReader input;
-  private long blockPosition;
+  private final StoredFileReader input;
   private int count;
   private int nextIndex;
 
-  PackedLongReader(FileStore store, StoredFile file, long firstBlockPosition) throws IOException {
-    input = store.openRandomReader(file);
-    blockPosition = firstBlockPosition;
+  PackedLongReader(StoredFileReader input) {
+    this.input = input;
   }
 
-  boolean hasNext() {
-    return nextIndex < count || blockPosition < input.getFile().length();
+  boolean hasNext() throws IOException {
+    return nextIndex < count || input.hasRemaining();
   }
 
   long readLong() throws IOException {
@@ -35,17 +37,20 @@ final class PackedLongReader implements Closeable {
     return values[nextIndex++];
   }
 
-  @Override
-  public void close() throws IOException {
-    input.close();
+  /** Throws unless {@code isValid}, a condition on what has been read. */
+  void checkContent(boolean isValid) throws IOException {
+    if (!isValid) {
+      input.verifyToEnd();
+      throw new IOException("a table file has its expected hash, but invalid content");
+    }
   }
 
   private void readBlock() throws IOException {
-    input.read(blockPosition, bytes, 0, Long.BYTES);
-    count = buffer.getInt(0);
-    int byteCount = buffer.getInt(Integer.BYTES);
-    input.read(blockPosition + Long.BYTES, bytes, 0, byteCount);
-    blockPosition += Long.BYTES + byteCount;
+    long header = input.readLong();
+    long byteCount = header >>> Integer.SIZE;
+    count = (int) header;
+    checkContent(count > 0 && count <= values.length && byteCount <= bytes.length);
+    input.readFully(ByteBuffer.wrap(bytes, 0, (int) byteCount));
     nextIndex = 0;
     unpackValues();
   }

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.table;
 
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,12 +96,13 @@ final class SnapshotChain {
   }
 
   private Link readFile(StoredFile file, List<TableReader> readers) throws IOException {
-    store.verify(file);
-    try (PackedLongReader input = new PackedLongReader(store, file, /* firstBlockPosition= */ 0)) {
+    try (StoredFileReader bytes = store.openReader(file)) {
+      PackedLongReader input = new PackedLongReader(bytes);
       Link link = new Link(file, input.readLong(), (int) input.readLong());
       for (TableReader reader : readers) {
         reader.readTable(input);
       }
+      bytes.verifyToEnd();
       return link;
     }
   }

@@ -21,9 +21,13 @@ final class TableReader {
   void readTable(PackedLongReader input) throws IOException {
     segmentCount = (int) input.readLong();
     rowCount = input.readLong();
+    int previous = -1;
     int segment;
     while ((segment = (int) input.readLong()) != TableWriter.END_OF_TABLE) {
+      // Every file has a stripe, so a corrupt index cannot allocate much memory.
+      input.checkContent(segment > previous && segment <= previous + Stripes.COUNT);
       readSegment(segment, input);
+      previous = segment;
     }
   }
 

@@ -76,7 +76,7 @@ public final class TableSet implements Agent, AutoCloseable {
     tables.forEach(LongTable::beginCapture);
     long number = Math.max(checkpointNumber, snapshotNumber + 1);
     snapshotNumber = number;
-    writer.submit(() -> chain.appendFile(number), onSuccess, onFailure);
+    writer.submit(store.getTurns().delayTask(() -> chain.appendFile(number)), onSuccess, onFailure);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -43,7 +44,8 @@ class PackedLongWriterTest {
     }
     StoredFile file = output.finish();
     LongStream.Builder actual = LongStream.builder();
-    try (PackedLongReader input = new PackedLongReader(store, file, /* firstBlockPosition= */ 0)) {
+    try (StoredFileReader bytes = store.openReader(file)) {
+      PackedLongReader input = new PackedLongReader(bytes);
       while (input.hasNext()) {
         actual.add(input.readLong());
       }

@@ -7,6 +7,7 @@ import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.CorruptFileException;
+import dev.orderpipe.storage.FileHeader;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.RandomFileReader;
 import dev.orderpipe.storage.StoredFile;
@@ -154,6 +155,20 @@ class TableSetTest {
     simulation.runFor(Duration.ofSeconds(1));
     store.deleteUnreferenced(List.of());
     assertThat(disk.listFiles()).isEmpty();
+  }
+
+  @Test
+  void loadReportsEveryFlippedBitAsCorruption() throws IOException {
+    for (int round = 0; round < 300; round++) {
+      table.changeRandomRows(10, 300, random);
+      List<StoredFile> snapshot = writeSnapshot(table, () -> {});
+      StoredFile file = snapshot.getLast();
+      long position = random.nextLong(round % 2 == 0 ? Long.BYTES : file.length());
+      disk.flipBit(file.hash() + ".data", FileHeader.LENGTH + position);
+
+      assertThatThrownBy(() -> new ModelledTable(process, store).getTables().load(snapshot))
+          .isInstanceOf(CorruptFileException.class);
+    }
   }
 
   @Test

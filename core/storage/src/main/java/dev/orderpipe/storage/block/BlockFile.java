@@ -8,27 +8,28 @@ import dev.orderpipe.storage.StoredFileReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * An open, pinned file of checksummed blocks of varying length. Thread-safe.
  *
  * <p>A footer block follows the data blocks: the file's contribution to the state hash (8 bytes),
- * then the offset of every data block and of the footer itself (4 bytes each). A read takes its
- * block's offsets from there, so that no memory grows with the file.
+ * then the offset of every data block and of the footer itself (4 bytes each). The offsets stay in
+ * memory, so that a block takes one read of the device, not two in sequence.
  */
 public final class BlockFile implements Closeable {
   private final FileScope scope;
   private final RandomFileReader reader;
-  private final int footerOffset;
+  private final int[] blockOffsets;
   private final long hashSum;
   private final int nameHash;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  BlockFile(FileScope scope, RandomFileReader reader, int footerOffset, long hashSum) {
+  BlockFile(FileScope scope, RandomFileReader reader, int[] blockOffsets, long hashSum) {
     this.scope = scope;
     this.reader = reader;
-    this.footerOffset = footerOffset;
+    this.blockOffsets = blockOffsets;
     this.hashSum = hashSum;
     nameHash = Block.hashName(reader.getFile().name());
   }
@@ -44,7 +45,13 @@ public final class BlockFile implements Closeable {
     if (!footer.hasValidChecksum(Block.hashName(file.name()), blockCount)) {
       throw reader.discardCorrupt("checksum mismatch in the footer");
     }
-    return new BlockFile(scope, reader, (int) file.length() - length, buffer.getLong(0));
+    int[] blockOffsets = new int[blockCount + 1];
+    ByteBuffer.wrap(buffer.byteArray())
+        .position(getFooterPosition(0))
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asIntBuffer()
+        .get(blockOffsets);
+    return new BlockFile(scope, reader, blockOffsets, buffer.getLong(0));
   }
 
   static Block encodeFooter(int[] blockOffsets, long hashSum) {
@@ -76,7 +83,7 @@ public final class BlockFile implements Closeable {
    */
   public void readAllBlocks(ByteBuffer blocks, ByteBuffer offsets) throws IOException {
     try (StoredFileReader input = scope.getStore().openReader(getFile())) {
-      input.readFully(blocks.limit(footerOffset));
+      input.readFully(blocks.limit(blockOffsets[blockOffsets.length - 1]));
       input.skipNBytes(getFooterPosition(0));
       input.readFully(offsets);
       input.skipNBytes(Block.CHECKSUM_BYTES);
@@ -89,14 +96,14 @@ public final class BlockFile implements Closeable {
    * @throws CorruptFileException if the checksum does not match
    */
   public boolean readBlock(int blockIndex, Block target, ReadMode mode) throws IOException {
-    Buffer offsets = target.reset(2 * Integer.BYTES);
-    if (readBytes(footerOffset + getFooterPosition(blockIndex), offsets, 2 * Integer.BYTES, mode)
-        && readRange(offsets.getInt(0), offsets.getInt(Integer.BYTES), target, mode)
+    int length = blockOffsets[blockIndex + 1] - blockOffsets[blockIndex];
+    if (readBytes(
+            blockOffsets[blockIndex], target.reset(length - Block.CHECKSUM_BYTES), length, mode)
         && target.hasValidChecksum(nameHash, blockIndex)) {
       return true;
     }
     if (mode == ReadMode.BLOCKING) {
-      throw reader.discardCorrupt("invalid offsets or checksum of block " + blockIndex);
+      throw reader.discardCorrupt("checksum mismatch in block " + blockIndex);
     }
     // Discarding a corrupt file blocks, so that is left to the blocking read that follows.
     return false;
@@ -113,14 +120,6 @@ public final class BlockFile implements Closeable {
     if (referenceCount.decrementAndGet() == 0) {
       scope.closeReader(reader);
     }
-  }
-
-  /** The offsets are unverified: wrong ones lead outside the data or to a checksum mismatch. */
-  private boolean readRange(int start, int end, Block target, ReadMode mode) throws IOException {
-    return start >= 0
-        && end <= footerOffset
-        && (long) end - start >= Block.CHECKSUM_BYTES
-        && readBytes(start, target.reset(end - start - Block.CHECKSUM_BYTES), end - start, mode);
   }
 
   private boolean readBytes(int position, Buffer target, int length, ReadMode mode)

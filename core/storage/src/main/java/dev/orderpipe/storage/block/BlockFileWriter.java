@@ -31,7 +31,7 @@ public final class BlockFileWriter implements Closeable {
   public BlockFile finish(long hashSum) throws IOException {
     Invariants.check(blockCount == blockOffsets.length - 1, "a file has all its blocks");
     writeBlock(BlockFile.encodeFooter(blockOffsets, hashSum));
-    return new BlockFile(scope, scope.finishFile(output), blockOffsets[blockCount], hashSum);
+    return new BlockFile(scope, scope.finishFile(output), blockOffsets, hashSum);
   }
 
   @Override

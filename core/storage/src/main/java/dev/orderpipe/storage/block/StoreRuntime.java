@@ -3,6 +3,7 @@ package dev.orderpipe.storage.block;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.storage.BackgroundTurns;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
@@ -84,9 +85,13 @@ public final class StoreRuntime {
         suffix, _ -> environment.createWorker(name + "-" + suffix, priority));
   }
 
-  /** Runs {@code task} on the writer, as {@link #submit} does. */
+  /** Runs {@code task} on the writer in this replica's turn, as {@link #submit} does. */
   public <T> void write(Worker.Task<T> task, Consumer<T> onSuccess) {
-    submit(getWriter(), task, onSuccess);
+    submit(getWriter(), getTurns().delayTask(task), onSuccess);
+  }
+
+  public BackgroundTurns getTurns() {
+    return files.getStore().getTurns();
   }
 
   /** A failure of {@code task} fails the store. A failed or closed store gets no callbacks. */
@@ -110,7 +115,8 @@ public final class StoreRuntime {
 
   /** Also runs {@code onClosed} on the polling thread, after the callbacks of those flushes. */
   public void closeLater(List<? extends Closeable> resources, Runnable onClosed) {
-    write(
+    submit(
+        getWriter(),
         () -> {
           for (Closeable resource : resources) {
             resource.close();
@@ -128,7 +134,7 @@ public final class StoreRuntime {
       Consumer<IOException> onFailure) {
     getWriter()
         .submit(
-            () -> completeSnapshot(parts, ownerFile),
+            getTurns().delayTask(() -> completeSnapshot(parts, ownerFile)),
             onSuccess,
             cause -> {
               // After any other failure, such as a full disk, the next snapshot may succeed.

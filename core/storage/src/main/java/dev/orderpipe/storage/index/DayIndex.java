@@ -43,12 +43,11 @@ final class DayIndex {
   private DayIndex(IndexContext context, int day, int activeRunNumber) {
     this.context = context;
     names = new IndexFileNames(day);
-    locators = new LocatorSet(context.layout());
+    locators = context.maintenance().addDay(day);
     firstRecentRun = activeRunNumber;
     runStartNs = context.runtime().getNowNs();
     recent = context.recentPool().createEntries(context.layout().getFirstPosition(activeRunNumber));
     activeRun = new MemoryRun(context, names, activeRunNumber, recent.getRing());
-    context.maintenance().addDay(day, locators);
   }
 
   static DayIndex createEmpty(IndexContext context, int day) {
@@ -134,11 +133,11 @@ final class DayIndex {
     populatedPosition = context.recentPool().populateAhead(recent, populatedPosition, endPosition);
   }
 
-  /** Ends the pacing of a flush that is still pending when the next run is half full. */
+  /** Ends the pacing of a flush that is still pending when the next run is three quarters full. */
   void prioritizeLateFlush() {
     long activeCount =
         recent.getNextPosition() - context.layout().getFirstPosition(activeRun.getNumber());
-    if (!flushingRuns.isEmpty() && activeCount >= context.layout().getRunEntryCount() / 2) {
+    if (!flushingRuns.isEmpty() && activeCount >= context.layout().getRunEntryCount() * 3 / 4) {
       context.runtime().getFiles().getStore().setWritesUrgent(true);
     }
   }

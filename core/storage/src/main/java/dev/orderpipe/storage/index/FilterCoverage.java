@@ -33,8 +33,8 @@ final class FilterCoverage {
   }
 
   /**
-   * Returns the next task for the newest day's {@code locators}, or null if there is none. It must
-   * precede any merge step, which would take segments from a locator that is still to be added.
+   * Returns the next task for its day's {@code locators}, or null if there is none. It must precede
+   * any merge step, which would take segments from a locator that is still to be added.
    */
   Worker.@Nullable Task<Range> createStep(LocatorSet locators) {
     int firstRun = locators.getRunCount() >>> RunFilter.LEVEL << RunFilter.LEVEL;

@@ -3,20 +3,18 @@ package dev.orderpipe.storage.index;
 /** Selects the keys of a group that pass the {@link RunFilter}. */
 final class FilterSearch {
   private final IndexLayout layout;
-  private final RunFilter filter;
   private final long[] addresses = new long[LookupBatch.MAX_GROUP_SIZE];
 
   /** Keeps the compiler from removing the loads that only fill the cache. */
   @SuppressWarnings("unused")
   private int touchedSum;
 
-  FilterSearch(IndexLayout layout, RunFilter filter) {
+  FilterSearch(IndexLayout layout) {
     this.layout = layout;
-    this.filter = filter;
   }
 
   /** Stores the indexes of the passing {@code keys} in {@code target}, and returns their number. */
-  int selectKeys(long[] keys, int keyCount, int[] target) {
+  int selectKeys(RunFilter filter, long[] keys, int keyCount, int[] target) {
     for (int i = 0; i < keyCount; i++) {
       addresses[i] = filter.getWordAddress(layout.getPrefix(keys[i]));
     }

@@ -10,20 +10,18 @@ record IndexContext(
     RecentMemoryPool recentPool,
     RunWriter runWriter,
     SegmentPool segmentPool,
-    FilterCoverage filterCoverage,
     LocatorMaintenance maintenance) {
 
   static IndexContext create(StoreRuntime runtime, StorageSettings settings) {
     IndexLayout layout = new IndexLayout(settings.runBits());
     SegmentPool segmentPool = new SegmentPool(runtime, layout, settings.indexMemoryCapBytes());
-    FilterCoverage coverage = new FilterCoverage(new RunFilter(runtime.getMemory(), layout));
+
     return new IndexContext(
         runtime,
         layout,
         new RecentMemoryPool(runtime, layout),
         new RunWriter(runtime, layout),
         segmentPool,
-        coverage,
-        new LocatorMaintenance(runtime, layout, segmentPool, coverage));
+        new LocatorMaintenance(runtime, layout, segmentPool));
   }
 }

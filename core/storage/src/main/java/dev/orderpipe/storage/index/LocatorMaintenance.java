@@ -4,6 +4,7 @@ import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,25 +21,29 @@ final class LocatorMaintenance {
   private final StoreRuntime runtime;
   private final IndexLayout layout;
   private final SegmentPool pool;
-  private final FilterCoverage coverage;
+
+  /** By the parity of the day, because an undated request probes the previous day too. */
+  private final FilterCoverage[] coverages = new FilterCoverage[2];
+
   private final SortedMap<Integer, LocatorSet> setsByDay = new TreeMap<>();
   private final List<LocatorSet> droppedSets = new ArrayList<>();
   private final AtomicLong mergeStepCount;
   private final AtomicLong evictionCount;
   private boolean isStepRunning;
 
-  LocatorMaintenance(
-      StoreRuntime runtime, IndexLayout layout, SegmentPool pool, FilterCoverage coverage) {
+  LocatorMaintenance(StoreRuntime runtime, IndexLayout layout, SegmentPool pool) {
     this.runtime = runtime;
     this.layout = layout;
     this.pool = pool;
-    this.coverage = coverage;
+    Arrays.setAll(coverages, _ -> new FilterCoverage(new RunFilter(runtime.getMemory(), layout)));
     mergeStepCount = runtime.registerMetric("merge_steps_total");
     evictionCount = runtime.registerMetric("evictions_total");
   }
 
-  void addDay(int day, LocatorSet locators) {
+  LocatorSet addDay(int day) {
+    LocatorSet locators = new LocatorSet(layout, coverages[day % coverages.length]);
     setsByDay.put(day, locators);
+    return locators;
   }
 
   void dropDay(int day) {
@@ -56,13 +61,23 @@ final class LocatorMaintenance {
       startEviction();
       return;
     }
-    Worker.Task<FilterCoverage.Range> filterStep =
-        setsByDay.isEmpty() ? null : coverage.createStep(setsByDay.lastEntry().getValue());
-    if (filterStep == null) {
+    if (!tryStartFilterStep()) {
       startMergeStep();
-    } else {
-      startStep(filterStep, coverage::completeStep);
     }
+  }
+
+  private boolean tryStartFilterStep() {
+    for (var entry : setsByDay.reversed().entrySet()) {
+      FilterCoverage coverage = entry.getValue().getFilterCoverage();
+      boolean ownsFilter = entry.getKey() > setsByDay.lastKey() - coverages.length;
+      Worker.Task<FilterCoverage.Range> step =
+          ownsFilter ? coverage.createStep(entry.getValue()) : null;
+      if (step != null) {
+        startStep(step, coverage::completeStep);
+        return true;
+      }
+    }
+    return false;
   }
 
   private void releaseDroppedSets() {
@@ -101,8 +116,12 @@ final class LocatorMaintenance {
     for (LocatorSet locators : setsByDay.reversed().values()) {
       LocatorMerge merge = locators.getSmallestMerge();
       if (merge != null) {
+        Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool);
         startStep(
-            merge.createStep(runtime.getFiles(), pool),
+            () -> {
+              runtime.getTurns().waitForTurn();
+              return step.call();
+            },
             merged -> completeMergeStep(locators, merge, merged));
         return;
       }

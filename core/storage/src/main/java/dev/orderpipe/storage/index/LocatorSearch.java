@@ -17,7 +17,6 @@ final class LocatorSearch {
   private static final int[] ALL_KEY_INDEXES = IntStream.range(0, MAX_KEYS).toArray();
 
   private final IndexLayout layout;
-  private final FilterCoverage coverage;
   private final FilterSearch filterSearch;
   private final int[] passedKeyIndexes = new int[MAX_KEYS];
   private final BitSet matchedKeys = new BitSet(MAX_KEYS);
@@ -37,10 +36,9 @@ final class LocatorSearch {
   @SuppressWarnings("unused")
   private int touchedSum;
 
-  LocatorSearch(IndexLayout layout, FilterCoverage coverage) {
+  LocatorSearch(IndexLayout layout) {
     this.layout = layout;
-    this.coverage = coverage;
-    filterSearch = new FilterSearch(layout, coverage.getFilter());
+    filterSearch = new FilterSearch(layout);
     Arrays.setAll(candidates, _ -> new Candidates());
   }
 
@@ -50,6 +48,7 @@ final class LocatorSearch {
    */
   void search(LocatorSet set, int endRun, long[] keys, int keyCount) {
     matchedKeys.clear();
+    FilterCoverage coverage = set.getFilterCoverage();
     int passedCount = -1;
     for (int i = 0; i < set.getLocators().size(); i++) {
       Locator locator = set.getLocators().get(i);
@@ -61,7 +60,8 @@ final class LocatorSearch {
         continue;
       }
       if (passedCount < 0) {
-        passedCount = filterSearch.selectKeys(keys, keyCount, passedKeyIndexes);
+        passedCount =
+            filterSearch.selectKeys(coverage.getFilter(), keys, keyCount, passedKeyIndexes);
       }
       probeLocator(locator, keys, passedKeyIndexes, passedCount);
     }

@@ -17,6 +17,7 @@ final class LocatorSet {
       Comparator.comparing(LocatorMerge::getOutput, BY_LEVEL);
 
   private final IndexLayout layout;
+  private final FilterCoverage filterCoverage;
 
   /** In ascending order of level, including the inputs and outputs of {@link #merges}. */
   private final List<Locator> locators = new ArrayList<>();
@@ -24,8 +25,13 @@ final class LocatorSet {
   private final List<LocatorMerge> merges = new ArrayList<>();
   private int runCount;
 
-  LocatorSet(IndexLayout layout) {
+  LocatorSet(IndexLayout layout, FilterCoverage filterCoverage) {
     this.layout = layout;
+    this.filterCoverage = filterCoverage;
+  }
+
+  FilterCoverage getFilterCoverage() {
+    return filterCoverage;
   }
 
   /** Returns the locators in ascending order of level. */

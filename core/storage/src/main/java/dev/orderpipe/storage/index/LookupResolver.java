@@ -13,7 +13,7 @@ final class LookupResolver {
 
   LookupResolver(IndexContext context, ReadPool.Purpose purpose) {
     reads = new ReadPool<>(context.runtime(), purpose, () -> new IndexRead(context.layout()));
-    search = new LocatorSearch(context.layout(), context.filterCoverage());
+    search = new LocatorSearch(context.layout());
   }
 
   boolean hasPendingResults() {

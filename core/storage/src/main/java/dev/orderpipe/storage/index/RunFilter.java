@@ -7,9 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * A Bloom filter of fixed size over the newest day's locators below {@link #LEVEL}. One cache miss
- * in it spares most new keys the three misses in each of those locators. It is derived from them,
- * and starts again whenever they have been merged into a locator of that level.
+ * A Bloom filter of fixed size over one day's locators below {@link #LEVEL}. One cache miss in it
+ * spares most new keys the three misses in each of those locators. It is derived from them, and
+ * starts again whenever they have been merged into a locator of that level.
  *
  * <p>The merger sets bits while the polling thread reads, but a run is covered only once the step
  * that added it has completed.

@@ -75,14 +75,18 @@ class DecisionStoreTest {
   }
 
   @Property(generation = GenerationMode.EXHAUSTIVE)
-  void blockOffsetThatIsCorruptedWhileOpenIsReported(
+  void blockOffsetThatIsCorruptedWhileOpenIsUnusedAndFailsTheNextLoad(
       @ForAll @IntRange(min = 1, max = 8) int byteNumber) throws IOException {
     createStore(1, 4);
     applyBatch(100);
-    StoredFile page = host.takeSnapshot(store::writeSnapshot).getFirst();
+    List<StoredFile> files = host.takeSnapshot(store::writeSnapshot);
+    StoredFile page = files.getFirst();
     host.corruptFile(page, page.length() - Block.CHECKSUM_BYTES - byteNumber);
 
-    assertThatThrownBy(() -> applyBatch(1, 4)).isInstanceOf(CorruptFileException.class);
+    applyBatch(1, 4);
+    assertThatThrownBy(
+            () -> DecisionStore.load(host.getProcess(), host.getStore(), settings, files))
+        .isInstanceOf(CorruptFileException.class);
   }
 
   @Example

@@ -24,13 +24,13 @@ class FlushPacingTest {
   FlushPacingTest() throws IOException {}
 
   @Test
-  void pacesFlushWhileNextRunIsLessThanHalfFull() throws IOException {
-    assertThat(countFlushPauses(SLOW_RUN_DURATION, RUN_ENTRIES / 2 - 1)).isPositive();
+  void pacesFlushWhileNextRunIsLessThanThreeQuartersFull() throws IOException {
+    assertThat(countFlushPauses(SLOW_RUN_DURATION, RUN_ENTRIES * 3 / 4 - 1)).isPositive();
   }
 
   @Test
-  void prioritizesFlushOnceNextRunIsHalfFull() throws IOException {
-    assertThat(countFlushPauses(SLOW_RUN_DURATION, RUN_ENTRIES / 2)).isZero();
+  void prioritizesFlushOnceNextRunIsThreeQuartersFull() throws IOException {
+    assertThat(countFlushPauses(SLOW_RUN_DURATION, RUN_ENTRIES * 3 / 4)).isZero();
   }
 
   @Test

@@ -109,7 +109,9 @@ final class KeySpace {
   /** Returns whether {@code key} is an order that no cancel names. */
   boolean isExcessOrder(long key) {
     int slot = getSlot(key);
-    return slot >= mix.cancelPercent() && slot < mix.orderPercent();
+    return slot >= mix.cancelPercent()
+        && slot < mix.orderPercent()
+        && mix.minOrderLifetime() != RequestMix.UNLIMITED_LIFETIME;
   }
 
   boolean isRetry(long key) {

@@ -17,6 +17,9 @@ public record RequestMix(
     int maxOrderLifetime,
     BackOfficeMix backOffice) {
 
+  /** A lifetime with which all orders stay open, also those in excess of the cancels. */
+  static final int UNLIMITED_LIFETIME = Integer.MAX_VALUE;
+
   public RequestMix {
     if (Math.min(orderPercent, cancelPercent) < 1
         || Math.min(depositPercent, retryPercent) < 0

@@ -22,7 +22,6 @@ public enum TrafficProfile {
   SIMULTANEOUS_BURSTS,
   SILENCE;
 
-  private static final int RESTING_LIFETIME = 100_000_000;
   private static final int MIN_STORM_COUNT = 3;
   private static final int MAX_STORM_CYCLE_BLOCKS = 80_000;
   private static final int SILENCE_CYCLE_SECONDS = 5;
@@ -40,7 +39,9 @@ public enum TrafficProfile {
       case CANCELS -> standard.withMix(new RequestMix(10, 87, 2, 1, 100, 3_000_000));
       case OPEN_ORDERS -> standard.withMix(new RequestMix(52, 45, 2, 1, 2_400_000, 3_200_000));
       case RESTING_ORDERS ->
-          standard.withMix(new RequestMix(49, 49, 2, 0, RESTING_LIFETIME, RESTING_LIFETIME));
+          standard.withMix(
+              new RequestMix(
+                  97, 2, 1, 0, RequestMix.UNLIMITED_LIFETIME, RequestMix.UNLIMITED_LIFETIME));
       case OLD_CANCELS ->
           standard.withMix(
               new RequestMix(

@@ -10,5 +10,6 @@ run_on_servers stop_server >/dev/null
 benchmarks/run-storage late-day "$LATE_DAY" "$scratch"/*/data/order-*
 run_on_servers restart_server >/dev/null
 wait_for_cluster
+run_on 0 ./orderpipe warm-up "$CLUSTER" >/dev/null
 run_on 0 ./orderpipe bench "$CLUSTER" --traffic resting-orders --rate 400000 --warmup 0 --seconds 26 \
   --threads 2 2>&1 | tail -n 1 >&2

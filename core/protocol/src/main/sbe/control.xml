@@ -148,14 +148,11 @@
     <field name="stableLogDigest" id="8" type="int64"/>
     <field name="divergedNonces" id="9" type="NodeNonces"/>
     <field name="fallbackIndex" id="10" type="int64"/>
-    <field name="fallbackDigests" id="11" type="StageDigests"/>
+    <field name="lastSequence" id="11" type="int64"/>
     <!-- The newest checkpoint in the log if two order replicas hold it, and otherwise 0. -->
     <field name="orderCheckpointIndex" id="12" type="int64"/>
     <field name="orderCheckpointInputDigest" id="13" type="int64"/>
     <field name="orderCheckpointOutputDigest" id="14" type="int64"/>
-    <!-- The fallback that this member announced before the current one, or the initial state. -->
-    <field name="formerFallbackIndex" id="15" type="int64"/>
-    <field name="formerFallbackDigests" id="16" type="StageDigests"/>
   </sbe:message>
 
   <!-- Sequencer to the other sequencers. checkpointIndex is its newest snapshot on disk. Bit i of

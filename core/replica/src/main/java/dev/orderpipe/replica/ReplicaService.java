@@ -110,6 +110,8 @@ public final class ReplicaService implements NodeService {
     diverged |=
         running != null && clusterState.divergedNonces(context.self().index()) == stateNonce;
     view.updateFrom(clusterState);
+    throttle.recordSequence(
+        clusterState.lastSequence(), context.environment().getClock().getMonotonicNs());
   }
 
   @Override

@@ -46,7 +46,6 @@ final class ScriptedSequencer implements Agent, MessageHandler {
   private final LinkSender sender;
   private Checkpoint stable = new Checkpoint(0, List.of(0L, 0L, 0L));
   private Checkpoint fallback = stable;
-  private Checkpoint formerFallback = stable;
   private Checkpoint orderCheckpoint = stable;
   private int epoch = 1;
   private long nextHeartbeatNs;
@@ -126,7 +125,6 @@ final class ScriptedSequencer implements Agent, MessageHandler {
       digests.add(votes.getFirst());
     }
     if (stable.index() != index) {
-      formerFallback = fallback;
       fallback = stable;
       stable = new Checkpoint(index, digests);
     }
@@ -144,10 +142,6 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     stable = fallback;
     fallback = unusable;
     openEpoch();
-  }
-
-  void replaceFallbackDigests() {
-    fallback = new Checkpoint(fallback.index(), stable.digests());
   }
 
   void declareDiverged(NodeId replica) {
@@ -222,14 +216,11 @@ final class ScriptedSequencer implements Agent, MessageHandler {
             .stableIndex(stable.index())
             .stableLogDigest(getDigest(stable.index()))
             .fallbackIndex(fallback.index())
-            .formerFallbackIndex(formerFallback.index())
             .orderCheckpointIndex(orderCheckpoint.index())
             .orderCheckpointInputDigest(getDigest(orderCheckpoint.index()))
             .orderCheckpointOutputDigest(orderCheckpoint.digests().getFirst());
     for (int i = 0; i < stable.digests().size(); i++) {
       state.stableDigests(i, stable.digests().get(i));
-      state.fallbackDigests(i, fallback.digests().get(i));
-      state.formerFallbackDigests(i, formerFallback.digests().get(i));
     }
     for (int i = 0; i < NodeId.COUNT; i++) {
       state.divergedNonces(i, divergedNonces[i]);

@@ -5,7 +5,6 @@ import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.health.StoredCheckpoint;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.StableCheckpoint;
-import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
@@ -37,8 +36,6 @@ final class Announcer {
   private final SequencerState committed;
   private final ClusterMonitor monitor;
   private final AuditRecord auditRecord;
-  private StableCheckpoint fallback = StableCheckpoint.INITIAL;
-  private StableCheckpoint formerFallback = StableCheckpoint.INITIAL;
 
   Announcer(
       NodeId self,
@@ -74,7 +71,6 @@ final class Announcer {
 
   void sendClusterState(boolean available) {
     StableCheckpoint stable = committed.getStableCheckpoint();
-    encodeFallbacks();
     StoredCheckpoint order =
         Objects.requireNonNullElse(
             monitor.findMajorityCheckpoint(Role.ORDER, committed.getCheckpointIndex()),
@@ -82,9 +78,11 @@ final class Announcer {
     clusterState
         .view(log.getView())
         .commitIndex(log.getCommitIndex())
+        .lastSequence(committed.getLastSequence())
         .available(Flags.encode(available))
         .epoch(committed.getEpoch())
         .stableIndex(stable.index())
+        .fallbackIndex(committed.getFallbackCheckpoint().index())
         .stableLogDigest(stable.logDigest())
         .putStableDigests(
             stable.digests().order(), stable.digests().risk(), stable.digests().reply())
@@ -99,21 +97,6 @@ final class Announcer {
     for (Role stage : Role.STAGES) {
       sendToGroup(stage, MessageType.CLUSTER_STATE, stateMessage);
     }
-  }
-
-  private void encodeFallbacks() {
-    if (committed.getFallbackCheckpoint().index() != fallback.index()) {
-      formerFallback = fallback;
-    }
-    fallback = committed.getFallbackCheckpoint();
-    StageDigests digests = fallback.digests();
-    StageDigests formerDigests = formerFallback.digests();
-    clusterState
-        .fallbackIndex(fallback.index())
-        .putFallbackDigests(digests.order(), digests.risk(), digests.reply())
-        .formerFallbackIndex(formerFallback.index())
-        .putFormerFallbackDigests(
-            formerDigests.order(), formerDigests.risk(), formerDigests.reply());
   }
 
   void sendCongestion() {

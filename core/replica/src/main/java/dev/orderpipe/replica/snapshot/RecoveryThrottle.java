@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits a recovery to the bandwidth that the live stream leaves. TCP alone would take a share of
- * the stream's. The rate grows exponentially, and the leader's signal of congestion halves it.
+ * the stream's. The rate grows exponentially, and the leader's signal of congestion halves it. It
+ * never falls so low that the state grows faster than it is copied.
  */
 public final class RecoveryThrottle {
   /** Exceeds the interval between two signals. */
@@ -18,22 +19,51 @@ public final class RecoveryThrottle {
 
   private static final int INITIAL_GROWTH_PER_SECOND = 4;
 
+  /** Three times the growth of the index, and well below what a request sends between machines. */
+  private static final long MIN_BYTES_PER_REQUEST = 100;
+
+  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private final TransferSettings settings;
+  private long minBytesPerSecond;
+  private long sampledSequence;
+  private long sampleTimeNs;
   private long bytesPerSecond;
   private int growthPerSecond;
   private long nextChunkNs;
   private boolean hasDelayedChunk;
-  private long congestionStartNs;
+  private long pauseStartNs;
+  private long pauseEndNs;
   private long congestionEndNs;
 
   public RecoveryThrottle(TransferSettings settings) {
     this.settings = settings;
+    minBytesPerSecond = settings.minBytesPerSecond();
     restart();
   }
 
   void restart() {
-    bytesPerSecond = settings.minBytesPerSecond();
+    bytesPerSecond = minBytesPerSecond;
     growthPerSecond = INITIAL_GROWTH_PER_SECOND;
+  }
+
+  /** Measures the request rate from the announced sequence numbers. */
+  public void recordSequence(long sequence, long nowNs) {
+    if (sequence <= sampledSequence || nowNs - sampleTimeNs < SAMPLE_INTERVAL_NS) {
+      return;
+    }
+    long requestCount = sampledSequence == 0 ? 0 : sequence - sampledSequence;
+    minBytesPerSecond =
+        Math.clamp(
+            MIN_BYTES_PER_REQUEST
+                * requestCount
+                * 1000
+                / TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimeNs),
+            settings.minBytesPerSecond(),
+            settings.maxBytesPerSecond());
+    bytesPerSecond = Math.max(bytesPerSecond, minBytesPerSecond);
+    sampledSequence = sequence;
+    sampleTimeNs = nowNs;
   }
 
   public void recordCongestion(long nowNs) {
@@ -41,16 +71,23 @@ public final class RecoveryThrottle {
       return;
     }
     if (nowNs >= congestionEndNs) {
-      congestionStartNs = nowNs;
-      bytesPerSecond = Math.max(settings.minBytesPerSecond(), bytesPerSecond / 2);
+      // At most half of the time is spent in pauses.
+      if (nowNs - pauseEndNs >= pauseEndNs - pauseStartNs) {
+        pauseStartNs = nowNs;
+        pauseEndNs = nowNs;
+      }
+      bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond / 2);
       growthPerSecond = 1;
     }
     congestionEndNs = nowNs + PAUSE_NS;
+    if (nowNs <= pauseEndNs) {
+      pauseEndNs = Math.min(congestionEndNs, pauseStartNs + MAX_PAUSE_NS);
+    }
   }
 
   /** Returns the time until which the replica should request neither chunks nor batches. */
   public long getPauseEndNs() {
-    return Math.min(congestionEndNs, congestionStartNs + MAX_PAUSE_NS);
+    return pauseEndNs;
   }
 
   long getNextChunkNs() {

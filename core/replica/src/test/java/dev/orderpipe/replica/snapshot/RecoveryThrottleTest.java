@@ -31,6 +31,20 @@ final class RecoveryThrottleTest {
   }
 
   @Test
+  void transferOutrunsTheIndexAtPeakLoadDespiteRecurringCongestion() {
+    long requestsPerSecond = 400_000;
+    long byteCount = 0;
+
+    for (int halfSecond = 1; halfSecond <= 20; halfSecond++) {
+      byteCount += transferForMillis(450, /* congested= */ true);
+      byteCount += transferForMillis(50, /* congested= */ false);
+      throttle.recordSequence(halfSecond * requestsPerSecond / 2, nowNs);
+    }
+
+    assertThat(byteCount / (10 * requestsPerSecond)).as("bytes per request").isBetween(40L, 100L);
+  }
+
+  @Test
   void singleMachineIgnoresCongestion() {
     throttle = new RecoveryThrottle(TransferSettings.SINGLE_MACHINE);
     assertThat(transferForMillis(100, /* congested= */ true)).isGreaterThan(24 * MIB);

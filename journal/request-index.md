@@ -172,3 +172,22 @@ The last tenth of 900,000,000 IDs ran at 1,690,000/s, and with paced writes that
 1,494,000/s. The goal of 2,000,000 holds up to about 700,000,000 IDs in the second run. Beyond that, up
 to three locators above the filter cost about 70 ns each, and a tenth of the false positives wait for
 the device, because this VM evicts idle pages from its cache.
+
+## A day of 1,000,000,000 IDs
+
+One run of one index on an 8-core AMD EPYC virtual machine with 32 GB of memory. Each batch looks up
+and inserts 100 new IDs and looks up 45 recent ones. Every result is checked, and a snapshot is due
+every 4,000,000 IDs.
+
+    benchmarks/run-storage index DIR --ids 1000000000 --memory-cap 2750000000
+
+| Measure | Result |
+|---|---|
+| IDs/s in the first and the last tenth | 4,715,000 and 1,494,000 |
+| Batch time in the last tenth: p50, p99, maximum | 54 us, 0.38 ms, 13 ms |
+| Longest batch of the whole run, which includes waits for flushes | 327 ms |
+| Index memory per ID: locators, and with the fixed 164 MiB | 2.70 and 2.87 bytes |
+| Peak memory of the whole process per ID, with the JVM | 3.07 bytes |
+| Disk per ID | 24.80 bytes |
+| Load of the last snapshot | 12.4 s |
+| Lookups of 200,000 random old IDs after that load, all correct | 50,000/s |

@@ -117,3 +117,41 @@ Two options had been rejected on a guess, and both were then built. In this tabl
 
 The serial collector remains rejected, because its pauses under load are 30 to 40 ms. An order replica's recent index
 entries, 36 bytes per request up to 108 MiB, are state, and stay resident after real load.
+
+## The script and its report
+
+    benchmarks/run-soak 400000 900
+
+The script needs Linux, Python 3.11 and `pgrep`. The traffic has retries of every age. The three order
+replicas of this run write 27 GB, which fills the page cache of a 32 GB machine in the last minutes.
+The report has a column per minute. Counters and sizes are read in its 55th second.
+
+| Rows | Meaning |
+|---|---|
+| `p99_ms` | The p99 of all requests of the minute. The following rows summarize its 60 seconds |
+| `ROLE_cores` | The CPU time of the role's three processes, with their spinning |
+| `index_workers_cores`, `compilers_cores`, `collectors_cores` | The share of those threads in the nodes' CPU time |
+| `steal_cores`, `reference_loop_us` | Contention on the host: stolen time, and the median CPU time of a constant loop |
+| `log_write_mean_us`, `disk_*` | The sequencers' log writes, and all operations of the device |
+| `*_cache_misses_per_s` | Lookups that waited for the device, over the three replicas |
+| `reclaimed_pages_per_s`, `compaction_stalls`, `major_page_faults`, `machine_*` | Memory pressure on the machine |
+| `ROLE_rss_mib` | The role's largest RSS without locators. Its parts are `heap`, `native` and `files`; on one or two cores, `native` includes the heap |
+| `ROLE_total_peak_mib`, `log_peak_mib` | The largest RSS with locators, and the largest log directory, in any second |
+| `open_orders` | Grows by about 0.7 per 1,000 requests of this traffic, and the risk stage's heap with it |
+
+One run of commit `7f2ed1c` had an 8-core virtual machine to itself. All 362,000,000 answers matched the model, without a
+refusal, view change or ejection. Sizes are in MiB:
+
+| Minute | 1 | 2 | 4 | 6 | 8 | 10 | 12 | 14 | 15 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| p99 (ms) | 11.0 | 12.4 | 18.4 | 19.0 | 13.1 | 13.6 | 14.2 | 12.7 | 13.8 |
+| Log directory (retention 1,024) | 1,024 | 1,024 | 1,024 | 1,024 | 1,024 | 1,024 | 1,024 | 1,024 | 1,024 |
+| Locators | 65 | 129 | 248 | 372 | 491 | 615 | 739 | 858 | 922 |
+| Order RSS, without locators | 373 | 374 | 379 | 382 | 392 | 389 | 396 | 403 | 409 |
+| Sequencer RSS | 218 | 218 | 209 | 216 | 218 | 210 | 212 | 213 | 213 |
+| Risk RSS | 205 | 205 | 199 | 201 | 200 | 200 | 201 | 202 | 202 |
+| Reply RSS | 132 | 134 | 126 | 129 | 129 | 127 | 127 | 130 | 129 |
+
+The last minute's p99 is 1.11 times the second minute's, and the worst minute's 1.53 times. An order replica's memory
+outside its locators is not flat: it grows by about 0.1 bytes per request. Later builds make
+[less of the garbage](#the-run-at-full-rate) that explains most of this.

@@ -44,7 +44,8 @@ def main():
             try:
                 packet = os.read(tunnel, 9000)
                 delay = random.uniform(min_delay_ms, max_delay_ms) / 1000
-                heapq.heappush(queue, (now + delay, packet))
+                if packet[0] >> 4 == 4:  # The kernel also sends IPv6 router solicitations.
+                    heapq.heappush(queue, (now + delay, packet))
             except BlockingIOError:
                 select.select([tunnel], [], [], 0.0002)
             while queue and queue[0][0] <= now:

@@ -9,6 +9,7 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
     <type name="Incarnations" primitiveType="int64" length="3" description="By slot"/>
+    <type name="SlotMicros" primitiveType="int32" length="3" description="By slot"/>
     <enum name="Phase" encodingType="uint8">
       <validValue name="HANDSHAKE">0</validValue>
       <validValue name="VIEW_CHANGE">1</validValue>
@@ -22,6 +23,8 @@
       <choice name="replaying">3</choice>
       <choice name="warmingUp">4</choice>
       <choice name="restarted">7</choice>
+      <choice name="slow">6</choice>
+      <choice name="recentlySlow">5</choice>
     </set>
   </types>
 
@@ -45,6 +48,13 @@
     <field name="phase" id="15" type="Phase"/>
     <field name="flags" id="16" type="StatusFlags"/>
     <field name="responsiveSlots" id="17" type="uint8" description="One bit per slot"/>
+    <!-- Wrapping monotonic times. An echo is that peer's latest sendTimeMicros, plus the time for
+         which the sender has held it. -->
+    <field name="sendTimeMicros" id="30" type="int32"/>
+    <field name="echoTimesMicros" id="31" type="SlotMicros"/>
+    <!-- The means of the last 100 ms, or 0 without a sample. -->
+    <field name="roundTripsMicros" id="32" type="SlotMicros"/>
+    <field name="syncMicros" id="33" type="int32"/>
   </sbe:message>
 
   <!-- One encoded entry follows. view is the sender's, not the one that stamped the entry. -->

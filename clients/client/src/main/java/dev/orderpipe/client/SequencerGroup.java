@@ -19,6 +19,9 @@ final class SequencerGroup {
   /** With many gateways, the timeout alone is as short as two lost probes. */
   private static final int STATUS_TIMEOUT_PROBE_COUNT = 3;
 
+  /** A working relay stays until the leader has answered every probe for this long. */
+  private static final long RELAY_HOLD_NS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int NO_LEADER = -1;
 
   /** How long probes have gone unanswered. */
@@ -49,7 +52,7 @@ final class SequencerGroup {
   private final Silence[] memberSilences = {new Silence(), new Silence(), new Silence()};
   private final boolean[] availableFlags = new boolean[NodeId.GROUP_SIZE];
 
-  /** Ended by any status of the leader, direct or relayed. */
+  /** Ended by a status of the leader. While a relay is held, only a relayed one counts. */
   private final Silence routeSilence = new Silence();
 
   private final long activeProbeIntervalNs;
@@ -59,6 +62,7 @@ final class SequencerGroup {
   private int targetSlot;
   private boolean lowDisk;
   private long lastProbeNs;
+  private long remainingHoldNs;
 
   SequencerGroup(int gatewayCount, long idleProbeIntervalNs) {
     activeProbeIntervalNs =
@@ -77,6 +81,7 @@ final class SequencerGroup {
     if (status.view() > view) {
       view = status.view();
       leaderSlot = NO_LEADER;
+      remainingHoldNs = 0;
     }
     if (status.view() == view
         && status.leaderSlot() >= 0
@@ -84,13 +89,27 @@ final class SequencerGroup {
       leaderSlot = status.leaderSlot();
       if (status.fromLeader() != 0) {
         lowDisk = status.lowDisk() != 0;
-        routeSilence.reset();
+        confirmRoute(senderSlot);
       }
     }
     selectTarget();
   }
 
+  private void confirmRoute(int senderSlot) {
+    boolean isRelayed = isRelay(senderSlot);
+    if (isRelayed && !isReachable(leaderSlot)) {
+      remainingHoldNs = RELAY_HOLD_NS;
+    }
+    if (isRelayed || remainingHoldNs <= 0) {
+      routeSilence.reset();
+    }
+  }
+
   void recordProbe(long nowNs) {
+    if (remainingHoldNs > 0) {
+      boolean isAnswered = memberSilences[leaderSlot].outstandingCount == 0;
+      remainingHoldNs = isAnswered ? remainingHoldNs - (nowNs - lastProbeNs) : RELAY_HOLD_NS;
+    }
     // The cap keeps a pause of this process from counting as silence of the members.
     long elapsedNs = Math.min(nowNs - lastProbeNs, activeProbeIntervalNs);
     lastProbeNs = nowNs;
@@ -161,6 +180,10 @@ final class SequencerGroup {
 
   /** Prefers the leader; otherwise rotates over the reachable members until one relays to it. */
   private void selectTarget() {
+    if (remainingHoldNs > 0 && !routeSilence.exceedsRouteTimeout()) {
+      return; // Each return to a flapping link would stall the requests until it is found down.
+    }
+    remainingHoldNs = 0;
     if (leaderSlot != NO_LEADER && isReachable(leaderSlot)) {
       targetSlot = leaderSlot;
     } else if (routeSilence.exceedsRouteTimeout() || !isReachable(targetSlot)) {

@@ -10,11 +10,17 @@ final class Abdication {
   private final LocalLog log;
   private final ProgressTimer progressTimer;
   private final LeaderSelection selection;
+  private final SlownessDetector slowness;
 
   /** The last time at which the leader's disk held every committed entry. */
   private long diskCurrentNs;
 
-  Abdication(MemberContext context, ProgressTimer progressTimer, LeaderSelection selection) {
+  Abdication(
+      MemberContext context,
+      ProgressTimer progressTimer,
+      LeaderSelection selection,
+      SlownessDetector slowness) {
+    this.slowness = slowness;
     this.context = context;
     this.progressTimer = progressTimer;
     this.selection = selection;
@@ -42,6 +48,9 @@ final class Abdication {
     } else if (selection.isLeaderLagging() && selection.canPeersTakeOver()) {
       context.countEvent("log_lag_abdications_total");
       view.abdicate("the leader is far behind its peers");
+    } else if (view.isLeading() && slowness.isHandoverDue() && selection.hasFastSuccessor()) {
+      context.countEvent("log_slow_abdications_total");
+      view.abdicate("the leader's machine is slow");
     }
   }
 

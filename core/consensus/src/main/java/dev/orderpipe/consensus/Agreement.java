@@ -20,6 +20,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
   private final MemberContext context;
   private final Recovery recovery;
   private final WitnessCheck witnesses;
+  private final SlownessDetector slowness;
   private final ViewChange viewChange;
   private final Replication replication;
   private final StatusPublisher publisher;
@@ -32,9 +33,10 @@ final class Agreement implements MessageHandler, AutoCloseable {
     this.context = context;
     LogMatcher matcher = new LogMatcher(context);
     recovery = new Recovery(context);
-    viewChange = new ViewChange(context, selection);
+    slowness = new SlownessDetector(context);
+    viewChange = new ViewChange(context, selection, slowness);
     replication = new Replication(context, matcher, witnesses);
-    publisher = new StatusPublisher(context);
+    publisher = new StatusPublisher(context, slowness);
     commitTracker = new CommitTracker(context, matcher);
     firstProbe = new ConnectionProbe(context, context.members().getFirstPeer());
     secondProbe = new ConnectionProbe(context, context.members().getSecondPeer());
@@ -80,6 +82,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
     clock.advanceTo(monotonicNs);
     int workCount = context.store().doWork(clock.getNowNs());
     recovery.doWork();
+    slowness.doWork();
     viewChange.doWork();
     witnesses.doWork();
     workCount += replication.doWork();

@@ -1,20 +1,28 @@
 package dev.orderpipe.consensus;
 
+import java.time.Duration;
+
 /**
  * Decides whether one peer is silent. Each status announces the time until the next one. The margin
  * beyond that time adapts to the greatest recent lateness, so it grows on a busy machine.
  */
 final class FailureDetector {
-  private static final long MIN_MARGIN_NS = 60_000_000;
+
   private static final long MAX_MARGIN_NS = 400_000_000;
 
   /** The time constant of the peak's exponential decay. */
   private static final double DECAY_NS = 5e9;
 
+  private final long minMarginNs;
+
   private long lastArrivalNs;
   private long intervalNs = ProtocolClock.IDLE_TICK_NS;
   private double peakLatenessNs;
   private boolean terminated;
+
+  FailureDetector(Duration minMargin) {
+    minMarginNs = minMargin.toNanos();
+  }
 
   /** {@code sameIncarnation} is false after a restart, whose duration says nothing about load. */
   void recordArrival(long nowNs, long nextIntervalNs, boolean sameIncarnation) {
@@ -38,7 +46,7 @@ final class FailureDetector {
   }
 
   boolean isSilent(long nowNs) {
-    long marginNs = Math.clamp(2 * (long) peakLatenessNs, MIN_MARGIN_NS, MAX_MARGIN_NS);
+    long marginNs = Math.clamp(2 * (long) peakLatenessNs, minMarginNs, MAX_MARGIN_NS);
     return terminated || getLatenessNs(nowNs) > marginNs;
   }
 }

@@ -12,6 +12,8 @@ final class LeaderSelection {
     NONE,
     /** Its code is not yet compiled. On one core it would take seconds to answer all gateways. */
     WARMING_UP,
+    RECENTLY_SLOW,
+    SLOW,
     EXCLUDED,
     /** Once the leader has failed, every commit needs an excluded member in any case. */
     WARMING_UP_AT_FAILOVER,
@@ -70,8 +72,15 @@ final class LeaderSelection {
     return defersHandover && getLeader(selectNextView()).isWarmingUp();
   }
 
+  /** Returns whether a handover would pass the view to a member that has not been slow lately. */
+  boolean hasFastSuccessor() {
+    return canPeersTakeOver()
+        && !isSuccessorTooSlow()
+        && findObjection(getLeader(selectNextView())).compareTo(Objection.WARMING_UP) <= 0;
+  }
+
   private boolean canLead(MemberStatus candidate, MemberStatus follower) {
-    return findObjection(candidate).compareTo(Objection.WARMING_UP) <= 0
+    return findObjection(candidate).compareTo(Objection.RECENTLY_SLOW) <= 0
         && findObjection(follower).compareTo(Objection.EXCLUDED) <= 0
         && candidate.getView() == view.getNumber()
         && candidate.isReceivingFrom(follower.getSlot())
@@ -94,6 +103,8 @@ final class LeaderSelection {
       return Objection.WARMING_UP_AT_FAILOVER;
     } else if (excludedSlots[candidate.getSlot()]) {
       return Objection.EXCLUDED;
+    } else if (candidate.getFields().flags().recentlySlow()) {
+      return candidate.isSlow() ? Objection.SLOW : Objection.RECENTLY_SLOW;
     }
     return candidate.isWarmingUp() ? Objection.WARMING_UP : Objection.NONE;
   }

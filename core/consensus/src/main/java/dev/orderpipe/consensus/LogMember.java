@@ -156,6 +156,12 @@ public final class LogMember
   }
 
   @Override
+  public boolean isSlow(int slot) {
+    MemberStatus member = context.members().getStatus(slot);
+    return member.isSlow() && context.members().isResponsive(member);
+  }
+
+  @Override
   public void abdicate(String cause) {
     if (context.view().isLeading()) {
       context.view().abdicate(cause);

@@ -22,7 +22,8 @@ public record LogSettings(
     int pipelineDepth,
     int repairBytes,
     Duration heartbeatInterval,
-    boolean defersHandover) {
+    boolean defersHandover,
+    DetectionSettings detection) {
   public LogSettings {
     checkRange("pipelineDepth", pipelineDepth, 1, store.maxWritesInFlight());
     checkAtLeast("repairBytes", repairBytes, 1);
@@ -39,7 +40,8 @@ public record LogSettings(
         pipelineDepth,
         repairBytes,
         Duration.ofNanos(ProtocolClock.BUSY_TICK_NS),
-        /* defersHandover= */ false);
+        /* defersHandover= */ false,
+        DetectionSettings.TOLERANT);
   }
 
   public static LogSettings createDefault(int maxPayloadBytes) {
@@ -57,11 +59,18 @@ public record LogSettings(
         pipelineDepth,
         repairBytes,
         heartbeatInterval,
-        defersHandover);
+        defersHandover,
+        detection);
   }
 
   public LogSettings withTimers(Duration heartbeatInterval, boolean defersHandover) {
-    return new LogSettings(store, pipelineDepth, repairBytes, heartbeatInterval, defersHandover);
+    return new LogSettings(
+        store, pipelineDepth, repairBytes, heartbeatInterval, defersHandover, detection);
+  }
+
+  public LogSettings withDetection(DetectionSettings detection) {
+    return new LogSettings(
+        store, pipelineDepth, repairBytes, heartbeatInterval, defersHandover, detection);
   }
 
   /** Returns the part of the cache that a leader leaves free, for followers that lag behind it. */

@@ -33,7 +33,12 @@ record MemberContext(
         clock,
         store,
         new ViewState(slot, store.getVotes(), environment.getMetrics()),
-        new Members(slot, store.getVotes(), clock),
+        new Members(
+            slot,
+            store.getVotes(),
+            clock,
+            settings.detection().minSilenceMargin(),
+            new DelayMeter(slot, environment)),
         new Messenger(transport),
         new ReorderBuffer(settings.store().cacheBytes() / 2),
         new CongestionWindow(),

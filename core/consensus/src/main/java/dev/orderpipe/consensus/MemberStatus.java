@@ -58,6 +58,10 @@ final class MemberStatus {
     return fields.flags().warmingUp();
   }
 
+  boolean isSlow() {
+    return fields.flags().slow();
+  }
+
   boolean hasCompletedHandshake() {
     return fields.phase() != Phase.HANDSHAKE;
   }

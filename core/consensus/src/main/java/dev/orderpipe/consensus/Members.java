@@ -4,6 +4,7 @@ import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.store.VoteStore;
 import dev.orderpipe.protocol.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,14 +19,24 @@ final class Members {
 
   private final List<MemberStatus> statuses =
       IntStream.range(0, NodeId.GROUP_SIZE).mapToObj(MemberStatus::new).toList();
-  private final List<FailureDetector> detectors =
-      Stream.generate(FailureDetector::new).limit(NodeId.GROUP_SIZE).toList();
+  private final List<FailureDetector> detectors;
+  private final DelayMeter delayMeter;
   private final int ownSlot;
   private final VoteStore votes;
   private final ProtocolClock clock;
   private boolean joinedActiveGroup;
 
-  Members(int ownSlot, VoteStore votes, ProtocolClock clock) {
+  Members(
+      int ownSlot,
+      VoteStore votes,
+      ProtocolClock clock,
+      Duration minSilenceMargin,
+      DelayMeter delayMeter) {
+    detectors =
+        Stream.generate(() -> new FailureDetector(minSilenceMargin))
+            .limit(NodeId.GROUP_SIZE)
+            .toList();
+    this.delayMeter = delayMeter;
     this.ownSlot = ownSlot;
     this.votes = votes;
     this.clock = clock;
@@ -57,6 +68,10 @@ final class Members {
 
   List<MemberStatus> listResponsivePeers() {
     return Stream.of(getFirstPeer(), getSecondPeer()).filter(this::isResponsive).toList();
+  }
+
+  DelayMeter getDelayMeter() {
+    return delayMeter;
   }
 
   FailureDetector getDetector(int slot) {
@@ -91,5 +106,6 @@ final class Members {
         .putBytes(0, received.buffer(), received.offset(), StatusDecoder.BLOCK_LENGTH);
     getDetector(slot)
         .recordArrival(clock.getNowNs(), received.heartbeatIntervalNs(), sameIncarnation);
+    delayMeter.recordStatus(status, getSelf().getIncarnation());
   }
 }

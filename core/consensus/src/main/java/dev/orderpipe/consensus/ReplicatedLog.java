@@ -43,6 +43,9 @@ public interface ReplicatedLog extends Agent {
   /** Starts one disk write for the entries appended so far, and queues them for the followers. */
   void flush();
 
+  /** Returns whether the member in {@code slot} runs, and is clearly slower than both others. */
+  boolean isSlow(int slot);
+
   /** Makes the leader give up its view. Has no effect on other members. */
   void abdicate(String cause);
 

@@ -15,10 +15,12 @@ final class StatusPublisher {
   private final StatusEncoder encoder = new StatusEncoder();
   private final MemberContext context;
   private final LogStore store;
+  private final SlownessDetector slowness;
   private final MemberStatus self;
   private long publishedRevision = -1;
 
-  StatusPublisher(MemberContext context) {
+  StatusPublisher(MemberContext context, SlownessDetector slowness) {
+    this.slowness = slowness;
     this.context = context;
     store = context.store();
     self = context.members().getSelf();
@@ -100,6 +102,7 @@ final class StatusPublisher {
       responsiveSlots |= members.isResponsive(members.getStatus(slot)) ? 1 << slot : 0;
     }
     long stallNs = context.clock().getNowNs() - store.getLastProgressNs();
+    members.getDelayMeter().encodeDelays(encoder);
     encoder
         .statusNumber(self.getFields().statusNumber() + 1)
         .heartbeatIntervalNs(context.clock().scheduleTick(context.environment().getClock()))
@@ -107,6 +110,8 @@ final class StatusPublisher {
         .flags()
         .suspecting(suspecting)
         .replaying(replaying)
+        .slow(slowness.isSlow())
+        .recentlySlow(slowness.isRecentlySlow())
         .warmingUp(members.isWarmingUp())
         .diskStalled(stallNs > Abdication.DISK_STALL_NS);
   }

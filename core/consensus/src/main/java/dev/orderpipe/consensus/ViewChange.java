@@ -20,13 +20,13 @@ final class ViewChange {
   private final Abdication abdication;
   private long unheardDeadlineNs = Long.MAX_VALUE;
 
-  ViewChange(MemberContext context, LeaderSelection selection) {
+  ViewChange(MemberContext context, LeaderSelection selection, SlownessDetector slowness) {
     this.selection = selection;
     clock = context.clock();
     view = context.view();
     members = context.members();
     progressTimer = new ProgressTimer(context);
-    abdication = new Abdication(context, progressTimer, selection);
+    abdication = new Abdication(context, progressTimer, selection, slowness);
     view.addResetAction(() -> unheardDeadlineNs = Long.MAX_VALUE);
   }
 

@@ -30,7 +30,12 @@ class MembersTest {
     votes =
         new LogStore(environment, settings, simulation.createDisk(), simulation.createDisk())
             .getVotes();
-    members = new Members(0, votes, clock);
+    members = createMembers();
+  }
+
+  private Members createMembers() {
+    DelayMeter meter = new DelayMeter(0, simulation.createProcess("meter"));
+    return new Members(0, votes, clock, DetectionSettings.TOLERANT.minSilenceMargin(), meter);
   }
 
   @Test
@@ -45,7 +50,7 @@ class MembersTest {
   @Test
   void earlierIncarnationStaysFencedAfterARestart() {
     receiveStatus(6, 1, Phase.HANDSHAKE);
-    members = new Members(0, votes, clock);
+    members = createMembers();
     receiveStatus(5, 101, Phase.VIEW_CHANGE);
     assertThat(members.getStatus(PEER).isPublished()).isFalse();
   }

@@ -47,6 +47,8 @@ record StatusReporter(
 
   private String describeWarnings() {
     StringJoiner warnings = new StringJoiner("; ");
+    addNodes(
+        warnings, "slow machine", node -> node.role() == Role.SEQUENCER && log.isSlow(node.slot()));
     ClusterClock clock = monitor.getClusterClock();
     addNodes(
         warnings,

@@ -1,5 +1,6 @@
 package dev.orderpipe.node;
 
+import dev.orderpipe.consensus.DetectionSettings;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.multicast.LinkSettings;
@@ -8,6 +9,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
+import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import dev.orderpipe.replica.ReplicaSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
 import dev.orderpipe.sequencer.SequencerSettings;
@@ -66,6 +68,10 @@ public record NodeSettings(
             cluster.endOfDay());
     return new NodeSettings(
         createLogSettings(cluster)
+            .withDetection(
+                profile.name() == ProfileName.DEDICATED
+                    ? DetectionSettings.FAST
+                    : DetectionSettings.TOLERANT)
             .withTimers(timers.logHeartbeatInterval(), timers.defersHandover()),
         sequencer,
         new ReplicaSettings(

@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
@@ -8,8 +9,10 @@ import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -53,6 +56,9 @@ public final class Supervisor {
               JavaCommands.readNodeOptions(
                   cluster.config(), cluster.config().getNodes().getFirst()));
       HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
+      agent.measureLoad(
+          () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
+          HostInspector.THIS_HOST.coreCount());
       SupervisionLoop loop = new SupervisionLoop(cluster, agent);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));
       while (Files.exists(getPidFile().path())) {

@@ -79,7 +79,10 @@ final class ScenarioContext {
 
   /** Returns one node of each group, as one machine of a three-machine cluster holds them. */
   List<NodeConfig> selectMachine() {
-    int slot = random.nextInt(NodeId.GROUP_SIZE);
+    return getMachine(random.nextInt(NodeId.GROUP_SIZE));
+  }
+
+  List<NodeConfig> getMachine(int slot) {
     return Role.ALL.stream().map(role -> getNode(NodeId.of(role, slot))).toList();
   }
 

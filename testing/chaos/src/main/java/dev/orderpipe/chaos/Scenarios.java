@@ -1,5 +1,6 @@
 package dev.orderpipe.chaos;
 
+import dev.orderpipe.chaos.fault.FaultSwitches;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.workload.generator.TrafficProfile;
 import java.util.ArrayList;
@@ -21,6 +22,11 @@ public final class Scenarios {
     all.add(new Scenario("leader-isolated", LeaderFaults::isolateLeader));
     all.add(new Scenario("leader-disk-stalled", LeaderFaults::stallLeaderDisk));
     all.add(new Scenario("partial-delivery", LeaderFaults::killLeaderAfterPartialDelivery));
+    all.add(createSlowLeader("slow-leader-delay", FaultSwitches.Timing.SEND_DELAY, 40));
+    all.add(createSlowLeader("slow-leader-jitter", FaultSwitches.Timing.SEND_JITTER, 60));
+    all.add(createSlowLeader("slow-leader-processor", FaultSwitches.Timing.CYCLE_DELAY, 20));
+    all.add(createSlowLeader("slow-leader-disk", FaultSwitches.Timing.DISK_DELAY, 20));
+    all.add(new Scenario("leader-clock-ahead", TimingFaults::advanceLeaderClock));
     for (PacketLoss loss : PacketLoss.values()) {
       all.add(
           new Scenario(
@@ -53,5 +59,11 @@ public final class Scenarios {
     }
     all.add(new Scenario("gateway-twice", DuplicateGateway::runGatewayTwice));
     return List.copyOf(all);
+  }
+
+  private static Scenario createSlowLeader(
+      String name, FaultSwitches.Timing fault, int milliseconds) {
+    return new Scenario(
+        name, context -> TimingFaults.slowLeaderMachine(context, fault, milliseconds));
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.simulatedio;
 
 import dev.orderpipe.io.Network.BulkHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,8 @@ public final class SimulatedNetwork {
     final Map<String, Link> linksByTarget = new HashMap<>();
     double inboundLossProbability;
     double outboundLossProbability;
+    long minOutboundDelayNs;
+    long maxOutboundDelayNs;
   }
 
   private final Scheduler scheduler;
@@ -61,6 +64,12 @@ public final class SimulatedNetwork {
     getHost(name).outboundLossProbability = probability;
   }
 
+  /** Delays each datagram of a process independently, so unequal bounds also reorder them. */
+  public void setOutboundDelay(String name, Duration min, Duration max) {
+    getHost(name).minOutboundDelayNs = min.toNanos();
+    getHost(name).maxOutboundDelayNs = max.toNanos();
+  }
+
   /** Cuts both directions between two processes. */
   public void partition(String firstName, String secondName) {
     setLinkLoss(firstName, secondName, 1);
@@ -73,11 +82,15 @@ public final class SimulatedNetwork {
     setOutboundLoss(name, 1);
   }
 
-  /** Ends all partitions and all loss of single links and processes. Conditions and filter stay. */
+  /**
+   * Ends all partitions and all loss and delay of single links and processes. Conditions and filter
+   * stay.
+   */
   public void heal() {
     for (Host host : hosts.values()) {
       host.inboundLossProbability = 0;
       host.outboundLossProbability = 0;
+      host.maxOutboundDelayNs = 0;
       host.linksByTarget.values().forEach(link -> link.lossProbability = 0);
     }
   }
@@ -115,7 +128,8 @@ public final class SimulatedNetwork {
     Runnable arrival = () -> deliverDatagram(source.getLocalAddress(), targetAddress, data);
     Link link = getLink(sourceName, targetName);
     link.lastArrivalNs = Math.max(link.lastArrivalNs, scheduler.getNowNs() + sampleLatencyNs());
-    long delayNs = link.lastArrivalNs - scheduler.getNowNs();
+    long delayNs =
+        link.lastArrivalNs - scheduler.getNowNs() + sampleOutboundDelayNs(getHost(sourceName));
     boolean reordered = random.nextDouble() < conditions.reorderProbability();
     scheduler.schedule(delayNs + (reordered ? sampleReorderDelayNs() : 0), arrival);
     if (random.nextDouble() < conditions.duplicationProbability()) {
@@ -129,6 +143,12 @@ public final class SimulatedNetwork {
     if (socket != null) {
       socket.enqueueDatagram(source, data);
     }
+  }
+
+  private long sampleOutboundDelayNs(Host source) {
+    return source.maxOutboundDelayNs == 0
+        ? 0
+        : random.nextLong(source.minOutboundDelayNs, source.maxOutboundDelayNs + 1);
   }
 
   private long sampleReorderDelayNs() {

@@ -1,13 +1,23 @@
 package dev.orderpipe.simulator;
 
+import dev.orderpipe.simulator.cluster.Draws;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /** The scenarios that run only on request. */
 enum NamedScenario {
   CLOCKS,
-  BROKEN_CHAINS;
+  BROKEN_CHAINS,
+  SLOW_MACHINE,
+  SLOW_SPARE;
 
-  Scenario createScenario() {
+  Scenario createScenario(RandomGenerator random) {
     return switch (this) {
       case CLOCKS -> new ClockScenario();
+      case SLOW_MACHINE ->
+          new SlowMachineScenario(
+              Draws.drawElement(random, List.of(SlowMachineScenario.Kind.values())));
+      case SLOW_SPARE -> new SlowSpareScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();
     };
   }

@@ -82,7 +82,7 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   private Map<String, Long> executeRun(SeedRun run) throws IOException {
     if (scenario != null) {
-      return run.execute(scenario.createScenario());
+      return run.execute(scenario.createScenario(run.getSimulation().createRandom()));
     }
     if (runsSmallMachines) {
       return run.execute(new SmallMachineScenario());

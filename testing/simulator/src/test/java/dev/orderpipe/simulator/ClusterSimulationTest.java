@@ -66,6 +66,20 @@ class ClusterSimulationTest {
     assertThat(counts.get("simulator_checked_answers_total")).isPositive();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void avoidsASlowMachine(SlowMachineScenario.Kind kind) throws IOException {
+    Map<String, Long> counts = new SeedRun(1).execute(new SlowMachineScenario(kind));
+
+    assertThat(counts.get("simulator_checked_answers_total")).isPositive();
+  }
+
+  @Test
+  void movesASlotAgainThatDoesNotCatchUp() throws IOException {
+    assertThat(new SeedRun(1).execute(new SlowSpareScenario()))
+        .containsEntry("simulator_fenced_occupants_total", 2L);
+  }
+
   @Test
   void movesEverySlotUnderLoad() throws IOException {
     assertThat(new SeedRun(1).execute(new MigrationScenario()))

@@ -16,12 +16,12 @@ import org.tomlj.TomlParseError;
 import org.tomlj.TomlParseResult;
 
 /** Parses and validates the text of {@code cluster.toml}. */
-final class ConfigParser {
+public final class ConfigParser {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private ConfigParser() {}
 
-  static ClusterConfig parseConfig(String fileName, String text) throws ConfigException {
+  public static ClusterConfig parseConfig(String fileName, String text) throws ConfigException {
     TomlParseResult toml = Toml.parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
     if (toml.hasErrors()) {
       TomlParseError error = toml.errors().getFirst();

@@ -10,9 +10,9 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reserves capacity for one slot on the candidate host that runs the fewest nodes. A supervisor
- * grants the reservation only if its count has not risen since it reported it, so partitions that
- * select at the same time spread over the hosts.
+ * Reserves capacity for one slot on the candidate host that runs the fewest nodes, among those that
+ * it would not saturate. A supervisor grants the reservation only if its count has not risen since
+ * it reported it, so partitions that select at the same time spread over the hosts.
  */
 final class HostSelection {
   private static final long ROUND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -27,6 +27,7 @@ final class HostSelection {
   private final NodeId node;
   private final List<InetAddress> candidates;
   private final int capacity;
+  private final boolean acceptsSaturated;
 
   /** The request to a candidate carries this value plus the candidate's index. */
   private final long firstNonce;
@@ -35,12 +36,21 @@ final class HostSelection {
   private int emptyRoundCount;
   private int bestIndex = NO_CANDIDATE;
   private int bestNodeCount;
+  private boolean bestSaturated;
   private @Nullable InetAddress reservedHost;
 
   /**
    * Prefers the earlier of equal {@code candidates}, and skips those with {@code capacity} nodes.
+   *
+   * @param acceptsSaturated whether a saturated host is the last resort
    */
-  HostSelection(NodeId node, List<InetAddress> candidates, int capacity, long firstNonce) {
+  HostSelection(
+      NodeId node,
+      List<InetAddress> candidates,
+      int capacity,
+      boolean acceptsSaturated,
+      long firstNonce) {
+    this.acceptsSaturated = acceptsSaturated;
     this.node = node;
     this.candidates = candidates;
     this.capacity = capacity;
@@ -76,7 +86,6 @@ final class HostSelection {
     emptyRoundCount = bestIndex == NO_CANDIDATE ? emptyRoundCount + 1 : 0;
     nextRoundNs = nowNs + Math.max(1, emptyRoundCount) * ROUND_INTERVAL_NS;
     bestIndex = NO_CANDIDATE;
-    bestNodeCount = capacity;
   }
 
   void onResponse(HostResponse response) {
@@ -86,10 +95,24 @@ final class HostSelection {
     }
     if (response.reserved()) {
       reservedHost = candidates.get((int) index);
-    } else if (response.nodeCount() < bestNodeCount
-        || (response.nodeCount() == bestNodeCount && index < bestIndex)) {
+    } else if (isEligible(response) && isBetter(response, index)) {
       bestIndex = (int) index;
       bestNodeCount = response.nodeCount();
+      bestSaturated = response.saturated();
     }
+  }
+
+  private boolean isEligible(HostResponse response) {
+    return response.nodeCount() < capacity && (acceptsSaturated || !response.saturated());
+  }
+
+  private boolean isBetter(HostResponse response, long index) {
+    if (bestIndex == NO_CANDIDATE) {
+      return true;
+    } else if (response.saturated() != bestSaturated) {
+      return bestSaturated;
+    }
+    return response.nodeCount() < bestNodeCount
+        || (response.nodeCount() == bestNodeCount && index < bestIndex);
   }
 }

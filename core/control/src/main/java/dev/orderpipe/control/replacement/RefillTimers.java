@@ -28,7 +28,11 @@ final class RefillTimers {
   }
 
   boolean isDue(NodeId node, long nowNs) {
-    return nowNs >= Math.max(deadlinesNs[node.index()], earliestAttemptsNs[node.index()]);
+    return nowNs >= deadlinesNs[node.index()] && mayAttempt(node, nowNs);
+  }
+
+  boolean mayAttempt(NodeId node, long nowNs) {
+    return nowNs >= earliestAttemptsNs[node.index()];
   }
 
   void recordFailure(NodeId node, long nowNs) {

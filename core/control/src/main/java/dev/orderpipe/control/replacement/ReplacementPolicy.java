@@ -32,6 +32,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   private final ReplacementContext context;
   private final ReplacementRules rules;
   private final RefillTimers timers;
+  private final CatchUpTimers catchUpTimers;
   private final Consumer<String> abdication;
   private @Nullable HostSelection selection;
   private @Nullable Requester requester;
@@ -47,6 +48,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     this.abdication = abdication;
     rules = new ReplacementRules(health, context.refill().domains(), context.channel()::getAddress);
     timers = new RefillTimers(context.refill().delay());
+    catchUpTimers = new CatchUpTimers(context.refill().delay());
     token = context.random().nextLong();
   }
 
@@ -59,7 +61,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     }
     if (!context.refill().spares().isEmpty()) {
       for (NodeId node : NodeId.ALL) {
-        reviewSlot(node, state, nowNs);
+        reviewSlot(node, state, health, nowNs);
       }
     }
     return selection == null ? null : advanceSelection(selection, state, nowNs);
@@ -75,14 +77,27 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     }
   }
 
-  private void reviewSlot(NodeId node, SequencerState state, long nowNs) {
+  private void reviewSlot(NodeId node, SequencerState state, ClusterHealth health, long nowNs) {
     timers.recordAssessment(node, rules.isSilent(node), nowNs);
-    if (selection == null && timers.isDue(node, nowNs) && rules.isReplaceable(node, state)) {
+    catchUpTimers.recordAssessment(node, health, nowNs);
+    if (selection == null && isRefillDue(node, nowNs) && rules.isReplaceable(node, state)) {
       List<InetAddress> spares = new ArrayList<>(context.refill().spares());
       spares.removeIf(host -> rules.isOnHost(node, host) || !rules.isSeparateFromPeers(node, host));
       Collections.shuffle(spares, context.random());
-      startSelection(node, spares, context.refill().maxNodesPerSpare());
+      startSelection(
+          node,
+          spares,
+          context.refill().maxNodesPerSpare(),
+          /* acceptsSaturated= */ rules.isSilent(node));
     }
+  }
+
+  /** A running node leaves only a spare, because an operator has chosen every other placement. */
+  private boolean isRefillDue(NodeId node, long nowNs) {
+    return timers.isDue(node, nowNs)
+        || (catchUpTimers.isDue(node, nowNs)
+            && timers.mayAttempt(node, nowNs)
+            && context.refill().spares().contains(context.channel().getAddress(node).getAddress()));
   }
 
   private ReplaceVerdict acceptRequest(ReplaceRequest request, Requester sender) {
@@ -100,19 +115,23 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       return ReplaceVerdict.SHARED_FAILURE_DOMAIN;
     }
     requester = sender;
-    startSelection(request.node(), List.of(request.host()), Integer.MAX_VALUE);
+    startSelection(
+        request.node(), List.of(request.host()), Integer.MAX_VALUE, /* acceptsSaturated= */ true);
     return ReplaceVerdict.PENDING;
   }
 
-  private void startSelection(NodeId node, List<InetAddress> candidates, int capacity) {
-    selection = new HostSelection(node, candidates, capacity, context.random().nextLong());
+  private void startSelection(
+      NodeId node, List<InetAddress> candidates, int capacity, boolean acceptsSaturated) {
+    selection =
+        new HostSelection(
+            node, candidates, capacity, acceptsSaturated, context.random().nextLong());
   }
 
   private @Nullable SlotReplaced advanceSelection(
       HostSelection current, SequencerState state, long nowNs) {
     NodeId node = current.getNode();
     InetAddress host = current.getReservedHost();
-    boolean hasReturned = requester == null && !timers.isDue(node, nowNs);
+    boolean hasReturned = requester == null && !isRefillDue(node, nowNs);
     if (hasReturned || !rules.isReplaceable(node, state)) {
       endSelection(ReplaceVerdict.GROUP_NOT_READY);
     } else if (host != null) {
@@ -137,6 +156,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       return null;
     }
     timers.recordReplacement(node, nowNs);
+    catchUpTimers.recordReplacement(node, nowNs);
     stampedVersion++;
     return new SlotReplaced(node, context.refill().getSlotAddress(host, context.partition(), node));
   }

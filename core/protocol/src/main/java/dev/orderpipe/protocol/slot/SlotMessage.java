@@ -22,11 +22,17 @@ public sealed interface SlotMessage {
   }
 
   /** {@code nodeCount} covers the host's nodes and reservations, without the requested slot. */
-  record HostResponse(long nonce, int nodeCount, boolean reserved) implements SlotMessage {
+  record HostResponse(long nonce, int nodeCount, boolean reserved, boolean saturated)
+      implements SlotMessage {
     /**
      * The {@code nodeCount} of a host that lacks the memory for the slot. It exceeds every limit.
      */
     public static final int TOO_SMALL = Integer.MAX_VALUE;
+
+    /** The response of a host that has the processor time for one more node. */
+    public HostResponse(long nonce, int nodeCount, boolean reserved) {
+      this(nonce, nodeCount, reserved, /* saturated= */ false);
+    }
   }
 
   /**

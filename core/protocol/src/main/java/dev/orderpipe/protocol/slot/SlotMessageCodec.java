@@ -35,8 +35,13 @@ final class SlotMessageCodec {
         SlotFields.writeNode(node, output.put(HOST_REQUEST).putLong(nonce));
         output.putInt(maxNodeCount).putLong(openOrderCapacity);
       }
-      case HostResponse(long nonce, int nodeCount, boolean reserved) ->
-          output.put(HOST_RESPONSE).putLong(nonce).putInt(nodeCount).put(Flags.encode(reserved));
+      case HostResponse(long nonce, int nodeCount, boolean reserved, boolean saturated) ->
+          output
+              .put(HOST_RESPONSE)
+              .putLong(nonce)
+              .putInt(nodeCount)
+              .put(Flags.encode(reserved))
+              .put(Flags.encode(saturated));
       case ReplaceRequest(long nonce, long token, NodeId node, InetAddress host) -> {
         SlotFields.writeNode(node, output.put(REPLACE_REQUEST).putLong(nonce).putLong(token));
         SlotFields.writeAddress(new InetSocketAddress(host, 0), output);
@@ -67,7 +72,8 @@ final class SlotMessageCodec {
       case HOST_REQUEST ->
           new HostRequest(
               input.getLong(), SlotFields.readNode(input), input.getInt(), input.getLong());
-      case HOST_RESPONSE -> new HostResponse(input.getLong(), input.getInt(), input.get() != 0);
+      case HOST_RESPONSE ->
+          new HostResponse(input.getLong(), input.getInt(), input.get() != 0, input.get() != 0);
       case REPLACE_REQUEST ->
           new ReplaceRequest(
               input.getLong(),

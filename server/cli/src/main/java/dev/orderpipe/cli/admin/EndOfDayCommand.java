@@ -6,9 +6,9 @@ import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.client.operator.DayClosePlan;
-import dev.orderpipe.client.operator.DayCloser;
-import dev.orderpipe.client.operator.OperatorException;
+import dev.orderpipe.supervisor.operator.DayClosePlan;
+import dev.orderpipe.supervisor.operator.DayCloser;
+import dev.orderpipe.supervisor.operator.OperatorException;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,7 +42,7 @@ public final class EndOfDayCommand implements Callable<Integer> {
   private String cause;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
       printPlans(

@@ -2,7 +2,7 @@ package dev.orderpipe.cli.control;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.ClusterResize;
+import dev.orderpipe.supervisor.operator.ClusterResize;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.Objects;

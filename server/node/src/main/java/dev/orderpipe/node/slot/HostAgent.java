@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private final DatagramSocket socket;
   private ClusterConfig config;
   private List<NodeConfig> nodes;
+  private @Nullable ProcessorLoad load;
 
   /** Reads the stored tables and binds the supervisor port. Blocking. */
   public HostAgent(
@@ -91,6 +93,17 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     return config;
   }
 
+  /**
+   * Makes a spare report whether another node would saturate it.
+   *
+   * @param source supplies the busy share of all processors since its previous call
+   */
+  public void measureLoad(DoubleSupplier source, int coreCount) {
+    if (config.refill().spares().contains(host)) {
+      load = new ProcessorLoad(source, coreCount, clock.getMonotonicNs());
+    }
+  }
+
   /** Returns the nodes that this machine should run. */
   public List<NodeConfig> getNodes() {
     return nodes;
@@ -106,6 +119,9 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
 
   @Override
   public int doWork(long nowNs) {
+    if (load != null) {
+      load.takeSampleIfDue(nowNs);
+    }
     int datagramCount = socket.receive(this, MAX_DATAGRAMS_PER_POLL);
     socket.flush();
     return datagramCount;
@@ -113,7 +129,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
 
   @Override
   public long getNextDeadlineNs() {
-    return Long.MAX_VALUE;
+    return load == null ? Long.MAX_VALUE : load.getNextSampleNs();
   }
 
   @Override
@@ -162,7 +178,8 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     if (reserved) {
       reservationDeadlinesNs.put(name, nowNs + RESERVATION_TIMEOUT_NS);
     }
-    return new HostResponse(request.nonce(), otherNodeCount, reserved);
+    boolean saturated = load != null && load.wouldSaturate(nodes.size(), names.size());
+    return new HostResponse(request.nonce(), otherNodeCount, reserved, saturated);
   }
 
   private Key getKey(int principal) {

@@ -1,13 +1,14 @@
 package dev.orderpipe.chaos.fault;
 
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.Disk.Mode;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** A disk that stalls, or is full, for as long as {@link FaultSwitches} directs. */
+/** A disk that stalls, or is slow or full, for as long as {@link FaultSwitches} directs. */
 public final class FaultyDisk implements Disk {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
@@ -81,6 +82,7 @@ public final class FaultyDisk implements Disk {
 
     @Override
     public void write(long position, byte[] source, int offset, int length) throws IOException {
+      switches.sleepFor(FaultSwitches.Timing.DISK_DELAY);
       waitWhileStalled();
       if (switches.isDiskFull() && position + length > file.getLength()) {
         throw new IOException("No space left on device (injected)");
@@ -91,6 +93,7 @@ public final class FaultyDisk implements Disk {
     @Override
     public void sync() throws IOException {
       waitWhileStalled();
+      switches.sleepFor(FaultSwitches.Timing.DISK_DELAY);
       file.sync();
     }
 
@@ -102,7 +105,9 @@ public final class FaultyDisk implements Disk {
     /** Without a descriptor, an asynchronous write blocks in {@link #write}. */
     @Override
     public int getSynchronousDescriptor() {
-      return switches.isDiskStalled() ? NO_DESCRIPTOR : file.getSynchronousDescriptor();
+      return switches.isDiskStalled() || switches.getTimingNs(FaultSwitches.Timing.DISK_DELAY) > 0
+          ? NO_DESCRIPTOR
+          : file.getSynchronousDescriptor();
     }
 
     @Override

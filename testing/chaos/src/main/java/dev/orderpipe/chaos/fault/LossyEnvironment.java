@@ -3,6 +3,7 @@ package dev.orderpipe.chaos.fault;
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Gmac;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
@@ -10,14 +11,16 @@ import dev.orderpipe.io.Worker;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** An environment whose network loses packets as {@link FaultSwitches} directs. */
+/** An environment whose network and clock fail as {@link FaultSwitches} directs. */
 public final class LossyEnvironment implements Environment {
   private final Environment delegate;
   private final Network network;
+  private final Clock clock;
 
   public LossyEnvironment(Environment delegate, FaultSwitches switches) {
     this.delegate = delegate;
     network = new LossyNetwork(delegate.getNetwork(), switches);
+    clock = new FaultyClock(delegate.getClock(), switches);
   }
 
   @Override
@@ -32,7 +35,7 @@ public final class LossyEnvironment implements Environment {
 
   @Override
   public Clock getClock() {
-    return delegate.getClock();
+    return clock;
   }
 
   @Override

@@ -3,12 +3,16 @@ package dev.orderpipe.chaos.fault;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Network;
+import dev.orderpipe.io.Network.BulkHandler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Drops datagrams at random. TCP hides partial loss, so bulk transfers fail only at total loss. */
+/**
+ * Drops and delays datagrams. TCP hides partial loss, so bulk transfers fail only at total loss.
+ */
 final class LossyNetwork implements Network {
   private final Network delegate;
   private final FaultSwitches switches;
@@ -51,6 +55,7 @@ final class LossyNetwork implements Network {
   }
 
   private final class LossySocket implements DatagramSocket, DatagramSocket.Receiver {
+    private final DelayedDatagrams delayed = new DelayedDatagrams();
     private final DatagramSocket socket;
     private Receiver receiver = (_, _, _, _) -> {};
 
@@ -61,6 +66,8 @@ final class LossyNetwork implements Network {
     @Override
     public int receive(Receiver receiver, int limit) {
       this.receiver = receiver;
+      switches.sleepFor(FaultSwitches.Timing.CYCLE_DELAY);
+      delayed.sendDueDatagrams(socket);
       return socket.receive(this, limit);
     }
 
@@ -73,8 +80,17 @@ final class LossyNetwork implements Network {
 
     @Override
     public void send(InetSocketAddress target, byte[] data, int offset, int length) {
-      if (isDelivered(switches.getOutboundLoss())) {
+      if (!isDelivered(switches.getOutboundLoss())) {
+        return;
+      }
+      long delayNs =
+          switches.getTimingNs(FaultSwitches.Timing.SEND_DELAY)
+              + ThreadLocalRandom.current()
+                  .nextLong(switches.getTimingNs(FaultSwitches.Timing.SEND_JITTER) + 1);
+      if (delayNs == 0) {
         socket.send(target, data, offset, length);
+      } else {
+        delayed.addDatagram(target, Arrays.copyOfRange(data, offset, offset + length), delayNs);
       }
     }
 

@@ -1,6 +1,10 @@
-package dev.orderpipe.protocol.config;
+package dev.orderpipe.supervisor.operator;
 
 import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.ConfigException;
+import dev.orderpipe.protocol.config.ConfigParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package dev.orderpipe.client.operator;
+package dev.orderpipe.supervisor.operator;
 
 import dev.orderpipe.client.Control;
 import dev.orderpipe.client.GatewayClient;

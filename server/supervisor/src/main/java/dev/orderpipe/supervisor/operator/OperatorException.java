@@ -1,4 +1,4 @@
-package dev.orderpipe.client.operator;
+package dev.orderpipe.supervisor.operator;
 
 /** An operator's command did not complete. The message says what was changed, and what to do. */
 public final class OperatorException extends Exception {

@@ -1,4 +1,4 @@
-package dev.orderpipe.client.operator;
+package dev.orderpipe.supervisor.operator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,8 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -20,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class DayCloser {
   /** A day that has just begun is dated one round later, and only the leader sends the time. */
   private static final Duration CALENDAR_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final GatewayClient client;
 
@@ -38,7 +38,7 @@ public final class DayCloser {
    * @throws OperatorException if a partition's day may still be open
    */
   public List<DayClosePlan> closeDay(@Nullable Integer namedDay, String operator, String cause)
-      throws OperatorException, InterruptedException {
+      throws OperatorException, IOException {
     Request request = new Request().setEndOfDay(operator, cause);
     List<TradingCalendar> calendars = readCalendars();
     int latestDay = calendars.stream().mapToInt(TradingCalendar::currentDay).max().orElseThrow();
@@ -99,22 +99,19 @@ public final class DayCloser {
                 calendars.stream().mapToInt(TradingCalendar::currentDay).min().orElseThrow()));
   }
 
-  private List<TradingCalendar> readCalendars() throws OperatorException, InterruptedException {
+  private List<TradingCalendar> readCalendars() throws OperatorException, IOException {
     if (!client.isAvailable()) {
       throw new OperatorException("not every partition accepts requests; nothing was changed");
     }
-    long startNs = System.nanoTime();
-    while (true) {
-      List<TradingCalendar> calendars =
-          IntStream.range(0, client.getPartitionCount())
-              .mapToObj(partition -> requireNonNull(client.getCalendar(partition)))
-              .toList();
-      if (calendars.stream().allMatch(DayCloser::isComplete)
-          || System.nanoTime() - startNs > CALENDAR_TIMEOUT.toNanos()) {
-        return calendars;
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
+    Polling.waitUntil(
+        CALENDAR_TIMEOUT, () -> listCalendars().stream().allMatch(DayCloser::isComplete));
+    return listCalendars();
+  }
+
+  private List<TradingCalendar> listCalendars() {
+    return IntStream.range(0, client.getPartitionCount())
+        .mapToObj(partition -> requireNonNull(client.getCalendar(partition)))
+        .toList();
   }
 
   private static boolean isComplete(TradingCalendar calendar) {

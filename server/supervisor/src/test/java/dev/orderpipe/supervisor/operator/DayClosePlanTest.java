@@ -1,4 +1,4 @@
-package dev.orderpipe.client.operator;
+package dev.orderpipe.supervisor.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,19 @@
+package dev.orderpipe.consensus;
+
+import java.time.Duration;
+
+/**
+ * When a leader counts as failed or slow. See journal/slow-leader.md.
+ *
+ * @param minSilenceMargin how late a heartbeat may be; the margin grows with the observed lateness
+ * @param minSlowExcess the least delay, beyond that of its peers, for which a member is slow
+ */
+public record DetectionSettings(Duration minSilenceMargin, Duration minSlowExcess) {
+  /** For a polling thread that has a core of its own. */
+  public static final DetectionSettings FAST =
+      new DetectionSettings(Duration.ofMillis(15), Duration.ofMillis(1));
+
+  /** For a polling thread that waits for its core. */
+  public static final DetectionSettings TOLERANT =
+      new DetectionSettings(Duration.ofMillis(60), Duration.ofMillis(10));
+}

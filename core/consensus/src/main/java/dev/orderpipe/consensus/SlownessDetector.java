@@ -1,0 +1,133 @@
+package dev.orderpipe.consensus;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this member's machine is clearly slower than both of its peers. One slow link, or
+ * a delay that two members share, makes nobody slow: no other leader would avoid it. See
+ * journal/slow-leader.md.
+ */
+final class SlownessDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
+  private static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The sum of the windows' excess delays at which the member is slow. */
+  private static final int SLOW_EVIDENCE_MICROS = 20_000;
+
+  /** One pause can raise the means of two windows of each member. */
+  private static final int MAX_EVIDENCE_PER_WINDOW_MICROS = SLOW_EVIDENCE_MICROS / 4;
+
+  private static final int RECOVERED_EVIDENCE_MICROS = 2000;
+  private static final long MIN_PROBATION_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_PROBATION_NS = TimeUnit.SECONDS.toNanos(60);
+
+  /** A successor that was never fast for this long may be slow only because it leads. */
+  private static final int MIN_FAST_WINDOW_COUNT = 10;
+
+  private final MemberContext context;
+  private final Members members;
+  private final long minExcessMicros;
+  private final AtomicLong excessGauge;
+
+  private long windowEndNs;
+  private long evidenceMicros;
+  private boolean slow;
+  private long probationNs;
+  private long probationEndNs;
+  private int leaderSlot;
+  private int fastWindowCount;
+  private long earliestHandoverNs;
+
+  SlownessDetector(MemberContext context) {
+    this.context = context;
+    members = context.members();
+    minExcessMicros = TimeUnit.MICROSECONDS.convert(context.settings().detection().minSlowExcess());
+    excessGauge = context.registerMetric("log_excess_delay_nanoseconds");
+    context.view().addResetAction(this::startView);
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  /** Returns whether the member should not take over from a working leader. */
+  boolean isRecentlySlow() {
+    return context.clock().getNowNs() < probationEndNs;
+  }
+
+  boolean isHandoverDue() {
+    return slow && fastWindowCount == 0 && context.clock().getNowNs() >= earliestHandoverNs;
+  }
+
+  void doWork() {
+    long nowNs = context.clock().getNowNs();
+    if (nowNs < windowEndNs) {
+      return;
+    }
+    windowEndNs = nowNs + WINDOW_NS;
+    members.getDelayMeter().closeWindow();
+    long excessMicros = computeExcessMicros(members.getFirstPeer(), members.getSecondPeer());
+    excessGauge.setRelease(TimeUnit.MICROSECONDS.toNanos(excessMicros));
+    if (excessMicros >= minExcessMicros) {
+      evidenceMicros =
+          Math.min(
+              evidenceMicros + Math.min(excessMicros, MAX_EVIDENCE_PER_WINDOW_MICROS),
+              SLOW_EVIDENCE_MICROS);
+      fastWindowCount = 0;
+    } else {
+      evidenceMicros -= evidenceMicros / 4;
+      if (++fastWindowCount >= MIN_FAST_WINDOW_COUNT) {
+        earliestHandoverNs = 0;
+      }
+    }
+    updateVerdict(excessMicros, nowNs);
+  }
+
+  /** Returns 0 unless this member's round trip and sync take twice as long as its peers'. */
+  private long computeExcessMicros(MemberStatus first, MemberStatus second) {
+    long peerRoundTrip =
+        Math.min(
+            first.getFields().roundTripsMicros(second.getSlot()),
+            second.getFields().roundTripsMicros(first.getSlot()));
+    if (peerRoundTrip <= 0 || !members.isResponsive(first) || !members.isResponsive(second)) {
+      return 0;
+    }
+    long peerSync = Math.max(first.getFields().syncMicros(), second.getFields().syncMicros());
+    DelayMeter meter = members.getDelayMeter();
+    long ownRoundTrip = Math.min(meter.getRoundTripMicros(first), meter.getRoundTripMicros(second));
+    long excess =
+        Math.max(0, ownRoundTrip - peerRoundTrip)
+            + (peerSync == 0 ? 0 : Math.max(0, meter.getSyncMicros() - peerSync));
+    return excess >= peerRoundTrip + peerSync ? excess : 0;
+  }
+
+  private void updateVerdict(long excessMicros, long nowNs) {
+    if (!slow && evidenceMicros == SLOW_EVIDENCE_MICROS) {
+      slow = true;
+      boolean isRelapse = nowNs < probationEndNs + MAX_PROBATION_NS;
+      probationNs = Math.clamp(isRelapse ? 2 * probationNs : 0, MIN_PROBATION_NS, MAX_PROBATION_NS);
+      LOG.warn(
+          "This machine is slow: a round trip and a sync take {} us longer than its peers'; a sync"
+              + " takes {} us",
+          excessMicros,
+          members.getDelayMeter().getSyncMicros());
+    } else if (slow && evidenceMicros < RECOVERED_EVIDENCE_MICROS) {
+      slow = false;
+      LOG.info("This machine is no longer slow");
+    }
+    if (slow) {
+      probationEndNs = nowNs + probationNs;
+    }
+  }
+
+  private void startView() {
+    if (members.getStatus(leaderSlot).isSlow()) {
+      earliestHandoverNs = context.clock().getNowNs() + MAX_PROBATION_NS;
+      fastWindowCount = 0;
+    }
+    leaderSlot = context.view().getLeaderSlot();
+  }
+}

@@ -1,0 +1,100 @@
+package dev.orderpipe.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All durations are simulated, so they do not depend on the machine. */
+class SlowLeaderTest extends GroupScenario {
+  private long firstView;
+
+  @BeforeEach
+  void setUp() throws IOException {
+    startGroup(
+        /* snapshotInterval= */ 50,
+        LogSettings.createSmall(TestGroup.MAX_PAYLOAD_BYTES).withDetection(DetectionSettings.FAST));
+    firstView = leader.log.getView();
+    runLoad(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "10, 10", "20, 20", "40, 40", "0, 60"})
+  void leaderWithADelayedLinkHandsOverOnce(int minDelayMillis, int maxDelayMillis) {
+    setDelay(leader, minDelayMillis, maxDelayMillis);
+    assertOneHandover();
+  }
+
+  @Test
+  void leaderWithASlowDiskHandsOverOnce() {
+    leader.dataDisk.setLatency(Duration.ofMillis(4), Duration.ofMillis(6));
+    assertOneHandover();
+  }
+
+  @Test
+  void failoverAvoidsTheSlowFollower() {
+    setDelay(second, 10, 10);
+    runLoad(1000);
+    assertThat(leader.log.getView()).isEqualTo(firstView);
+    leader.process.pause();
+
+    assertThat(group.runUntil(third.log::isLeader)).isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void delayOfTwoMembersChangesNoView() {
+    setDelay(leader, 5, 5);
+    setDelay(second, 5, 5);
+    runLoad(3000);
+
+    assertThat(leader.log.getView()).isEqualTo(firstView);
+  }
+
+  @Test
+  void delayThatFollowsTheLeadershipCausesOneHandover() {
+    for (int i = 0; i < 300; i++) {
+      group.network.heal();
+      setDelay(group.members.get(ViewState.getLeaderSlot(second.log.getView())), 5, 5);
+      runLoad(100);
+    }
+
+    assertThat(second.log.getView()).isEqualTo(firstView + 1);
+  }
+
+  @Test
+  void silentLeaderIsReplacedWithin30Milliseconds() {
+    leader.process.pause();
+
+    assertThat(group.runUntil(second.log::isLeader)).isLessThan(Duration.ofMillis(30));
+  }
+
+  private void assertOneHandover() {
+    runLoad(1000);
+    assertThat(group.getLeader()).isSameAs(second);
+    assertThat(second.log.isSlow(leader.slot)).isTrue();
+    runLoad(3000);
+    group.network.heal();
+    leader.dataDisk.setLatency(Duration.ZERO, Duration.ZERO);
+    runLoad(2000);
+
+    assertThat(second.log.isSlow(leader.slot)).isFalse();
+    assertThat(second.log.getView()).isEqualTo(firstView + 1);
+    assertGroupCommits();
+  }
+
+  private void setDelay(TestMember member, int minMillis, int maxMillis) {
+    group.network.setOutboundDelay(
+        member.name, Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
+  }
+
+  private void runLoad(int milliseconds) {
+    for (int elapsed = 0; elapsed < milliseconds; elapsed += 10) {
+      group.offerEntries(1);
+      group.runForMillis(10);
+    }
+  }
+}

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `a0db0c906ba5f4c4b01a42ba93310c862c5db7b8`. It is the first on which
+The baseline is commit `a0db0c906ba5f4c4b01a42ba93310c862c5db7b8`. It is the first on which
 `mvn verify` was seen to pass on 2 cores as well. That includes killing all 12 nodes and replaying a
 file to get its original decisions.
 

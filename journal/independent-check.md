@@ -2,7 +2,7 @@
 
 The product's checkers were written beside the code that they check, and its fault tests run on one
 machine or in the simulator. So a model that wrote none of that code listed the promises
-([docs/guarantees.md](../docs/guarantees.md)), wrote [its own recorder and checker](../verification/README.md),
+([docs/guarantees.md](../docs/guarantees.md)), wrote [its own recorder and checker](../testing/verification/README.md),
 and ran them on separate machines.
 
 ## Method

@@ -43,7 +43,7 @@ It raised the p99 to about 30 ms, and caused refusals with 200 gateways. It now 
 ## Datagrams
 
 Runs of one build differ too much, so the variants alternated every second within one run. Rows are
-medians of 7 seconds, with spinning nodes. `benchmarks/reply-path-variants.patch` adds them to commit
+medians of 7 seconds, with spinning nodes. `git show 4346c72:benchmarks/reply-path-variants.patch` adds them to commit
 8d8608c. In a control run on an earlier build, nine identical variants had a p50 from 5.7 to 11.6 ms.
 
 | Variant | p50 (ms) | p99 (ms) | All datagrams/s |

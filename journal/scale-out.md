@@ -76,7 +76,7 @@ but lose more batches with each datagram.
 
 ### Withholding the redundant copies
 
-Each machine sends every batch to the two other machines, which have computed it too. `benchmarks/withheld-copies.patch`, for commit
+Each machine sends every batch to the two other machines, which have computed it too. `git show 4346c72:benchmarks/withheld-copies.patch`, for commit
 `cdb913e`, sends batches only to the sender's own slot under load, uncompressed, and marks to all three.
 
 | Without the two adopted changes | Set 1 | Set 2 | A follower's machine sends |

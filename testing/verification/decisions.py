@@ -19,7 +19,10 @@ class AccountChecker:
 
     def check_decision(self, attempt):
         original = self.originals.get((attempt.day, attempt.request_id))
-        if original is None:
+        if attempt.reason == "ambiguous_day":
+            if attempt.is_dated or not self._was_decided_on(attempt.day, attempt):
+                raise Violation(f"P5: {attempt} is not ambiguous")
+        elif original is None:
             self._check_first_decision(attempt)
         elif original.get_content() != attempt.get_content():
             if attempt.reason != "id_conflict" or attempt.is_duplicate:
@@ -27,12 +30,22 @@ class AccountChecker:
         elif (attempt.sequence, attempt.reason) != (original.sequence, original.reason):
             raise Violation(f"P2: the retry {attempt} differs from {original}")
 
+    def _was_decided_on(self, day, attempt):
+        original = self.originals.get((day, attempt.request_id))
+        return (
+            original is not None
+            and original.reason != "day_closed"
+            and original.get_content() == attempt._replace(day=day).get_content()
+        )
+
     def _check_first_decision(self, attempt):
         if attempt.is_duplicate and attempt.get_content() not in self.unknown_contents:
             raise Violation(f"refusal: {attempt} repeats a request that was refused or never sent")
         earliest_day, latest_day = self.days.get_possible_days(attempt.sequence)
         current_day = latest_day if attempt.reason == "day_closed" else earliest_day
-        if attempt.day < current_day:
+        if not attempt.is_dated and self._was_decided_on(attempt.day - 1, attempt):
+            expected = "ambiguous_day"
+        elif attempt.day < current_day:
             expected = "day_closed"
         else:
             self.model.advance_day(attempt.day)

@@ -30,6 +30,7 @@ class Attempt(NamedTuple):
     is_duplicate: bool
     latency_us: int
     day: int
+    is_dated: bool
 
     def get_content(self):
         return self.day, self.request_id, self.request_type, self.values
@@ -84,6 +85,7 @@ def parse_attempt(row, request, result):
         duplicate == "true",
         int(latency_us),
         int(day or 0),
+        bool(requested_day),
     )
 
 

@@ -81,6 +81,8 @@ CORRUPTIONS = {
     "overdraft": ("load-results.csv", "3,rejected,insufficient_funds", "3,accepted,ok", "P5"),
     "false rejection": ("load-results.csv", "10,accepted,ok", "10,rejected,overflow", "P5"),
     "early day_closed": ("load-results.csv", "11,accepted,ok", "11,rejected,day_closed", "P5"),
+    "ambiguous but executed": ("load-requests.csv", "buy,10,10,,,", "buy,6,10,,,", "P5"),
+    "not ambiguous": ("load-results.csv", "11,accepted,ok", "11,rejected,ambiguous_day", "P5"),
     "closed day executed": ("retry-results.csv", "rejected,day_closed", "accepted,ok", "P5"),
     "retry executed again": ("load-results.csv", "20,true", "35,false", "P2"),
     "retry renumbered": ("load-results.csv", "20,true", "21,true", "P2"),

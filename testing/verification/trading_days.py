@@ -2,7 +2,7 @@
 
 from record_files import LOAD, RETRY, Violation, get_result_path
 
-UNEXECUTED_REASONS = ("day_closed", "id_conflict")
+UNEXECUTED_REASONS = ("ambiguous_day", "day_closed", "id_conflict")
 
 
 class TradingDays:

@@ -83,7 +83,7 @@ final class RunningStage implements Agent, MessageHandler {
     machine = loaded.stage().machine();
     prefetcher = loaded.stage().prefetcher();
     applier = new BatchApplier(machine, loaded.position(), context.observer());
-    input = new StageInput(link, machine, applier);
+    input = new StageInput(link, machine, applier, context.settings().pipelinesBursts());
     Responder responder = loaded.stage().responder();
     pipelinesBursts = responder == null && context.settings().pipelinesBursts();
     output =

@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.record;
 
+import java.util.Arrays;
+
 import dev.orderpipe.protocol.Buffer;
 
 /** A reusable cursor over the records of a batch payload; see {@link BatchLayout}. */
@@ -111,6 +113,20 @@ public final class BatchReader {
   public IllegalStateException createUnexpectedTypeError() {
     return new IllegalStateException(
         "the record at sequence " + sequence + " has the unexpected type " + getType());
+  }
+
+  /** Copies the whole payload to {@code target}, which grows if needed, and returns its length. */
+  public int copyPayloadTo(Buffer target) {
+    int length = payloadEnd - payloadOffset;
+    if (target.capacity() < length) {
+      target.wrap(new byte[2 * Integer.highestOneBit(length)]);
+    }
+    target.putBytes(0, buffer, payloadOffset, length);
+    return length;
+  }
+
+  public boolean hasSamePayload(BatchReader other) {
+    return Arrays.equals(buffer.byteArray(), payloadOffset, payloadEnd, other.buffer.byteArray(), other.payloadOffset, other.payloadEnd);
   }
 
   public Buffer getBuffer() {

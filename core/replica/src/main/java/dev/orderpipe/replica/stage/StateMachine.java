@@ -27,6 +27,11 @@ public interface StateMachine extends Agent, AutoCloseable {
    */
   default void prefetchBatch(BatchReader batch) {}
 
+  /**
+   * Offers a later batch for the work that another thread can do in advance. The runtime offers each batch at most once, in order, and only if a core is free. Has no effect on the state.
+   */
+  default void planAhead(BatchReader batch) {}
+
   /** Applies the record that {@code input} is on, and appends exactly one to {@code output}. */
   void applyRecord(BatchReader input, BatchWriter output);
 

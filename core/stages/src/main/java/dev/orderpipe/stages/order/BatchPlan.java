@@ -27,6 +27,10 @@ final class BatchPlan {
   private final List<PlannedRecord> records = new ArrayList<>();
 
   private final List<PlannedRecord> undatedRequests = new ArrayList<>();
+  
+  /** Each plan has its own, because a hasher is not thread-safe. */
+  private RequestHasher hasher = new RequestHasher(0, 0);
+
   private long firstSequence;
 
   BatchPlan(SessionReadListener listener) {
@@ -46,6 +50,7 @@ final class BatchPlan {
     lookupSessionIds.clear();
     undatedRequests.clear();
     OrderStageState state = initialState;
+hasher = hasher.withKeyOf(state.hasher());
     batch.reset();
     for (int index = 0; batch.next(); index++) {
       if (index == records.size()) {
@@ -55,10 +60,11 @@ final class BatchPlan {
       record.sessionId = batch.getSessionId();
       record.validationResult = validator.validate(batch);
       if (record.validationResult == Reason.OK && batch.getRecordType().hasRequestId()) {
-        state.hasher().hashRequest(batch, validator.getRequest(), record);
+        hasher.hashRequest(batch, validator.getRequest(), record);
         addLookups(validator.getRequest(), state, record);
       } else if (record.validationResult == Reason.OK) {
         state = state.applyRecord(batch);
+hasher = hasher.withKeyOf(state.hasher());
       }
     }
     addPreviousDayLookups();

@@ -28,13 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
-  private final BatchPlan plan;
+  private final BatchPlanner planner;
   private final BatchPlan prefetchPlan;
   private final ReadBudgets budgets;
   private final Metrics metrics;
   private final RequestReader request = new RequestReader();
   private final OrderOutput encoder = new OrderOutput();
   private OrderStageState state;
+private BatchPlan plan;
 
   private OrderStateMachine(
       Environment environment, FileStore store, RequestIndex index, OrderStageState state) {
@@ -42,9 +43,11 @@ public final class OrderStateMachine implements StateMachine {
     this.index = index;
     this.state = state;
     budgets = new ReadBudgets(environment.getClock());
-    metrics = environment.getMetrics();
-    plan = new BatchPlan((sessionId, _, mode) -> budgets.recordRead(sessionId, mode));
-    prefetchPlan = new BatchPlan((sessionId, _, mode) -> budgets.recordRead(sessionId, mode));
+metrics = environment.getMetrics();
+    BatchPlan.SessionReadListener listener = (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
+ planner = new BatchPlanner(environment, listener);
+ prefetchPlan = new BatchPlan(listener);
+ plan = prefetchPlan;
   }
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
@@ -64,10 +67,13 @@ public final class OrderStateMachine implements StateMachine {
 
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
-    if (!plan.isFor(batch)) {
-      plan.build(batch, state);
-    }
+    plan = planner.getPlan(batch, state);
     return index.resolve(plan.getLookups());
+  }
+
+  @Override
+  public void planAhead(BatchReader batch) {
+    planner.planAhead(batch, state);
   }
 
   @Override
@@ -102,7 +108,8 @@ public final class OrderStateMachine implements StateMachine {
   /** The index's background work advances through job completions alone. */
   @Override
   public void close() {
-    index.close();
+    planner.close();
+index.close();
   }
 
   /** Returns true for a new request of the current day. Otherwise it appends the output. */

@@ -48,6 +48,11 @@ final class RequestHasher {
     return new RequestHasher(configure.hashKeyHigh(), configure.hashKeyLow());
   }
 
+  /** Returns this instance if it has the key of {@code other}, and else a new one with that key. */
+  RequestHasher withKeyOf(RequestHasher other) {
+    return keyHigh == other.keyHigh && keyLow == other.keyLow ? this : new RequestHasher(other.keyHigh, other.keyLow);
+  }
+
   long getKeyHigh() {
     return keyHigh;
   }

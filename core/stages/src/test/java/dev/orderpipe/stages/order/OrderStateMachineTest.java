@@ -117,6 +117,23 @@ class OrderStateMachineTest {
     assertOutputs();
   }
 
+  @Test
+  void usesPlansOfTheWorkerUnlessTheDayHasChanged() throws IOException {
+    List<LoggedRecord> first = List.of(createDeposit(1, ACCOUNT, "A", 5));
+    List<LoggedRecord> repeat = List.of(createDeposit(1, ACCOUNT, "A", 5).withoutDate());
+    try (StageHost host = createHost()) {
+      host.applyRecords(inputs);
+      host.planAhead(2, first);
+      host.planAhead(3, repeat);
+      host.planAhead(5, repeat);
+      assertThat(describeBatch(host.applyRecords(first))).containsExactly("deposit 17 5");
+      assertThat(describeBatch(host.applyRecords(repeat))).containsExactly("retry 2");
+      host.applyRecords(List.of(createEndOfDay(1)));
+      assertThat(describeBatch(host.applyRecords(repeat))).containsExactly("ambiguous_day");
+      assertThat(host.getMetric("order_batches_planned_ahead_total")).isEqualTo(2);
+    }
+  }
+
   /** Returns the sequence number of {@code input}. */
   private long expectOutput(LoggedRecord input, String output) {
     inputs.add(input);

@@ -77,7 +77,10 @@ public final class WrongDecisionMachine implements StateMachine {
   }
 
   @Override
-  public long getStateHash() {
+public void planAhead(BatchReader batch) { delegate.planAhead(batch); }
+
+@Override
+public long getStateHash() {
     return delegate.getStateHash();
   }
 

@@ -1,0 +1,125 @@
+package dev.orderpipe.stages.order;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.io.Environment;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.orderpipe.io.Worker;
+
+/**
+ * Supplies the plan of each batch. It can build those of a backlog on a worker, and never waits for that: a plan that is not ready is built again on the polling thread. See journal/stage-costs.md.
+ */
+final class BatchPlanner implements AutoCloseable {
+  private static final int MAX_JOBS = 64;
+
+  private final Environment environment;
+  private final BatchPlan.SessionReadListener readListener;
+  private final AtomicLong plannedAheadCount;
+  private final ArrayDeque<PlanJob> idleJobs = new ArrayDeque<>();
+
+  /** The jobs whose batch is still to come, in the order of their batches. */
+  private final ArrayDeque<PlanJob> pendingJobs = new ArrayDeque<>();
+
+  private @Nullable Worker worker;
+  private BatchPlan currentPlan;
+  private int jobCount;
+
+  BatchPlanner(Environment environment, BatchPlan.SessionReadListener readListener) {
+    this.environment = environment;
+    this.readListener = readListener;
+    plannedAheadCount = environment.getMetrics().register("order_batches_planned_ahead_total");
+    currentPlan = new BatchPlan(readListener);
+  }
+
+  /** Starts planning a later batch, whose plan is used if {@code state} lasts until then. */
+  void planAhead(BatchReader batch, OrderStageState state) {
+    if (idleJobs.isEmpty() && jobCount < MAX_JOBS) {
+      jobCount++;
+      idleJobs.push(new PlanJob());
+    }
+    if (worker == null) {
+      worker = environment.createWorker("planner", Environment.Priority.LATENCY_CRITICAL);
+    }
+    PlanJob job = idleJobs.poll();
+    if (job != null) {
+      job.setBatch(batch, state);
+      pendingJobs.addLast(job);
+      worker.submit(job);
+    }
+  }
+
+  /** Returns the plan of the next batch. It is valid until a call for another batch. */
+  BatchPlan getPlan(BatchReader batch, OrderStageState state) {
+    while (!pendingJobs.isEmpty() && pendingJobs.getFirst().firstSequence <= batch.getFirstSequence()) {
+      pendingJobs.removeFirst().deliverPlanIfReady(batch, state);
+    }
+    if (!currentPlan.isFor(batch)) {
+      currentPlan.build(batch, state);
+    }
+    return currentPlan;
+  }
+
+  @Override
+  public void close() {
+    if (worker != null) {
+      worker.close();
+    }
+  }
+
+  /** It is reused after both its completion and the start of its batch. */
+  private final class PlanJob implements Worker.Job {
+    private final Buffer payload = new Buffer(0);
+    private final BatchReader reader = new BatchReader();
+    private BatchPlan plan = new BatchPlan(readListener);
+    private @Nullable OrderStageState assumedState;
+    private long firstSequence;
+    private boolean isSubmitted;
+    private volatile boolean isPending;
+    private volatile boolean isReady;
+
+    void setBatch(BatchReader batch, OrderStageState state) {
+      reader.wrap(payload, 0, batch.copyPayloadTo(payload));
+      firstSequence = batch.getFirstSequence();
+      assumedState = state;
+      isSubmitted = true;
+      isPending = true;
+      isReady = false;
+    }
+
+    /** The link may have replaced an outvoted copy of the batch meanwhile. */
+void deliverPlanIfReady(BatchReader batch, OrderStageState state) {
+      isPending = false;
+      if (isReady && state.equals(assumedState) && batch.hasSamePayload(reader)) {
+        BatchPlan usedPlan = currentPlan;
+        currentPlan = plan;
+        plan = usedPlan;
+        plannedAheadCount.incrementAndGet();
+      }
+      releaseIfUnused();
+    }
+
+    @Override
+    public void run() {
+      if (isPending) {
+        plan.build(reader, Objects.requireNonNull(assumedState));
+        isReady = true;
+      }
+    }
+
+    @Override
+    public void complete(@Nullable IOException failure) {
+      isSubmitted = false;
+      releaseIfUnused();
+    }
+
+    private void releaseIfUnused() {
+      if (!isSubmitted && !isPending) {
+        idleJobs.push(this);
+      }
+    }
+  }
+}

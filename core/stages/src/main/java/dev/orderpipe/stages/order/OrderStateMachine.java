@@ -116,7 +116,7 @@ index.close();
   private boolean classifyRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
     int day = request.wrap(input).getTradingDay();
     Lookup lookup = plan.getLookups().get(record.lookupIndex);
-    if (day < 1 || day > state.tradingDay()) {
+    if (day < 1 || Math.max(day, request.getOrderDay()) > state.tradingDay()) {
       output.appendDecision(Reason.MALFORMED);
     } else if (lookup.getDay() < state.tradingDay() - 1) {
       output.appendDecision(Reason.DAY_EXPIRED);

@@ -1,23 +1,26 @@
 package dev.orderpipe.benchmarks.storage;
 
-import java.util.Arrays;
-import dev.orderpipe.io.system.FileDisk;
-import dev.orderpipe.storage.FileStore;
-import java.io.IOException;
 import dev.orderpipe.io.Invariants;
-import dev.orderpipe.stages.table.LongTable;
-import dev.orderpipe.storage.index.LookupBatch;
-import java.nio.file.Path;
-import dev.orderpipe.stages.table.RowPrefetcher;
-import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowPrefetcher;
 import dev.orderpipe.stages.table.TableSet;
-
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.storage.index.LookupBatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
 import org.HdrHistogram.Histogram;
+
 /**
- * Compares two ways to find a cancel's order in memory; see journal/open-orders.md. The arguments are an empty directory, {@code always} or {@code after-miss}, and the number of open orders.
+ * Compares two ways to find a cancel's order in memory; see journal/open-orders.md. The arguments
+ * are an empty directory, {@code always} or {@code after-miss}, and the number of open orders.
  *
- * <p>With {@code always} every order is stored by key. With {@code after-miss} the request index finds a recent order, whose row is in a ring, and only the orders that outlive the ring are stored by key.
+ * <p>With {@code always} every order is stored by key. With {@code after-miss} the request index
+ * finds a recent order, whose row is in a ring, and only the orders that outlive the ring are
+ * stored by key.
  */
 public final class CancelLookupBenchmark {
   private static final int ORDERS_PER_BATCH = 100;
@@ -41,17 +44,19 @@ public final class CancelLookupBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    int recentCount = switch (arguments[1]) {
-      case "always" -> 0;
-      case "after-miss" -> RING_ROWS;
-      default -> throw new IllegalArgumentException("unknown design " + arguments[1]);
-    };
+    int recentCount =
+        switch (arguments[1]) {
+          case "always" -> 0;
+          case "after-miss" -> RING_ROWS;
+          default -> throw new IllegalArgumentException("unknown design " + arguments[1]);
+        };
     try (FileDisk disk = new FileDisk(Path.of(arguments[0]));
         SystemEnvironment environment = new SystemEnvironment()) {
       FileStore store = new FileStore(disk);
       LongTable table = new TableSet(environment, store).createTable(COLUMN_COUNT);
       new CancelLookupBenchmark(table, recentCount, Long.parseLong(arguments[2]))
-          .runBatches(new IndexDriver(environment, store, StorageSettings.createDefault(Long.MAX_VALUE)));
+          .runBatches(
+              new IndexDriver(environment, store, StorageSettings.createDefault(Long.MAX_VALUE)));
     }
   }
 
@@ -72,7 +77,10 @@ public final class CancelLookupBenchmark {
         tableNs.recordValue(driver.getNowNs() - middleNs);
       }
     }
-    System.out.printf("median_index_ns=%d median_table_ns=%d%n", indexNs.getValueAtPercentile(50) / (2 * ORDERS_PER_BATCH), tableNs.getValueAtPercentile(50) / (2 * ORDERS_PER_BATCH));
+    System.out.printf(
+        "median_index_ns=%d median_table_ns=%d%n",
+        indexNs.getValueAtPercentile(50) / (2 * ORDERS_PER_BATCH),
+        tableNs.getValueAtPercentile(50) / (2 * ORDERS_PER_BATCH));
   }
 
   /** An order's number is its key, which the table hashes. */

@@ -22,12 +22,12 @@ final class StageInput {
   private final StateMachine machine;
   private final BatchApplier applier;
   private final boolean plansAhead;
-private long plannedIndex;
-private long prefetchedIndex;
+  private long plannedIndex;
+  private long prefetchedIndex;
   private long timestampMicros;
 
   StageInput(LinkReceiver link, StateMachine machine, BatchApplier applier, boolean plansAhead) {
-this.plansAhead = plansAhead;
+    this.plansAhead = plansAhead;
     this.link = link;
     this.machine = machine;
     this.applier = applier;
@@ -36,8 +36,10 @@ this.plansAhead = plansAhead;
   /** Returns false if the next batch has not arrived, or waits for the disk. */
   boolean tryApplyNextBatch() throws IOException {
     long index = applier.getIndex() + 1;
-    if (plansAhead) { planBatchesAfter(index); }
-if (!readBatch(index)) {
+    if (plansAhead) {
+      planBatchesAfter(index);
+    }
+    if (!readBatch(index)) {
       return false;
     }
     if (applier.tryApplyBatch(reader, received.getDigest())) {

@@ -52,16 +52,16 @@ public final class StageHost implements Agent, AutoCloseable {
   /** Applies {@code records} as the next batch, and returns the output. */
   public BatchReader applyRecords(List<LoggedRecord> records) throws IOException {
     return applyBatch(createBatch(applier.getSequence() + 1, records));
-}
+  }
 
-/** Offers {@code records} as a later batch, and lets the workers run. */
-public void planAhead(long firstSequence, List<LoggedRecord> records) {
-machine.planAhead(createBatch(firstSequence, records));
-simulation.runFor(TIMEOUT);
-}
+  /** Offers {@code records} as a later batch, and lets the workers run. */
+  public void planAhead(long firstSequence, List<LoggedRecord> records) {
+    machine.planAhead(createBatch(firstSequence, records));
+    simulation.runFor(TIMEOUT);
+  }
 
-private static BatchReader createBatch(long firstSequence, List<LoggedRecord> records) {
-int maxRunBytes = BatchLayout.RUN_HEADER_BYTES + BatchLayout.MAX_RECORD_BYTES;
+  private static BatchReader createBatch(long firstSequence, List<LoggedRecord> records) {
+    int maxRunBytes = BatchLayout.RUN_HEADER_BYTES + BatchLayout.MAX_RECORD_BYTES;
     BatchWriter batch = new BatchWriter(BatchLayout.HEADER_BYTES + records.size() * maxRunBytes);
     batch.beginBatch(firstSequence, 0);
     for (LoggedRecord record : records) {

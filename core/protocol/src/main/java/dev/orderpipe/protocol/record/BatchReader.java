@@ -1,8 +1,7 @@
 package dev.orderpipe.protocol.record;
 
-import java.util.Arrays;
-
 import dev.orderpipe.protocol.Buffer;
+import java.util.Arrays;
 
 /** A reusable cursor over the records of a batch payload; see {@link BatchLayout}. */
 public final class BatchReader {
@@ -126,7 +125,13 @@ public final class BatchReader {
   }
 
   public boolean hasSamePayload(BatchReader other) {
-    return Arrays.equals(buffer.byteArray(), payloadOffset, payloadEnd, other.buffer.byteArray(), other.payloadOffset, other.payloadEnd);
+    return Arrays.equals(
+        buffer.byteArray(),
+        payloadOffset,
+        payloadEnd,
+        other.buffer.byteArray(),
+        other.payloadOffset,
+        other.payloadEnd);
   }
 
   public Buffer getBuffer() {

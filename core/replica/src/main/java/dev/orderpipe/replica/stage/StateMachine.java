@@ -28,7 +28,8 @@ public interface StateMachine extends Agent, AutoCloseable {
   default void prefetchBatch(BatchReader batch) {}
 
   /**
-   * Offers a later batch for the work that another thread can do in advance. The runtime offers each batch at most once, in order, and only if a core is free. Has no effect on the state.
+   * Offers a later batch for the work that another thread can do in advance. The runtime offers
+   * each batch at most once, in order, and only if a core is free. Has no effect on the state.
    */
   default void planAhead(BatchReader batch) {}
 

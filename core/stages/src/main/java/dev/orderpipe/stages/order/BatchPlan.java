@@ -27,7 +27,7 @@ final class BatchPlan {
   private final List<PlannedRecord> records = new ArrayList<>();
 
   private final List<PlannedRecord> undatedRequests = new ArrayList<>();
-  
+
   /** Each plan has its own, because a hasher is not thread-safe. */
   private RequestHasher hasher = new RequestHasher(0, 0);
 
@@ -50,7 +50,7 @@ final class BatchPlan {
     lookupSessionIds.clear();
     undatedRequests.clear();
     OrderStageState state = initialState;
-hasher = hasher.withKeyOf(state.hasher());
+    hasher = hasher.withKeyOf(state.hasher());
     batch.reset();
     for (int index = 0; batch.next(); index++) {
       if (index == records.size()) {
@@ -64,7 +64,7 @@ hasher = hasher.withKeyOf(state.hasher());
         addLookups(validator.getRequest(), state, record);
       } else if (record.validationResult == Reason.OK) {
         state = state.applyRecord(batch);
-hasher = hasher.withKeyOf(state.hasher());
+        hasher = hasher.withKeyOf(state.hasher());
       }
     }
     addPreviousDayLookups();

@@ -1,17 +1,18 @@
 package dev.orderpipe.stages.order;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.io.Environment;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.record.BatchReader;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Supplies the plan of each batch. It can build those of a backlog on a worker, and never waits for that: a plan that is not ready is built again on the polling thread. See journal/stage-costs.md.
+ * Supplies the plan of each batch. It can build those of a backlog on a worker, and never waits for
+ * that: a plan that is not ready is built again on the polling thread. See journal/stage-costs.md.
  */
 final class BatchPlanner implements AutoCloseable {
   private static final int MAX_JOBS = 64;
@@ -54,7 +55,8 @@ final class BatchPlanner implements AutoCloseable {
 
   /** Returns the plan of the next batch. It is valid until a call for another batch. */
   BatchPlan getPlan(BatchReader batch, OrderStageState state) {
-    while (!pendingJobs.isEmpty() && pendingJobs.getFirst().firstSequence <= batch.getFirstSequence()) {
+    while (!pendingJobs.isEmpty()
+        && pendingJobs.getFirst().firstSequence <= batch.getFirstSequence()) {
       pendingJobs.removeFirst().deliverPlanIfReady(batch, state);
     }
     if (!currentPlan.isFor(batch)) {
@@ -91,7 +93,7 @@ final class BatchPlanner implements AutoCloseable {
     }
 
     /** The link may have replaced an outvoted copy of the batch meanwhile. */
-void deliverPlanIfReady(BatchReader batch, OrderStageState state) {
+    void deliverPlanIfReady(BatchReader batch, OrderStageState state) {
       isPending = false;
       if (isReady && state.equals(assumedState) && batch.hasSamePayload(reader)) {
         BatchPlan usedPlan = currentPlan;

@@ -35,7 +35,7 @@ public final class OrderStateMachine implements StateMachine {
   private final RequestReader request = new RequestReader();
   private final OrderOutput encoder = new OrderOutput();
   private OrderStageState state;
-private BatchPlan plan;
+  private BatchPlan plan;
 
   private OrderStateMachine(
       Environment environment, FileStore store, RequestIndex index, OrderStageState state) {
@@ -43,11 +43,12 @@ private BatchPlan plan;
     this.index = index;
     this.state = state;
     budgets = new ReadBudgets(environment.getClock());
-metrics = environment.getMetrics();
-    BatchPlan.SessionReadListener listener = (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
- planner = new BatchPlanner(environment, listener);
- prefetchPlan = new BatchPlan(listener);
- plan = prefetchPlan;
+    metrics = environment.getMetrics();
+    BatchPlan.SessionReadListener listener =
+        (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
+    planner = new BatchPlanner(environment, listener);
+    prefetchPlan = new BatchPlan(listener);
+    plan = prefetchPlan;
   }
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
@@ -109,7 +110,7 @@ metrics = environment.getMetrics();
   @Override
   public void close() {
     planner.close();
-index.close();
+    index.close();
   }
 
   /** Returns true for a new request of the current day. Otherwise it appends the output. */

@@ -50,7 +50,9 @@ final class RequestHasher {
 
   /** Returns this instance if it has the key of {@code other}, and else a new one with that key. */
   RequestHasher withKeyOf(RequestHasher other) {
-    return keyHigh == other.keyHigh && keyLow == other.keyLow ? this : new RequestHasher(other.keyHigh, other.keyLow);
+    return keyHigh == other.keyHigh && keyLow == other.keyLow
+        ? this
+        : new RequestHasher(other.keyHigh, other.keyLow);
   }
 
   long getKeyHigh() {

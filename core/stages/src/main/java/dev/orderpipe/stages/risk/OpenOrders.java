@@ -35,6 +35,9 @@ final class OpenOrders {
   /** An order sweeps so many rows, while more than one row in so many is stale. */
   private static final int SWEEP_RATIO = 16;
 
+  /** A removal is a cache miss, and a few per order suffice to shrink the table. */
+  private static final int MAX_REMOVALS_PER_ORDER = 4;
+
   /** The stale rows at the start of a sweep, and the orders that one pass adds. */
   static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
 
@@ -161,7 +164,8 @@ final class OpenOrders {
 
   private void sweepRows(LongTable table, RiskSettings.Column cursorColumn) {
     int cursor = (int) settings.getValue(cursorColumn);
-    for (int i = 0; i < SWEEP_RATIO && table.size() > 0; i++) {
+    long minSize = Math.max(0, table.size() - MAX_REMOVALS_PER_ORDER);
+    for (int i = 0; i < SWEEP_RATIO && table.size() > minSize; i++) {
       int sweptRow = table.findNextRow(cursor);
       if (sweptRow != ABSENT
           && (cursorColumn == ORDER_SWEEP_ROW ? isStale(sweptRow) : isStaleMigrated(sweptRow))) {

@@ -166,8 +166,8 @@ class RiskRulesTest {
     openOrder("A");
     LoggedRecord fill = createFill(day, 1, "F", "A", 10, 10);
     new FillEncoder().wrap(fill.body(), 0).orderDay(3);
-assertDecision(fill, "malformed");
-new FillEncoder().wrap(fill.body(), 0).orderDay(1);
+    assertDecision(fill, "malformed");
+    new FillEncoder().wrap(fill.body(), 0).orderDay(1);
     assertDecision(fill, "late_fill");
     assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
     assertThat(chain.queryOrder(2, 1, "A")).isEqualTo("open 10 0");

@@ -77,10 +77,12 @@ public final class WrongDecisionMachine implements StateMachine {
   }
 
   @Override
-public void planAhead(BatchReader batch) { delegate.planAhead(batch); }
+  public void planAhead(BatchReader batch) {
+    delegate.planAhead(batch);
+  }
 
-@Override
-public long getStateHash() {
+  @Override
+  public long getStateHash() {
     return delegate.getStateHash();
   }
 

@@ -36,6 +36,24 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void successorCopiesTheCommittedEntriesThatItLacks() {
+    group.useFullSizeEntries();
+    setDelay(leader, 8, 8);
+    group.runForMillis(250);
+    group.network.setFilter(
+        (_, target, data) ->
+            !target.equals(second.name)
+                || !containsFullSizeEntry(data)
+                || second.log.getView() > firstView);
+    group.commitEntries(3);
+    assertThat(second.log.getLastIndex()).isLessThan(group.history.getLastIndex());
+
+    group.runUntil(second.log::isLeader);
+    assertThat(second.log.getView()).isEqualTo(firstView + 1);
+    assertGroupCommits();
+  }
+
+  @Test
   void failoverAvoidsTheSlowFollower() {
     setDelay(second, 10, 10);
     runLoad(1000);

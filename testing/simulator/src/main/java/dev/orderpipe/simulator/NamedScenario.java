@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 enum NamedScenario {
   CLOCKS,
   BROKEN_CHAINS,
+  LOSSY_HANDOVER,
   SLOW_MACHINE,
   SLOW_SPARE;
 
@@ -18,6 +19,7 @@ enum NamedScenario {
           new SlowMachineScenario(
               Draws.drawElement(random, List.of(SlowMachineScenario.Kind.values())));
       case SLOW_SPARE -> new SlowSpareScenario();
+      case LOSSY_HANDOVER -> new LossyHandoverScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();
     };
   }

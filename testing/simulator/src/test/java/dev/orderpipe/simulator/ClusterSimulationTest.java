@@ -80,6 +80,14 @@ class ClusterSimulationTest {
         .containsEntry("simulator_fenced_occupants_total", 2L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void handoverKeepsTheEntriesThatTheSuccessorLacks(long seed) throws IOException {
+    Map<String, Long> counts = new SeedRun(seed).execute(new LossyHandoverScenario());
+
+    assertThat(counts.get("log_slow_abdications_total")).isPositive();
+  }
+
   @Test
   void movesEverySlotUnderLoad() throws IOException {
     assertThat(new SeedRun(1).execute(new MigrationScenario()))

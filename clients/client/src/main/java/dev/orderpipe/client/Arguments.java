@@ -10,10 +10,16 @@ final class Arguments {
   private Arguments() {}
 
   static long encodeSymbol(CharSequence symbol) {
-    if (!FieldRules.isValidSymbol(symbol)) {
+    // One pass, and a check of the whole word: the branches per character are unpredictable.
+    int length = symbol.length() <= Limits.MAX_SYMBOL_LENGTH ? symbol.length() : 0;
+    long encoded = 0;
+    for (int index = length - 1; index >= 0; index--) {
+      encoded = (encoded << Byte.SIZE) | Math.clamp(symbol.charAt(index), 1, Byte.MAX_VALUE);
+    }
+    if (length == 0 || !FieldRules.isValidSymbol(encoded)) {
       throw createError("symbol", FieldRules.SYMBOL_RULE, "'" + symbol + "'");
     }
-    return FieldRules.encodeSymbol(symbol);
+    return encoded;
   }
 
   static void checkSide(Side side) {

@@ -61,6 +61,10 @@ final class SequencerGroup {
   private int leaderSlot = NO_LEADER;
   private int targetSlot;
   private boolean lowDisk;
+
+  /** Cached, because each request reads it. */
+  private boolean available;
+
   private long lastProbeNs;
   private long remainingHoldNs;
 
@@ -92,6 +96,7 @@ final class SequencerGroup {
         confirmRoute(senderSlot);
       }
     }
+    available = computeAvailability();
     selectTarget();
   }
 
@@ -117,6 +122,7 @@ final class SequencerGroup {
       silence.recordProbe(elapsedNs);
     }
     routeSilence.recordProbe(elapsedNs);
+    available = computeAvailability();
     selectTarget();
   }
 
@@ -143,8 +149,12 @@ final class SequencerGroup {
     return false;
   }
 
-  /** One member's flag suffices, because a member that is cut off or recovering reports false. */
   boolean isAvailable() {
+    return available;
+  }
+
+  /** One member's flag suffices, because a member that is cut off or recovering reports false. */
+  private boolean computeAvailability() {
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
       if (availableFlags[slot] && !memberSilences[slot].exceedsStatusTimeout()) {
         return true;

@@ -113,7 +113,9 @@ class RequestTest {
     assertInvalid("id", () -> request.setDeposit(1, LONGEST_ID + "x", 1));
     assertInvalid("orderId", () -> request.setCancel(1, "C", "é"));
     assertInvalid("amount", () -> request.setDeposit(1, "D", 0));
-    assertInvalid("symbol", () -> request.setOrder(1, "A", "abc", Side.BUY, 1, 1));
+    for (String symbol : List.of("abc", "", "A\0", "Ł", "ABCDEFGHI")) {
+      assertInvalid("symbol", () -> request.setOrder(1, "A", symbol, Side.BUY, 1, 1));
+    }
     assertInvalid("side", () -> request.setOrder(1, "A", "ABC", Side.NULL_VAL, 1, 1));
     assertInvalid("quantity", () -> request.setOrder(1, "A", "ABC", Side.BUY, -1, 1));
     assertInvalid("price", () -> request.setOrder(1, "A", "ABC", Side.BUY, 1, 0));

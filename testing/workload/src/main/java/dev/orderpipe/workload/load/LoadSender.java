@@ -23,6 +23,8 @@ final class LoadSender implements RequestSource {
   /** A tag is the request number, with this bit set on a resubmission. */
   private static final long RESUBMITTED_BIT = 1L << 62;
 
+  private static final int MAX_RESUBMISSIONS_PER_INTERVAL = 1024;
+
   private final LoadState state;
   private final GatewayGroup gateways;
   private final long startNs;
@@ -159,7 +161,9 @@ final class LoadSender implements RequestSource {
   private void resubmitUnknownRequests(long nowNs) {
     resubmitTimeNs = nowNs + BulkRequests.RETRY_INTERVAL_NS;
     Gateway gateway = gateways.selectGateway();
-    for (int count = 0; count < MAX_REQUESTS_PER_CALL && !unknownRequests.isEmpty(); count++) {
+    for (int count = 0;
+        count < MAX_RESUBMISSIONS_PER_INTERVAL && !unknownRequests.isEmpty();
+        count++) {
       long number = unknownRequests.removeLong();
       int tradingDay = (int) unknownRequests.removeLong();
       Request request = factory.createRequest(generated.moveTo(number)).setTradingDay(tradingDay);

@@ -4,8 +4,8 @@ import dev.orderpipe.client.Result;
 
 /** Submits a finite series of requests to a {@link GatewayGroup}, and receives their results. */
 public interface RequestSource {
-  /** Bounds the time for which submitting keeps the thread from polling for replies. */
-  int MAX_REQUESTS_PER_CALL = 1024;
+  /** Bounds the time for which submitting keeps the thread from sending and polling. */
+  int MAX_REQUESTS_PER_CALL = 256;
 
   /** Returns true if it should be called again without blocking. */
   boolean submitDueRequests(long nowNs);

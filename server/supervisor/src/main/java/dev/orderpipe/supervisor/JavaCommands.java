@@ -49,8 +49,8 @@ public final class JavaCommands {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of(jvmOptions.strip().split("\\s+")));
     String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
-    // The JVM accepts only one of the two.
-    if (classArchive != null && !jvmOptions.contains("-XX:AOTCache=")) {
+
+    if (classArchive != null) {
       command.add("-XX:SharedArchiveFile=" + classArchive);
       command.add("-D" + CLASS_ARCHIVE_PROPERTY + "=" + classArchive);
     }

@@ -2,7 +2,6 @@ package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.MemoryBudget;
 import dev.orderpipe.node.Node;
@@ -67,7 +66,7 @@ public final class NodeRunner {
         cluster.revokePublicAccess(node);
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
         Node opened = openNode(identity, environment, addArchive(storage.getDisks()), opener);
-        environment.run(addWarmUp(opened, environment.getMetrics(), isNewNode));
+        environment.run(addWarmUp(opened, environment, isNewNode));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
@@ -87,13 +86,15 @@ public final class NodeRunner {
         : disks;
   }
 
-  private Agent addWarmUp(Node opened, Metrics metrics, boolean isNewNode) {
+  private Agent addWarmUp(Node opened, SystemEnvironment environment, boolean isNewNode) {
     int localNodeCount = cluster.config().getNodesOn(node.address().getAddress()).size();
+    NodeWarmUp warmUp =
+        new NodeWarmUp(opened, environment.getMetrics(), isNewNode, environment::claimOwnCore);
     if (NodeWarmUp.getLimit(profile).isZero()
         || !NodeWarmUp.fitsMemory(MemoryProbe.readNodeMemory(), localNodeCount)) {
-      return opened;
+      return warmUp;
     }
-    NodeWarmUp warmUp = new NodeWarmUp(opened, metrics, isNewNode);
+
     warmUp.start(
         cluster.config(),
         profile,

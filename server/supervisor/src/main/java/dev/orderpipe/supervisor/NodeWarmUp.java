@@ -40,6 +40,7 @@ public final class NodeWarmUp implements Agent {
   private static final long MIN_BUSY_DATAGRAMS_PER_STEP = 80;
 
   private static final int MAX_BUSY_STEPS = 50;
+  private static final Duration SERVICE_UNTIL_WARM = Duration.ofSeconds(10);
 
   /** A warm-up takes up to 400 MB. */
   private static final long MIN_BYTES_PER_NODE = 900L << 20;
@@ -50,14 +51,21 @@ public final class NodeWarmUp implements Agent {
   private final Node node;
   private final AtomicLong runningGauge;
   private final boolean isNewNode;
+  private final Runnable onWarm;
+  private long warmDeadlineNs = Long.MAX_VALUE;
   private long nextSampleNs;
   private long datagramCount;
   private volatile boolean busy;
   private volatile boolean serving;
-  private volatile boolean finished;
+  private volatile boolean threadAlive;
+  private volatile boolean warmedUp;
 
-  /** A node that is not new first recovers, and only then warms up. */
-  NodeWarmUp(Node node, Metrics metrics, boolean isNewNode) {
+  /**
+   * A node that is not new first recovers, and only then warms up. {@code onWarm} runs once, on the
+   * polling thread, after the warm-up or some time of service.
+   */
+  NodeWarmUp(Node node, Metrics metrics, boolean isNewNode, Runnable onWarm) {
+    this.onWarm = onWarm;
     this.node = node;
     this.isNewNode = isNewNode;
     runningGauge = metrics.register(SummaryMetrics.WARMING_UP);
@@ -97,14 +105,16 @@ public final class NodeWarmUp implements Agent {
             LOG.info("The warm-up ended after {} private requests", requestCount);
             if (requestCount > 0) {
               releaseMemory();
+              warmedUp = true;
             }
           } catch (IOException | RuntimeException e) {
             LOG.warn("The warm-up failed, so the first requests will be slower", e);
           } finally {
-            finished = true;
+            threadAlive = false;
             runningGauge.set(0);
           }
         };
+    threadAlive = true;
     Thread.ofPlatform().name("warm-up").daemon().start(task);
   }
 
@@ -112,11 +122,7 @@ public final class NodeWarmUp implements Agent {
   @Override
   public int doWork(long nowNs) {
     if (nowNs >= nextSampleNs) {
-      nextSampleNs = finished ? Long.MAX_VALUE : nowNs + STEP.toNanos();
-      busy = node.getDatagramCount() - datagramCount >= MIN_BUSY_DATAGRAMS_PER_STEP;
-      datagramCount = node.getDatagramCount();
-      NodeStatus status = node.getStatus();
-      serving = status.caughtUp() && status.available();
+      sampleNode(nowNs);
     }
     return node.doWork(nowNs);
   }
@@ -124,6 +130,20 @@ public final class NodeWarmUp implements Agent {
   @Override
   public long getNextDeadlineNs() {
     return node.getNextDeadlineNs();
+  }
+
+  private void sampleNode(long nowNs) {
+    nextSampleNs = nowNs + STEP.toNanos();
+    busy = node.getDatagramCount() - datagramCount >= MIN_BUSY_DATAGRAMS_PER_STEP;
+    datagramCount = node.getDatagramCount();
+    NodeStatus status = node.getStatus();
+    serving = status.caughtUp() && status.available();
+    warmDeadlineNs =
+        serving ? Math.min(warmDeadlineNs, nowNs + SERVICE_UNTIL_WARM.toNanos()) : Long.MAX_VALUE;
+    if (!threadAlive && ((warmedUp && serving) || nowNs >= warmDeadlineNs)) {
+      nextSampleNs = Long.MAX_VALUE;
+      onWarm.run();
+    }
   }
 
   private long runWarmUp(ClusterConfig config, TuningProfile profile, Path scratchDirectory)

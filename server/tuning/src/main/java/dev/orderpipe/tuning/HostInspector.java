@@ -27,7 +27,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   private static final Duration SPIN_DURATION = Duration.ofMillis(1);
 
   private static final Duration OWN_CORE_SPIN_DURATION = Duration.ofMillis(3);
-  private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(8);
+  private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(14);
 
   private static final int MAX_SMALL_MACHINE_CORES = 2;
 

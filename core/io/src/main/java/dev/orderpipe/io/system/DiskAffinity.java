@@ -2,13 +2,8 @@ package dev.orderpipe.io.system;
 
 import static dev.orderpipe.io.system.ThreadAffinity.CURRENT_THREAD;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps threads off the processor that completes a disk's requests. While a thread computes there,
@@ -16,7 +11,6 @@ import org.slf4j.LoggerFactory;
  * journal/log-storage.md.
  */
 final class DiskAffinity {
-  private static final Logger LOG = LoggerFactory.getLogger(DiskAffinity.class);
 
   /** With fewer, the workers would lose too much of a small machine. */
   private static final int MIN_PROCESSOR_COUNT = 3;
@@ -33,15 +27,8 @@ final class DiskAffinity {
    * Includes the JVM's compiler and collector threads. New threads inherit their creator's mask.
    */
   static void excludeOtherThreads() {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      int currentId = parseThreadId(Files.readSymbolicLink(Path.of("/proc/thread-self")));
-      threads
-          .mapToInt(DiskAffinity::parseThreadId)
-          .filter(id -> id != currentId)
-          .forEach(DiskAffinity::excludeThread);
-    } catch (IOException e) {
-      LOG.debug("Cannot list the threads of this process", e);
-    }
+    int currentId = ThreadIds.getCurrentId();
+    ThreadIds.listIds().stream().filter(id -> id != currentId).forEach(DiskAffinity::excludeThread);
   }
 
   /** Moves the calling thread, if exactly one of the disks' processors is open to it. */
@@ -53,10 +40,6 @@ final class DiskAffinity {
     }
     ThreadAffinity.setMask(CURRENT_THREAD, allowed);
     return true;
-  }
-
-  private static int parseThreadId(Path threadDirectory) {
-    return Integer.parseInt(String.valueOf(threadDirectory.getFileName()));
   }
 
   private static void excludeThread(int threadId) {

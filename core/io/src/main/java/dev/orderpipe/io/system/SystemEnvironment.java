@@ -40,7 +40,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final boolean usesNativeCalls;
   private final boolean isSpinning;
   private final boolean spinsForDisk;
-  private final PollingSettings settings;
+
   private final long workerSpinNs;
   private final IdleSpinner spinner;
   private final Poller poller;
@@ -48,7 +48,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final UringWriterFactory uringWriters;
   private @Nullable LongCycleLog longCycles;
   private @Nullable CycleWatcher watcher;
-  private @Nullable OwnCore ownCore;
+  private final @Nullable OwnCore ownCore;
   private boolean hasStarted;
   private boolean hadWork;
   private volatile boolean isStopRequested;
@@ -69,7 +69,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(PollingSettings settings, @Nullable Selector selector)
       throws IOException {
     usesNativeCalls = settings.usesNativeCalls() && Linux.isAvailable();
-    this.settings = settings;
+    ownCore =
+        usesNativeCalls && settings.hasOwnCore()
+            ? new OwnCore(settings.ownCoreIndex(), settings.spinNs())
+            : null;
     isSpinning = settings.spinNs() > 0 && !settings.hasOwnCore();
     spinsForDisk = isSpinning && settings.spinsForDisk();
     workerSpinNs = spinsForDisk ? settings.spinNs() : 0;
@@ -89,6 +92,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public void recordLongCycles() {
     if (usesNativeCalls) {
       longCycles = new LongCycleLog(metrics);
+    }
+  }
+
+  /**
+   * Takes the core that the settings name, if any. Call it once, on the polling thread, when the
+   * process has compiled its code and caught up: until then, its background threads would starve.
+   */
+  public void claimOwnCore() {
+    if (ownCore != null) {
+      ownCore.claimCore();
     }
   }
 
@@ -249,9 +262,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (usesNativeCalls && spinsForDisk) {
       DiskAffinity.excludeCurrentThread();
     }
-    if (usesNativeCalls && settings.hasOwnCore()) {
-      ownCore = new OwnCore(settings.ownCoreIndex(), settings.spinNs());
-    }
+
     if (longCycles != null) {
       watcher = new CycleWatcher(longCycles, clock);
     }
@@ -259,11 +270,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private void initializeWorkerThread(Priority priority) {
     // Among spinning threads, a worker with a lower priority waits five times as long as it runs.
-    if (priority != Priority.BACKGROUND || !isSpinning) {
+    if (priority != Priority.BACKGROUND || (!isSpinning && ownCore == null)) {
       setThreadPriority(priority);
     }
-    if (usesNativeCalls && settings.hasOwnCore()) {
-      OwnCore.initializeWorker(priority);
+    if (ownCore != null) {
+      ownCore.initializeWorker(priority);
     } else if (usesNativeCalls) {
       DiskAffinity.excludeCurrentThread();
     }

@@ -17,10 +17,9 @@ final class ThreadScheduling {
   private ThreadScheduling() {}
 
   /** Cannot be undone without privileges. Returns whether the kernel permitted it. */
-  static boolean enterIdleClass() {
+  static boolean enterIdleClass(int threadId) {
     try (Arena arena = Arena.ofConfined()) {
-      return SCHED_SETSCHEDULER.call(
-              ThreadAffinity.CURRENT_THREAD, SCHED_IDLE, arena.allocate(Long.BYTES).address())
+      return SCHED_SETSCHEDULER.call(threadId, SCHED_IDLE, arena.allocate(Long.BYTES).address())
           == 0;
     }
   }

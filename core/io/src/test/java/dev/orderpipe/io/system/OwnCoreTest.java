@@ -36,6 +36,7 @@ class OwnCoreTest {
     try (Closeable _ = ThreadAffinity.restoreInitialMask();
         SystemEnvironment environment =
             new SystemEnvironment(PollingSettings.createBlocking().withOwnCore(0))) {
+      environment.claimOwnCore();
       environment
           .createWorker("worker", Environment.Priority.BACKGROUND)
           .submit(OwnCoreTest::readMaskAndPolicy, workerState::addAll, workerState::add);

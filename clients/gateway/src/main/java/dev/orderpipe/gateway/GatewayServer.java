@@ -38,6 +38,16 @@ public final class GatewayServer {
   /** Bounds the time for which an open FIX session outlives a change of its client's file. */
   private static final long CLIENT_RELOAD_MILLIS = 250;
 
+  /**
+   * The thread spins only while its waits are this short, when it nearly fills a core anyway. See
+   * journal/fix-engine.md.
+   */
+  private static final PollingSettings POLLING =
+      new PollingSettings(
+          /* usesNativeCalls= */ false,
+          TimeUnit.MICROSECONDS.toNanos(200),
+          /* spinsForDisk= */ false);
+
   private GatewayServer() {}
 
   /**
@@ -50,8 +60,7 @@ public final class GatewayServer {
       ClusterAccess access, GatewaySettings settings, FrontEnds frontEnds, Runnable readyListener)
       throws IOException {
     Selector selector = Selector.open();
-    try (SystemEnvironment environment =
-            new SystemEnvironment(PollingSettings.createBlocking(), selector);
+    try (SystemEnvironment environment = new SystemEnvironment(POLLING, selector);
         Dispatcher dispatcher = new Dispatcher(environment, access, settings);
         ScheduledExecutorService diskExecutor = Executors.newSingleThreadScheduledExecutor()) {
       while (!dispatcher.finishConnect()) {

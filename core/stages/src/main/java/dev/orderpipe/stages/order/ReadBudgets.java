@@ -11,10 +11,13 @@ import java.util.concurrent.TimeUnit;
  * journal/read-charging.md.
  */
 final class ReadBudgets {
-  /** The costs are the intervals at which a session that exceeds its budget may read. */
+
   private static final int BLOCKING_READ_COST_NS = 200_000;
 
   private static final int CACHED_READ_COST_NS = 40_000;
+
+  /** A held session also shares the disk with the log and with other sessions' reads. */
+  private static final int BLOCKING_READ_INTERVAL_NS = 4 * BLOCKING_READ_COST_NS;
 
   /** Permits one blocking read in 200 requests: old retries, and false positives of locators. */
   private static final long ALLOWANCE_PER_REQUEST_NS = 1000;
@@ -36,8 +39,9 @@ final class ReadBudgets {
     this.clock = clock;
   }
 
-  static int getCostNs(ReadMode mode) {
-    return mode == ReadMode.BLOCKING ? BLOCKING_READ_COST_NS : CACHED_READ_COST_NS;
+  /** Returns the interval at which a session that exceeds its budget may read. */
+  static int getReadIntervalNs(ReadMode mode) {
+    return mode == ReadMode.BLOCKING ? BLOCKING_READ_INTERVAL_NS : CACHED_READ_COST_NS;
   }
 
   void recordRequest(int sessionId) {
@@ -47,7 +51,9 @@ final class ReadBudgets {
   void recordRead(int sessionId, ReadMode mode) {
     long nowNs = clock.getMonotonicNs();
     long debtNs = debtsNs[sessionId] - (nowNs - lastReadNs[sessionId]) / TIME_ALLOWANCE_DIVISOR;
-    debtsNs[sessionId] = Math.clamp(debtNs, 0, MAX_DEBT_NS) + getCostNs(mode);
+    debtsNs[sessionId] =
+        Math.clamp(debtNs, 0, MAX_DEBT_NS)
+            + (mode == ReadMode.BLOCKING ? BLOCKING_READ_COST_NS : CACHED_READ_COST_NS);
     lastReadNs[sessionId] = nowNs;
     if (debtsNs[sessionId] > MAX_FREE_DEBT_NS && nowNs >= nextReportNs[sessionId]) {
       nextReportNs[sessionId] = nowNs + REPORT_INTERVAL_NS;

@@ -141,7 +141,7 @@ final class RequestPrefetcher implements Prefetcher {
 
   private void onReadStarted(int sessionId, int lookupIndex, ReadMode mode) {
     budgets.recordRead(sessionId, mode);
-    costsNs[sessionId] += ReadBudgets.getCostNs(mode);
+    costsNs[sessionId] += ReadBudgets.getReadIntervalNs(mode);
     readLookupIndexes.addInt(lookupIndex);
   }
 

@@ -11,21 +11,19 @@ import dev.orderpipe.replica.snapshot.TransferSettings;
  * @param link the bounds of its input and output links
  * @param minFreeDiskBytes the free space below which it reports a low disk
  * @param openOrderCapacity the memory that it reports for the risk tables, or 0 if unknown
- * @param pipelinesBursts whether to emit a backlog in small steps, so that the next stage starts on
- *     it sooner. The extra datagrams cost processor time, so it is on only with two cores per node;
- *     see journal/latency.md.
+ * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
  */
 public record ReplicaSettings(
     LinkSettings link,
     TransferSettings transfer,
     long minFreeDiskBytes,
     long openOrderCapacity,
-    boolean pipelinesBursts) {
+    boolean plansOnSecondThread) {
   public ReplicaSettings {
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
   }
 
   public ReplicaSettings withOpenOrderCapacity(long capacity) {
-    return new ReplicaSettings(link, transfer, minFreeDiskBytes, capacity, pipelinesBursts);
+    return new ReplicaSettings(link, transfer, minFreeDiskBytes, capacity, plansOnSecondThread);
   }
 }

@@ -58,7 +58,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final FileScrubber scrubber;
   private final SnapshotMonitor snapshotMonitor;
   private final ApplyMetrics metrics;
-  private final boolean pipelinesBursts;
+  private final boolean hasNextStage;
   private final long initialStableIndex;
   private boolean hasRestoredRedundancy;
   private @Nullable DiscardCause storageFailure;
@@ -83,9 +83,9 @@ final class RunningStage implements Agent, MessageHandler {
     machine = loaded.stage().machine();
     prefetcher = loaded.stage().prefetcher();
     applier = new BatchApplier(machine, loaded.position(), context.observer());
-    input = new StageInput(link, machine, applier, context.settings().pipelinesBursts());
+    input = new StageInput(link, machine, applier, context.settings().plansOnSecondThread());
     Responder responder = loaded.stage().responder();
-    pipelinesBursts = responder == null && context.settings().pipelinesBursts();
+    hasNextStage = responder == null;
     output =
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
@@ -178,9 +178,12 @@ final class RunningStage implements Agent, MessageHandler {
     return (int) (applier.getIndex() - startIndex);
   }
 
-  /** Each cycle ends with datagrams, so a longer backlog is applied in longer cycles. */
+  /**
+   * A cycle applies about a third of the backlog, so that the next stage starts on a burst early,
+   * and the cost of the datagrams that end a cycle falls as the load rises.
+   */
   private long getCycleRecordLimit() {
-    if (!pipelinesBursts || !catchUp.isCaughtUp()) {
+    if (!hasNextStage || !catchUp.isCaughtUp()) {
       return MAX_RECORDS_PER_CYCLE;
     }
     long backlogBatchCount = link.getHighestIndex() - applier.getIndex();

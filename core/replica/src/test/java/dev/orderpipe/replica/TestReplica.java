@@ -65,7 +65,7 @@ final class TestReplica implements ApplyObserver {
               TRANSFER,
               MIN_FREE_BYTES,
               /* openOrderCapacity= */ 0,
-              /* pipelinesBursts= */ true);
+              /* plansOnSecondThread= */ true);
       ReplicaContext context =
           new ReplicaContext(id, settings, process, node.transport(), snapshots, this);
       service = new ReplicaService(context, files -> loadStage(snapshots.getFileStore(), files));

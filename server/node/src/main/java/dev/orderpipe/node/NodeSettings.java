@@ -37,7 +37,7 @@ public record NodeSettings(
   public static NodeSettings createDefault(
       ClusterConfig cluster, int partition, TuningProfile profile) {
     TuningProfile.Timers timers = profile.timers();
-    boolean pipelinesBursts = profile.batching().pipelinesBursts();
+    boolean plansOnSecondThread = profile.batching().plansOnSecondThread();
     ResourceLimits limits = cluster.limits();
 
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
@@ -75,7 +75,7 @@ public record NodeSettings(
             .withTimers(timers.logHeartbeatInterval(), timers.defersHandover()),
         sequencer,
         new ReplicaSettings(
-            link, transfer, minFreeDiskBytes, /* openOrderCapacity= */ 0, pipelinesBursts),
+            link, transfer, minFreeDiskBytes, /* openOrderCapacity= */ 0, plansOnSecondThread),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB),
         profile);
   }

@@ -55,7 +55,7 @@ public record TuningProfile(
    * The trade between the latency of a round and its cost.
    *
    * @param roundIntervalPerDelay the leader's round interval, relative to the pipeline's delay
-   * @param pipelinesBursts whether the stages work on a burst in parallel, in small batches
+   * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
    */
-  public record Batching(double roundIntervalPerDelay, boolean pipelinesBursts) {}
+  public record Batching(double roundIntervalPerDelay, boolean plansOnSecondThread) {}
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.node;
 
 import dev.orderpipe.consensus.DetectionSettings;
+import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.multicast.LinkSettings;
@@ -30,8 +31,7 @@ public record NodeSettings(
   /** A stage emits whole batches, so smaller ones let the stages work on a burst in parallel. */
   private static final int MAX_BATCH_BYTES = 12_000;
 
-  /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
-  static final int WINDOW_TO_RING_RATIO = 4;
+  
 
   /** Applies the limits of {@code cluster}, and {@code profile}, to each module's defaults. */
   public static NodeSettings createDefault(
@@ -108,7 +108,7 @@ public record NodeSettings(
 
   private static LinkSettings createLinkSettings(ClusterConfig cluster) {
     long ringBytes = cluster.limits().ringMib() * MIB;
-    long windowBytes = WINDOW_TO_RING_RATIO * ringBytes;
+    long windowBytes = MemoryBudget.WINDOW_TO_RING_RATIO * ringBytes;
 
     return LinkSettings.DEFAULTS.withCapacity(
         ringBytes, windowBytes, LinkSettings.DEFAULTS.maxBatches());

@@ -1,7 +1,7 @@
 package dev.orderpipe.supervisor;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.orderpipe.node.HostMemory;
+import dev.orderpipe.node.memory.HostMemory;
 import java.lang.management.ManagementFactory;
 import java.util.regex.Pattern;
 import org.agrona.SystemUtil;

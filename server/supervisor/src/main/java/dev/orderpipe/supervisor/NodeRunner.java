@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.node.MemoryBudget;
+import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeIdentity;

@@ -4,7 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.node.HostMemory;
+import dev.orderpipe.node.memory.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.support.CommandException;

@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.node.HostMemory;
+import dev.orderpipe.node.memory.HostMemory;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.util.List;

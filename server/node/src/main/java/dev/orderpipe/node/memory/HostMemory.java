@@ -1,4 +1,4 @@
-package dev.orderpipe.node;
+package dev.orderpipe.node.memory;
 
 /**
  * The memory of one machine.

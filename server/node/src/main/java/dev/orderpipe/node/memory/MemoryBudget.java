@@ -1,4 +1,4 @@
-package dev.orderpipe.node;
+package dev.orderpipe.node.memory;
 
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -16,6 +16,9 @@ import java.util.Set;
  * risk stage's tables. docs/storage.md has examples.
  */
 public final class MemoryBudget {
+/** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
+ public static final int WINDOW_TO_RING_RATIO = 4;
+
   private static final long MIB = 1 << 20;
 
   /** A JVM, with the buffers that every node has. */
@@ -112,7 +115,7 @@ public final class MemoryBudget {
   }
 
   private long getWindowBytes() {
-    return NodeSettings.WINDOW_TO_RING_RATIO * getRingBytes();
+    return WINDOW_TO_RING_RATIO * getRingBytes();
   }
 
   private long countNodes(Role role) {

@@ -1,4 +1,4 @@
-package dev.orderpipe.node;
+package dev.orderpipe.node.memory;
 
 import static dev.orderpipe.stages.risk.RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;

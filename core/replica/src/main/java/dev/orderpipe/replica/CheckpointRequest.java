@@ -14,6 +14,9 @@ final class CheckpointRequest {
   /** Stalled or full disks can prevent a checkpoint although the partition is available. */
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Replaying the traffic of this time takes longer than another checkpoint and its transfer. */
+  private static final long MIN_REPEATED_TRANSFER_NS = TimeUnit.SECONDS.toNanos(4);
+
   private final ClusterView view;
   private final LinkReceiver link;
   private long minIndex;
@@ -35,12 +38,12 @@ final class CheckpointRequest {
 
   /**
    * Renews the request after a long transfer, because the next one copies only the new files.
-   * Returns false instead if the upstream rings still hold {@code startIndex}, the commit index at
-   * the start of the transfer, or if the transfers no longer halve in duration.
+   * Returns false instead if it was short and the upstream rings still hold {@code startIndex}, the
+   * commit index at the start of the transfer, or if the transfers no longer halve in duration.
    */
   boolean tryRenewAfterTransfer(long startIndex, long transferNs, long nowNs) {
     if (!view.isAvailable()
-        || !link.hasLeftRings(startIndex)
+        || (transferNs < MIN_REPEATED_TRANSFER_NS && !link.hasLeftRings(startIndex))
         || transferNs > previousTransferNs / 2) {
       return false;
     }

@@ -80,6 +80,19 @@ public record SequencerSettings(
         endOfDay);
   }
 
+  public SequencerSettings withRingBytes(long ringBytes) {
+    return new SequencerSettings(
+        partition,
+        maxPayloadBytes,
+        pacing,
+        heartbeatsPerLossProbe,
+        link.withCapacity(ringBytes, link.windowBytes(), link.maxBatches()),
+        checkpointIntervalRequests,
+        checkpointInterval,
+        minFreeDiskBytes,
+        endOfDay);
+  }
+
   WindowSize getWindowSize() {
     WindowSize linkShare =
         new WindowSize(Math.min(link.ringBytes(), link.windowBytes()), link.maxBatches())

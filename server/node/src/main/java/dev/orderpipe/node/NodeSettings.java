@@ -1,10 +1,10 @@
 package dev.orderpipe.node;
 
 import dev.orderpipe.consensus.DetectionSettings;
-import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.multicast.LinkSettings;
+import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -30,8 +30,6 @@ public record NodeSettings(
 
   /** A stage emits whole batches, so smaller ones let the stages work on a burst in parallel. */
   private static final int MAX_BATCH_BYTES = 12_000;
-
-  
 
   /** Applies the limits of {@code cluster}, and {@code profile}, to each module's defaults. */
   public static NodeSettings createDefault(
@@ -83,7 +81,7 @@ public record NodeSettings(
   public NodeSettings withMemoryBudget(MemoryBudget budget) {
     return new NodeSettings(
         log,
-        sequencer,
+        sequencer.withRingBytes(budget.getSequencerRingBytes()),
         replica.withOpenOrderCapacity(budget.getOpenOrderCapacity()),
         StorageSettings.createDefault(budget.getIndexMemoryBytes()),
         profile);

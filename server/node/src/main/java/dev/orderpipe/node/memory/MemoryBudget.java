@@ -16,8 +16,8 @@ import java.util.Set;
  * risk stage's tables. docs/storage.md has examples.
  */
 public final class MemoryBudget {
-/** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
- public static final int WINDOW_TO_RING_RATIO = 4;
+  /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
+  public static final int WINDOW_TO_RING_RATIO = 4;
 
   private static final long MIB = 1 << 20;
 
@@ -27,8 +27,8 @@ public final class MemoryBudget {
   /** The part of {@link #PROCESS_BYTES} that is on the heap. */
   private static final long BASE_HEAP_BYTES = 48 * MIB;
 
-  /** An order replica's recent entries of two days, and its filter. */
-  private static final long FIXED_INDEX_BYTES = 260 * MIB;
+  /** An order replica's recent entries of two days, and their filters. */
+  private static final long FIXED_INDEX_BYTES = 292 * MIB;
 
   /** A machine on which full rings would leave nothing can still serve light traffic. */
   private static final long MIN_SHARE_BYTES = 64 * MIB;
@@ -69,6 +69,19 @@ public final class MemoryBudget {
     long totalBytes = countNodes(Role.RISK) == 0 ? getFreeBytes() : getFreeBytes() / 2;
     long shareBytes = totalBytes / Math.max(1, countNodes(Role.ORDER));
     return Math.clamp(shareBytes, MIN_SHARE_BYTES, limits.indexMemoryMib() * MIB);
+  }
+
+  /**
+   * Returns the capacity of each sequencer's ring. At peak load one of the usual size holds about 2
+   * s, in which a newly started order replica cannot repair its gaps. So a large machine adds to
+   * it, from the memory of the page cache.
+   */
+  public long getSequencerRingBytes() {
+    long spareBytes =
+        Math.min(
+            memory.maxHeapBytes() / 8 - getRingBytes(),
+            getFreeBytes() / 16 / Math.max(1, countNodes(Role.SEQUENCER)));
+    return getRingBytes() + Math.clamp(spareBytes, 0, 2 * getRingBytes());
   }
 
   /** Returns how many open orders each risk replica can hold if it holds no account. */

@@ -43,6 +43,14 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void onlyALargeMachineExtendsTheSequencersRing() {
+    assertThat(createBudget(16 * GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
+        .isEqualTo(192 << 20);
+    assertThat(createBudget(GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
+        .isEqualTo(64 << 20);
+  }
+
+  @Test
   void spareTakesOnlyTheNodesThatFit() {
     long capacity = createBudget(8 * GIB, SERVERS, SERVERS.getFirst()).getOpenOrderCapacity();
     String[] chain = {"sequencer-1", "order-1", "risk-1", "reply-1"};

@@ -8,7 +8,6 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
     </composite>
-    <type name="UpstreamMarks" primitiveType="int64" length="6" description="Order, then risk replicas"/>
     <type name="GroupAddresses" primitiveType="uint8" length="48" description="By slot; IPv6, or IPv4-mapped"/>
     <type name="GroupPorts" primitiveType="uint16" length="3" description="By slot"/>
     <enum name="FetchStatus" encodingType="uint8">
@@ -29,15 +28,13 @@
   </sbe:message>
 
   <!-- Reply replica to sequencer. Consecutive chunks from chunkKey follow, to the end of the
-       message. The replica holds the decisions of the batches from firstIndex to appliedIndex.
-       stateNonce changes whenever it loads a state. A mark is the batch through which that
-       upstream replica is known to have computed what this replica consumed. -->
+       message. The replica holds the decisions of the batches from firstIndex on, and has
+       released those through releasedIndex. stateNonce changes whenever it loads a state. -->
   <sbe:message name="Decisions" id="27">
     <field name="stateNonce" id="1" type="int64"/>
     <field name="firstIndex" id="2" type="int64"/>
-    <field name="appliedIndex" id="3" type="int64"/>
+    <field name="releasedIndex" id="3" type="int64"/>
     <field name="chunkKey" id="4" type="int64"/>
-    <field name="marks" id="5" type="UpstreamMarks"/>
   </sbe:message>
 
   <!-- Precedes a part of one batch's decisions. digest is the reply stage's output digest. -->

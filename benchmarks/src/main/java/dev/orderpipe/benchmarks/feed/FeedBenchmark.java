@@ -1,5 +1,6 @@
 package dev.orderpipe.benchmarks.feed;
 
+import dev.orderpipe.subscriber.FeedPosition;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
@@ -57,8 +58,7 @@ public final class FeedBenchmark {
   }
 
   private long followLive(Duration warmUp, Duration duration) throws IOException {
-    try (FeedSubscriber feed = FeedSubscriber.openAtOldest(access, partition);
-        GatewayClient client =
+    try (FeedSubscriber feed = FeedSubscriber.openAfter(access, findLivePosition()); GatewayClient client =
             GatewayClient.connect(ClusterAccess.readOperator(directory), GatewaySettings.DEFAULT)) {
       long startNs = System.nanoTime() + warmUp.toNanos();
       CompletableFuture<Long> lastProbe =
@@ -131,4 +131,6 @@ public final class FeedBenchmark {
           eventCount, eventCount * 1e9 / (System.nanoTime() - startNs));
     }
   }
+
+private FeedPosition findLivePosition() throws IOException { try (FeedSubscriber feed = FeedSubscriber.openAtOldest(access, partition)) { feed.poll(_ -> {}); return access.getPosition(partition, feed.getPosition().sequence() + feed.getBacklog()); } }
 }

@@ -111,10 +111,6 @@ final class Confirmation {
     return matchedMarks[slot];
   }
 
-  long getUpstreamMark(int slot) {
-    return upstreamMarks[slot];
-  }
-
   long getEndorsedIndex() {
     return Math.max(
         reliesOnOwnSlot ? matchedMarks[ownSlot] : 0,

@@ -120,15 +120,6 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return confirmation.getUpstreamEndorsedIndex();
   }
 
-  /**
-   * Returns the confirmed index of the senders' upstream replicas 0 to 2, or the senders 3 to 5.
-   */
-  public long getReplicaMark(int number) {
-    return number < NodeId.GROUP_SIZE
-        ? confirmation.getUpstreamMark(number)
-        : confirmation.getMatchedMark(number - NodeId.GROUP_SIZE);
-  }
-
   /** Returns whether two senders contradict the accepted batches. */
   public boolean isOutvoted() {
     return confirmation.isOutvoted();

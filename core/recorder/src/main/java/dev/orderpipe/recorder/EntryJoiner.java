@@ -48,7 +48,7 @@ final class EntryJoiner {
       decisions.skipBatch();
     }
     int entryCount = (int) (ring.getEndNumber() - startNumber);
-    if (entryCount > 0 || decisions.getAppliedIndex(nowNs) < decisions.getNextIndex()) {
+    if (entryCount > 0 || decisions.getReleasedIndex(nowNs) < decisions.getNextIndex()) {
       progressNs = nowNs;
     } else if (nowNs - progressNs >= SKIP_DELAY_NS) {
       skipUnavailableEntries(nowNs);
@@ -58,7 +58,7 @@ final class EntryJoiner {
 
   /** Returns whether a new decision would reach the ring without delay. */
   boolean isLive(long nowNs) {
-    return decisions.getAppliedIndex(nowNs) >= 0 && nowNs - progressNs < STALL_TIMEOUT_NS;
+    return decisions.getReleasedIndex(nowNs) >= 0 && nowNs - progressNs < STALL_TIMEOUT_NS;
   }
 
   private boolean tryJoinEntry(long retainedNumber) {

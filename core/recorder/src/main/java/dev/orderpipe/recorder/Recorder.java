@@ -138,8 +138,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     if (!isDurable && decisions.getNextIndex() > snapshotIndex) {
       writer.requestSync(decisions.getNextIndex() - 1);
     }
-    long appliedIndex = decisions.getAppliedIndex(nowNs);
-    boolean isUndecided = appliedIndex >= 0 && appliedIndex < snapshotIndex;
+    long releasedIndex = decisions.getReleasedIndex(nowNs);
+    boolean isUndecided = releasedIndex >= 0 && releasedIndex < snapshotIndex;
     gate.update(snapshotIndex, isDurable || writer.isFailing(), isUndecided, nowNs);
   }
 }

@@ -96,8 +96,7 @@ final class RunningStage implements Agent, MessageHandler {
             : new DecisionSender(
                 transport,
                 context.environment().getRandom().nextLong(),
-                loaded.position().index(),
-                link::getReplicaMark);
+                loaded.position().index());
     checkpointer =
         new Checkpointer(context.snapshots(), snapshotWorker, loaded, context.environment());
     scrubber =
@@ -125,7 +124,7 @@ final class RunningStage implements Agent, MessageHandler {
     }
     if (decisions != null) {
       decisions.setStableIndex(view.getStableCheckpoint().index());
-      workCount += decisions.doWork(nowNs);
+      decisions.releaseThrough(output.getSentIndex());workCount += decisions.doWork(nowNs);
     }
     metrics.publishLatencies(nowNs);
     if (holdsStableCheckpoint()) {

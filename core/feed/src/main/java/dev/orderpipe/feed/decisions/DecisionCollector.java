@@ -15,12 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the reply replicas' decisions at a sequencer, and confirms them in batch order by the
- * rule of a gateway: two reply replicas agree, and two replicas of each earlier stage computed what
- * they consumed. Polling thread only.
+ * rule of a gateway: two reply replicas have released equal decisions with equal digests. Polling thread only.
  */
 public final class DecisionCollector implements Agent, MessageHandler {
-  private static final int GROUP_MASK = (1 << NodeId.GROUP_SIZE) - 1;
-
   private final DecisionsDecoder message = new DecisionsDecoder();
   private final DecisionSource[] sources = new DecisionSource[NodeId.GROUP_SIZE];
   private final Clock clock;
@@ -46,21 +43,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
 
   /** Returns a queue that starts with the next batch's decisions, once those are confirmed. */
   public @Nullable DecisionQueue findConfirmedBatch() {
-    for (int first = 0; first < sources.length - 1; first++) {
-      DecisionQueue queue = sources[first].getQueue();
-      int replicas = 0;
-      for (int second = first + 1; second < sources.length; second++) {
-        if (queue.hasSameBatch(sources[second].getQueue())) {
-          replicas |=
-              sources[first].getConfirmingReplicas(getNextIndex())
-                  | sources[second].getConfirmingReplicas(getNextIndex());
-        }
-      }
-      if (Integer.bitCount(replicas & GROUP_MASK) >= NodeId.MAJORITY
-          && Integer.bitCount(replicas >> NodeId.GROUP_SIZE) >= NodeId.MAJORITY) {
-        return queue;
-      }
-    }
+for (int slot = 0; slot < sources.length; slot++) { DecisionQueue queue = sources[slot].getQueue(); if (queue.hasSameBatch(sources[(slot + 1) % sources.length].getQueue())) { return queue; } }
     return null;
   }
 
@@ -76,8 +59,8 @@ public final class DecisionCollector implements Agent, MessageHandler {
         getFirstIndex(0, nowNs), getFirstIndex(1, nowNs), getFirstIndex(2, nowNs));
   }
 
-  /** Returns the batch through which two responsive replicas have applied, or -1. */
-  public long getAppliedIndex(long nowNs) {
+  /** Returns the batch through which two responsive replicas have released, or -1. */
+  public long getReleasedIndex(long nowNs) {
     return NodeId.getMajorityMark(
         getLastIndex(0, nowNs), getLastIndex(1, nowNs), getLastIndex(2, nowNs));
   }
@@ -123,6 +106,6 @@ public final class DecisionCollector implements Agent, MessageHandler {
   }
 
   private long getLastIndex(int slot, long nowNs) {
-    return sources[slot].isResponsive(nowNs) ? sources[slot].getAppliedIndex() : -1;
+    return sources[slot].isResponsive(nowNs) ? sources[slot].getReleasedIndex() : -1;
   }
 }

@@ -33,11 +33,11 @@ final class DecisionRing {
   /** The key of the incomplete chunk, which extends from the last page's length to chunkEnd. */
   private long endKey;
 
-  private int chunkEnd = HEADER_BYTES;
+  private long releasedIndex;private int chunkEnd = HEADER_BYTES;
 
   DecisionRing(long firstIndex) {
     endKey = ChunkKeys.getFirstKey(firstIndex);
-    pages[0] = new Page();
+    releasedIndex = firstIndex - 1;pages[0] = new Page();
     pages[0].firstKey = endKey;
   }
 
@@ -46,9 +46,10 @@ final class DecisionRing {
     return ChunkKeys.getIndex(getPage(firstPageNumber).firstKey - 1) + 1;
   }
 
-  long getLastIndex() {
-    return ChunkKeys.getIndex(endKey) - 1;
-  }
+long getReleasedIndex() { return releasedIndex; }
+
+/** Lets the cursors pass the batches through {@code index}, which are complete. */
+void releaseThrough(long index) { releasedIndex = index; }
 
   void appendDecision(long digest, byte reasonCode, long originalSequence) {
     if (chunkEnd + DecisionCodec.MAX_BYTES > getPage(lastPageNumber).length + MAX_CHUNK_BYTES) {
@@ -127,7 +128,7 @@ final class DecisionRing {
     }
 
     boolean hasChunk() {
-      return getKey() < endKey;
+      return ChunkKeys.getIndex(getKey()) <= releasedIndex;
     }
 
     /** Copies the whole chunks that fit {@code maxBytes}, and returns their length. */

@@ -26,8 +26,6 @@ public final class DecisionSender implements Agent, MessageHandler {
   /** Without a live subscriber, a sequencer gets many rounds in one burst. */
   private static final long DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Under load, new marks leave with the next round's decisions before this time has passed. */
-  private static final long URGENT_MARKS_DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int HEADER_BYTES = DecisionsEncoder.BLOCK_LENGTH;
 
@@ -37,7 +35,7 @@ public final class DecisionSender implements Agent, MessageHandler {
     int creditBytes;
     boolean isUrgent;
     boolean isAnswerDue;
-    long sentMarkSum;
+    
     long sentNs;
 
     Receiver(Outbox outbox) {
@@ -49,25 +47,22 @@ public final class DecisionSender implements Agent, MessageHandler {
   private final DecisionsEncoder header = new DecisionsEncoder();
   private final ReplyDecoder reply = new ReplyDecoder();
   private final BatchReader replies = new BatchReader();
-  private final long[] marks = new long[DecisionsEncoder.marksLength()];
+  
   private final Receiver[] receivers = new Receiver[NodeId.GROUP_SIZE];
   private final DecisionRing ring;
-  private final IntToLongFunction upstreamMarks;
+  
   private final long stateNonce;
   private final int maxMessageBytes;
-  private long markSum;
+  
   private long stableIndex;
 
   /**
    * Starts after the batch at {@code appliedIndex}.
-   *
-   * @param upstreamMarks returns, for the order replicas 0 to 2 and the risk replicas 3 to 5, the
-   *     batch through which each is known to have computed what this replica consumed
    */
   public DecisionSender(
-      Transport transport, long stateNonce, long appliedIndex, IntToLongFunction upstreamMarks) {
+      Transport transport, long stateNonce, long appliedIndex) {
     this.stateNonce = stateNonce;
-    this.upstreamMarks = upstreamMarks;
+    
     ring = new DecisionRing(appliedIndex + 1);
     maxMessageBytes = transport.getMaxMessageLength();
     Arrays.setAll(
@@ -88,7 +83,10 @@ public final class DecisionSender implements Agent, MessageHandler {
     ring.endBatch(digest);
   }
 
-  /** Drops the decisions before the previous stable checkpoint, which two records hold. */
+  /** Permits sending the batches through {@code index}, whose replies the gateways may get too. */
+public void releaseThrough(long index) { ring.releaseThrough(index); }
+
+/** Drops the decisions before the previous stable checkpoint, which two records hold. */
   public void setStableIndex(long index) {
     if (index > stableIndex) {
       ring.dropBefore(stableIndex);
@@ -120,11 +118,6 @@ public final class DecisionSender implements Agent, MessageHandler {
 
   @Override
   public int doWork(long nowNs) {
-    markSum = 0;
-    for (int i = 0; i < marks.length; i++) {
-      marks[i] = Math.min(upstreamMarks.applyAsLong(i), ring.getLastIndex());
-      markSum += marks[i];
-    }
     int workCount = 0;
     for (Receiver receiver : receivers) {
       if (nowNs >= getDeadlineNs(receiver)) {
@@ -132,7 +125,7 @@ public final class DecisionSender implements Agent, MessageHandler {
           sendMessage(receiver);
         } while (canSendChunk(receiver));
         receiver.isAnswerDue = false;
-        receiver.sentMarkSum = markSum;
+        
         receiver.sentNs = nowNs;
         workCount++;
       }
@@ -153,11 +146,7 @@ public final class DecisionSender implements Agent, MessageHandler {
     if (canSendChunk(receiver)) {
       return receiver.sentNs + (receiver.isUrgent ? 0 : DEFERRAL_NS);
     }
-    boolean hasNewMarks =
-        markSum != receiver.sentMarkSum && receiver.creditBytes >= DecisionRing.MAX_CHUNK_BYTES;
-    return receiver.isAnswerDue || hasNewMarks
-        ? receiver.sentNs + (receiver.isUrgent ? URGENT_MARKS_DEFERRAL_NS : DEFERRAL_NS)
-        : Long.MAX_VALUE;
+return receiver.isAnswerDue ? receiver.sentNs + DEFERRAL_NS : Long.MAX_VALUE;
   }
 
   private static boolean canSendChunk(Receiver receiver) {
@@ -173,11 +162,8 @@ public final class DecisionSender implements Agent, MessageHandler {
         .wrap(outbox.getBuffer(), offset)
         .stateNonce(stateNonce)
         .firstIndex(ring.getFirstIndex())
-        .appliedIndex(ring.getLastIndex())
+        .releasedIndex(ring.getReleasedIndex())
         .chunkKey(receiver.cursor.getKey());
-    for (int i = 0; i < marks.length; i++) {
-      header.marks(i, marks[i]);
-    }
     int chunkBytes = receiver.cursor.copyChunks(outbox.getBuffer(), header.limit(), maxChunkBytes);
     outbox.truncate(HEADER_BYTES + chunkBytes);
     receiver.creditBytes -= chunkBytes;

@@ -23,12 +23,12 @@ final class DecisionSource {
   private final DecisionRequestEncoder request = new DecisionRequestEncoder();
   private final ChunkHeaderDecoder chunk = new ChunkHeaderDecoder();
   private final DecisionQueue queue = new DecisionQueue();
-  private final long[] marks = new long[DecisionsDecoder.marksLength()];
+  
   private final Outbox outbox;
 
   private long stateNonce;
   private long firstIndex;
-  private long appliedIndex;
+  private long releasedIndex;
   private long silenceDeadlineNs;
   private long requestNs = -IDLE_INTERVAL_NS;
   private int creditBytes;
@@ -52,32 +52,20 @@ final class DecisionSource {
     return firstIndex;
   }
 
-  long getAppliedIndex() {
-    return appliedIndex;
-  }
-
-  /** Returns a bit for each upstream replica whose mark has reached {@code index}. */
-  int getConfirmingReplicas(long index) {
-    int replicas = 0;
-    for (int i = 0; i < marks.length; i++) {
-      replicas |= marks[i] >= index ? 1 << i : 0;
-    }
-    return replicas;
+  long getReleasedIndex() {
+    return releasedIndex;
   }
 
   /** Takes a message whose chunks end at {@code endOffset}. */
   void onDecisions(DecisionsDecoder message, int endOffset, long nowNs) {
     if (message.stateNonce() != stateNonce) {
-      // One state's marks say nothing about another state's decisions.
+      // The earlier state may have been discarded because its decisions were wrong.
       stateNonce = message.stateNonce();
-      Arrays.fill(marks, 0);
+      
       queue.restartAt(queue.getFirstIndex());
     }
-    for (int i = 0; i < marks.length; i++) {
-      marks[i] = Math.max(marks[i], message.marks(i));
-    }
     firstIndex = message.firstIndex();
-    appliedIndex = message.appliedIndex();
+    releasedIndex = message.releasedIndex();
     silenceDeadlineNs = nowNs + SILENCE_TIMEOUT_NS;
     creditBytes -= endOffset - message.limit();
 

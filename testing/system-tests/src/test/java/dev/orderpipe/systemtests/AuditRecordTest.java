@@ -26,7 +26,7 @@ class AuditRecordTest {
   @BeforeEach
   void initializeCluster(@TempDir Path directory) throws Exception {
     fixture = new ClusterFixture(directory);
-    fixture.initializeCluster("--accounts=100");
+    fixture.initializeCluster("--test", "--accounts=100");
     clusterPath = fixture.openCluster().directory().path();
     setLimit("log_retention_mib", 0);
     setLimit("checkpoint_interval_requests", 10_000);

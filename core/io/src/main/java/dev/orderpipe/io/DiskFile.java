@@ -40,7 +40,10 @@ public interface DiskFile extends Closeable {
   /** Hints that a written range should go to the device now. It does not become durable. */
   default void writeBack(long position, int length) {}
 
-  void truncate(long length) throws IOException;
+  /** Hints that the first {@code length} bytes, which are written back, need not stay cached. */
+default void evictFromCache(long length) {}
+
+void truncate(long length) throws IOException;
 
   void sync() throws IOException;
 }

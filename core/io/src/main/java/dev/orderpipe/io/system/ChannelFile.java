@@ -67,7 +67,9 @@ class ChannelFile implements DiskFile {
     }
   }
 
-  @Override
+  @Override public void evictFromCache(long length) { if (Linux.isAvailable()) { Libc.evictFromCache(path, length); } }
+
+@Override
   public void truncate(long length) throws IOException {
     writeChannel.truncate(length);
   }

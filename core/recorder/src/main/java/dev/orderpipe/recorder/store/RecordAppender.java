@@ -19,7 +19,10 @@ public final class RecordAppender {
   /** The log's synchronous writes wait behind these, so they are small. */
   private static final int WRITE_BACK_BYTES = 64 << 10;
 
-  private final BulkMessage block = new BulkMessage();
+  /** A day's record would otherwise displace the request index from the page cache. */
+private static final int EVICTION_INTERVAL_BYTES = 512 << 10;
+
+private final BulkMessage block = new BulkMessage();
   private final RecordStore store;
   private final long maxFileBytes;
   private @Nullable OpenFile current;
@@ -56,7 +59,7 @@ public final class RecordAppender {
     store.putFile(current.description());
     for (long unit = start / WRITE_BACK_BYTES; unit < end / WRITE_BACK_BYTES; unit++) {
       target.file().writeBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
-    }
+    }if (start / EVICTION_INTERVAL_BYTES < end / EVICTION_INTERVAL_BYTES) { target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES); }
   }
 
   /** Makes all appended blocks durable. */

@@ -1,6 +1,5 @@
 package dev.orderpipe.benchmarks.feed;
 
-import dev.orderpipe.subscriber.FeedPosition;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
@@ -10,6 +9,7 @@ import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
+import dev.orderpipe.subscriber.FeedPosition;
 import dev.orderpipe.subscriber.FeedSubscriber;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,7 +58,8 @@ public final class FeedBenchmark {
   }
 
   private long followLive(Duration warmUp, Duration duration) throws IOException {
-    try (FeedSubscriber feed = FeedSubscriber.openAfter(access, findLivePosition()); GatewayClient client =
+    try (FeedSubscriber feed = FeedSubscriber.openAfter(access, findLivePosition());
+        GatewayClient client =
             GatewayClient.connect(ClusterAccess.readOperator(directory), GatewaySettings.DEFAULT)) {
       long startNs = System.nanoTime() + warmUp.toNanos();
       CompletableFuture<Long> lastProbe =
@@ -132,5 +133,10 @@ public final class FeedBenchmark {
     }
   }
 
-private FeedPosition findLivePosition() throws IOException { try (FeedSubscriber feed = FeedSubscriber.openAtOldest(access, partition)) { feed.poll(_ -> {}); return access.getPosition(partition, feed.getPosition().sequence() + feed.getBacklog()); } }
+  private FeedPosition findLivePosition() throws IOException {
+    try (FeedSubscriber feed = FeedSubscriber.openAtOldest(access, partition)) {
+      feed.poll(_ -> {});
+      return access.getPosition(partition, feed.getPosition().sequence() + feed.getBacklog());
+    }
+  }
 }

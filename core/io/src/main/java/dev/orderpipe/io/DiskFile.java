@@ -41,9 +41,9 @@ public interface DiskFile extends Closeable {
   default void writeBack(long position, int length) {}
 
   /** Hints that the first {@code length} bytes, which are written back, need not stay cached. */
-default void evictFromCache(long length) {}
+  default void evictFromCache(long length) {}
 
-void truncate(long length) throws IOException;
+  void truncate(long length) throws IOException;
 
   void sync() throws IOException;
 }

@@ -94,9 +94,7 @@ final class RunningStage implements Agent, MessageHandler {
         responder == null
             ? null
             : new DecisionSender(
-                transport,
-                context.environment().getRandom().nextLong(),
-                loaded.position().index());
+                transport, context.environment().getRandom().nextLong(), loaded.position().index());
     checkpointer =
         new Checkpointer(context.snapshots(), snapshotWorker, loaded, context.environment());
     scrubber =
@@ -124,7 +122,8 @@ final class RunningStage implements Agent, MessageHandler {
     }
     if (decisions != null) {
       decisions.setStableIndex(view.getStableCheckpoint().index());
-      decisions.releaseThrough(output.getSentIndex());workCount += decisions.doWork(nowNs);
+      decisions.releaseThrough(output.getSentIndex());
+      workCount += decisions.doWork(nowNs);
     }
     metrics.publishLatencies(nowNs);
     if (holdsStableCheckpoint()) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the reply replicas' decisions at a sequencer, and confirms them in batch order by the
- * rule of a gateway: two reply replicas have released equal decisions with equal digests. Polling thread only.
+ * rule of a gateway: two reply replicas have released equal decisions with equal digests. Polling
+ * thread only.
  */
 public final class DecisionCollector implements Agent, MessageHandler {
   private final DecisionsDecoder message = new DecisionsDecoder();
@@ -43,7 +44,12 @@ public final class DecisionCollector implements Agent, MessageHandler {
 
   /** Returns a queue that starts with the next batch's decisions, once those are confirmed. */
   public @Nullable DecisionQueue findConfirmedBatch() {
-for (int slot = 0; slot < sources.length; slot++) { DecisionQueue queue = sources[slot].getQueue(); if (queue.hasSameBatch(sources[(slot + 1) % sources.length].getQueue())) { return queue; } }
+    for (int slot = 0; slot < sources.length; slot++) {
+      DecisionQueue queue = sources[slot].getQueue();
+      if (queue.hasSameBatch(sources[(slot + 1) % sources.length].getQueue())) {
+        return queue;
+      }
+    }
     return null;
   }
 

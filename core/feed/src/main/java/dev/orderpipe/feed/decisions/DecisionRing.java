@@ -33,11 +33,13 @@ final class DecisionRing {
   /** The key of the incomplete chunk, which extends from the last page's length to chunkEnd. */
   private long endKey;
 
-  private long releasedIndex;private int chunkEnd = HEADER_BYTES;
+  private long releasedIndex;
+  private int chunkEnd = HEADER_BYTES;
 
   DecisionRing(long firstIndex) {
     endKey = ChunkKeys.getFirstKey(firstIndex);
-    releasedIndex = firstIndex - 1;pages[0] = new Page();
+    releasedIndex = firstIndex - 1;
+    pages[0] = new Page();
     pages[0].firstKey = endKey;
   }
 
@@ -46,10 +48,14 @@ final class DecisionRing {
     return ChunkKeys.getIndex(getPage(firstPageNumber).firstKey - 1) + 1;
   }
 
-long getReleasedIndex() { return releasedIndex; }
+  long getReleasedIndex() {
+    return releasedIndex;
+  }
 
-/** Lets the cursors pass the batches through {@code index}, which are complete. */
-void releaseThrough(long index) { releasedIndex = index; }
+  /** Lets the cursors pass the batches through {@code index}, which are complete. */
+  void releaseThrough(long index) {
+    releasedIndex = index;
+  }
 
   void appendDecision(long digest, byte reasonCode, long originalSequence) {
     if (chunkEnd + DecisionCodec.MAX_BYTES > getPage(lastPageNumber).length + MAX_CHUNK_BYTES) {

@@ -16,7 +16,6 @@ import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntToLongFunction;
 
 /**
  * Sends the decisions of one loaded state of a reply replica to the sequencers that request them.
@@ -26,7 +25,6 @@ public final class DecisionSender implements Agent, MessageHandler {
   /** Without a live subscriber, a sequencer gets many rounds in one burst. */
   private static final long DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-
   private static final int HEADER_BYTES = DecisionsEncoder.BLOCK_LENGTH;
 
   private final class Receiver {
@@ -35,7 +33,7 @@ public final class DecisionSender implements Agent, MessageHandler {
     int creditBytes;
     boolean isUrgent;
     boolean isAnswerDue;
-    
+
     long sentNs;
 
     Receiver(Outbox outbox) {
@@ -47,22 +45,19 @@ public final class DecisionSender implements Agent, MessageHandler {
   private final DecisionsEncoder header = new DecisionsEncoder();
   private final ReplyDecoder reply = new ReplyDecoder();
   private final BatchReader replies = new BatchReader();
-  
+
   private final Receiver[] receivers = new Receiver[NodeId.GROUP_SIZE];
   private final DecisionRing ring;
-  
+
   private final long stateNonce;
   private final int maxMessageBytes;
-  
+
   private long stableIndex;
 
-  /**
-   * Starts after the batch at {@code appliedIndex}.
-   */
-  public DecisionSender(
-      Transport transport, long stateNonce, long appliedIndex) {
+  /** Starts after the batch at {@code appliedIndex}. */
+  public DecisionSender(Transport transport, long stateNonce, long appliedIndex) {
     this.stateNonce = stateNonce;
-    
+
     ring = new DecisionRing(appliedIndex + 1);
     maxMessageBytes = transport.getMaxMessageLength();
     Arrays.setAll(
@@ -84,9 +79,11 @@ public final class DecisionSender implements Agent, MessageHandler {
   }
 
   /** Permits sending the batches through {@code index}, whose replies the gateways may get too. */
-public void releaseThrough(long index) { ring.releaseThrough(index); }
+  public void releaseThrough(long index) {
+    ring.releaseThrough(index);
+  }
 
-/** Drops the decisions before the previous stable checkpoint, which two records hold. */
+  /** Drops the decisions before the previous stable checkpoint, which two records hold. */
   public void setStableIndex(long index) {
     if (index > stableIndex) {
       ring.dropBefore(stableIndex);
@@ -125,7 +122,7 @@ public void releaseThrough(long index) { ring.releaseThrough(index); }
           sendMessage(receiver);
         } while (canSendChunk(receiver));
         receiver.isAnswerDue = false;
-        
+
         receiver.sentNs = nowNs;
         workCount++;
       }
@@ -146,7 +143,7 @@ public void releaseThrough(long index) { ring.releaseThrough(index); }
     if (canSendChunk(receiver)) {
       return receiver.sentNs + (receiver.isUrgent ? 0 : DEFERRAL_NS);
     }
-return receiver.isAnswerDue ? receiver.sentNs + DEFERRAL_NS : Long.MAX_VALUE;
+    return receiver.isAnswerDue ? receiver.sentNs + DEFERRAL_NS : Long.MAX_VALUE;
   }
 
   private static boolean canSendChunk(Receiver receiver) {

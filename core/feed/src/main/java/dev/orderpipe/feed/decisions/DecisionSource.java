@@ -6,7 +6,6 @@ import dev.orderpipe.feed.message.DecisionsDecoder;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** A sequencer's stream of decisions from one reply replica, with its flow control and repair. */
@@ -23,7 +22,7 @@ final class DecisionSource {
   private final DecisionRequestEncoder request = new DecisionRequestEncoder();
   private final ChunkHeaderDecoder chunk = new ChunkHeaderDecoder();
   private final DecisionQueue queue = new DecisionQueue();
-  
+
   private final Outbox outbox;
 
   private long stateNonce;
@@ -61,7 +60,7 @@ final class DecisionSource {
     if (message.stateNonce() != stateNonce) {
       // The earlier state may have been discarded because its decisions were wrong.
       stateNonce = message.stateNonce();
-      
+
       queue.restartAt(queue.getFirstIndex());
     }
     firstIndex = message.firstIndex();

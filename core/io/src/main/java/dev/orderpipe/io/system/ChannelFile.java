@@ -67,9 +67,14 @@ class ChannelFile implements DiskFile {
     }
   }
 
-  @Override public void evictFromCache(long length) { if (Linux.isAvailable()) { Libc.evictFromCache(path, length); } }
+  @Override
+  public void evictFromCache(long length) {
+    if (Linux.isAvailable()) {
+      Libc.evictFromCache(path, length);
+    }
+  }
 
-@Override
+  @Override
   public void truncate(long length) throws IOException {
     writeChannel.truncate(length);
   }

@@ -31,7 +31,8 @@ final class Libc {
   static final NativeFunction SETSOCKOPT = new NativeFunction("setsockopt");
   static final NativeFunction SOCKET = new NativeFunction("socket");
   static final NativeFunction PREADV2 = new NativeFunction("preadv2");
-  private static final int POSIX_FADV_DONTNEED = 4;private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final NativeFunction SYNC_FILE_RANGE = new NativeFunction("sync_file_range");
   private static final NativeFunction CLOSE = new NativeFunction("close");
 
@@ -53,9 +54,15 @@ final class Libc {
     }
   }
 
-  static void evictFromCache(Path path, long length) { int descriptor = openDescriptor(path, O_RDONLY); if (descriptor >= 0) { POSIX_FADVISE.call(descriptor, 0, length, POSIX_FADV_DONTNEED, 0); closeDescriptor(descriptor); } }
+  static void evictFromCache(Path path, long length) {
+    int descriptor = openDescriptor(path, O_RDONLY);
+    if (descriptor >= 0) {
+      POSIX_FADVISE.call(descriptor, 0, length, POSIX_FADV_DONTNEED, 0);
+      closeDescriptor(descriptor);
+    }
+  }
 
-static void closeDescriptor(int descriptor) {
+  static void closeDescriptor(int descriptor) {
     CLOSE.call(descriptor, 0);
   }
 }

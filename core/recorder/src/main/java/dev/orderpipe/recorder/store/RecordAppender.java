@@ -20,9 +20,9 @@ public final class RecordAppender {
   private static final int WRITE_BACK_BYTES = 64 << 10;
 
   /** A day's record would otherwise displace the request index from the page cache. */
-private static final int EVICTION_INTERVAL_BYTES = 512 << 10;
+  private static final int EVICTION_INTERVAL_BYTES = 512 << 10;
 
-private final BulkMessage block = new BulkMessage();
+  private final BulkMessage block = new BulkMessage();
   private final RecordStore store;
   private final long maxFileBytes;
   private @Nullable OpenFile current;
@@ -59,7 +59,10 @@ private final BulkMessage block = new BulkMessage();
     store.putFile(current.description());
     for (long unit = start / WRITE_BACK_BYTES; unit < end / WRITE_BACK_BYTES; unit++) {
       target.file().writeBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
-    }if (start / EVICTION_INTERVAL_BYTES < end / EVICTION_INTERVAL_BYTES) { target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES); }
+    }
+    if (start / EVICTION_INTERVAL_BYTES < end / EVICTION_INTERVAL_BYTES) {
+      target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES);
+    }
   }
 
   /** Makes all appended blocks durable. */

@@ -41,3 +41,5 @@ sequencer's segment worker copies a segment before it reuses or deletes it, and 
 The copy is one unpaced 32 MiB write and sync. With three archives on the logs' own disk, p99 at 200,000
 requests/s was 47 to 51 ms, against a median second's 12 to 20 ms in the runs above, which were not
 alternated with them. An archive on its own disk was not measured.
+
+The [audit record](audit-record.md) has since replaced the archive of segments.

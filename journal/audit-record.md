@@ -1,0 +1,70 @@
+# The audit record and the feed
+
+## Problem
+
+`audit` replayed the log, which is trimmed after about 40 s at peak. It then printed no row for an
+older request, and exited with 0. The optional archive copied raw segments in unpaced 32 MiB writes.
+A feed needs the same history, with decisions, from any sequence number at once.
+
+Requests exist only at the sequencers and the order stage, and decisions only at the reply stage.
+
+## Where to join them
+
+| Option | Verdict |
+|---|---|
+| Keep two days of compressed log and a snapshot per day; replay on demand | Not built. A position late in the day needs up to 1,000,000,000 requests replayed, and every later change of a stage must reproduce old decisions |
+| Sequencers keep the log, reply replicas the decisions, and readers join them | Not built. It saves the feed one hop, but needs two records with their own repair, and an offline audit needs two machines' disks |
+| **Sequencers receive the decisions, and store them with the entries** | Chosen. One file format serves `audit`, the feed, refills and backups, and a subscriber needs one kind of request |
+
+The hard case is a crash of all nodes, which every `down` is. The stages then recompute only what follows
+the stable checkpoint. So a sequencer reports a checkpoint only after its record is synced through it.
+With that rule removed, 1 of 40 simulator seeds lost part of the record. With one reply accepted as
+confirmation, 4 of 25 seeds failed.
+
+The first version sent six upstream marks with the decisions. They became unnecessary when two released
+replies came to prove two replicas of every stage.
+
+## Wrong guesses
+
+- The simulator first demanded a complete record after any schedule. Its 18th seed destroyed all three
+  sequencers' disks within 4 s, each after the previous one was `active` again. Refilling a day takes over
+  half an hour, so it cannot delay `active`. The check now excuses a gap if two of the three disks were
+  damaged, and the docs tell operators to wait for `audit_complete`.
+- Comparing stage digests with the logged ones cannot survive a release that changes a state hash.
+  `audit` compares the replay's decisions with the recorded ones instead.
+- Converting an old log at the first start would block it for as long as replaying the archive takes.
+  Nodes set the old files aside, and `audit` replays them. The 810,000 rows of a directory of `4346c72`
+  with seven archived segments were equal byte for byte, apart from the new column.
+
+## Compression
+
+860,000 requests of the standard traffic, 66.4 bytes each with their decisions, in blocks of 64 KiB. Thread
+CPU time on a 32-core VM, the best of five passes:
+
+| Zstandard level | Bytes per request | ns per request | With a reused context |
+|--:|--:|--:|--:|
+| **1** | 24.3 | 247 | 240 |
+| -1 | 31.9 | 218 | 203 |
+| -3 | 34.9 | 152 | 138 |
+| -7 | 39.4 | 133 | 119 |
+
+Level 1 takes 0.1 cores at 400,000/s; the fastest saves half of that for 60% more disk. In entries of 1,300
+bytes, the record had 28 bytes per request. Reading takes 217 ns per event, 1,517 ns with JSON output, and
+2,325 ns with CSV.
+
+## Cost for the main job
+
+One run on three emulated 4-core servers at 400,000/s, without steal. A temporary build cycled six times
+through phases of 1.1 s, and an extra client timed 9,400 requests in each kind:
+
+| Phase | p50 ms | p90 ms | p99 ms |
+|---|--:|--:|--:|
+| The record is not compressed or written | 1.36 | 2.04 | 4.6 |
+| Written, and left in the page cache | 1.38 | 2.08 | 5.2 |
+| **Written, and evicted from the page cache** | 1.34 | 1.95 | 4.8 |
+| And one live subscriber | 1.37 | 2.13 | 4.3 |
+| And one subscriber that reads history at full speed | 1.43 | 2.33 | 6.5 |
+
+Only the last row stands out. A connection's thread has normal priority, unlike the writer. Moving it to
+the idle class while it reads files is the next thing to try; that cannot be undone, and those threads
+also serve the log.

@@ -39,7 +39,6 @@
   <sbe:message name="Fragment" id="92">
     <field name="format" id="1" type="int8" description="Differs from every formatVersion"/>
     <field name="clusterId" id="2" type="int64"/>
-    <field name="source" id="3" type="uint8" description="A node index"/>
     <field name="packetId" id="4" type="int64" description="The last 8 bytes of the packet's tag"/>
     <field name="packetLength" id="5" type="uint16"/>
     <field name="startOffset" id="6" type="uint16"/>

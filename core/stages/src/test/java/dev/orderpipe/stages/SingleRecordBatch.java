@@ -20,6 +20,10 @@ public record SingleRecordBatch(
     Buffer body) {
   /** Returns a reader that is on the output record. */
   public BatchReader applyTo(StateMachine machine) {
+    return applyTo(machine, /* streamDigest= */ 0);
+  }
+
+  public BatchReader applyTo(StateMachine machine, long streamDigest) {
     BatchWriter input = createWriter();
     input.appendRecord(type, body, 0, body.capacity());
     try {
@@ -28,7 +32,9 @@ public record SingleRecordBatch(
       throw new UncheckedIOException(e);
     }
     BatchWriter output = createWriter();
-    machine.applyRecord(readFirstRecord(input), output);
+    BatchReader reader = readFirstRecord(input);
+    reader.setStreamDigest(streamDigest);
+    machine.applyRecord(reader, output);
     return readFirstRecord(output);
   }
 

@@ -28,6 +28,7 @@ import dev.orderpipe.stages.SingleRecordBatch;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -118,6 +119,29 @@ class ReplyStateMachineTest {
         .allMatch(
             reply -> reply.requestNumber() >= 5 && reply.sequence() == reply.requestNumber() + 2);
     assertThat(sendNak(gateway, Long.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
+  void equalDecisionsGiveEqualRepliesOnlyAfterEqualUpstreamDigests() throws IOException {
+    assertThat(encodeReplyAfter(1))
+        .isEqualTo(encodeReplyAfter(1))
+        .isNotEqualTo(encodeReplyAfter(2));
+  }
+
+  private byte[] encodeReplyAfter(long streamDigest) throws IOException {
+    stage = loadStage(List.of());
+    sequence = 0;
+    openSession(GATEWAY);
+    new DecisionEncoder().wrap(body, 0).reason(Reason.OK.code());
+    new SingleRecordBatch(++sequence, GATEWAY, 0, 0, DecisionEncoder.TEMPLATE_ID, body)
+        .applyTo(stage.machine(), streamDigest);
+    stage.responder().releaseReplies(sequence, true);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    deliverMessages(
+        node,
+        gateway,
+        (_, _, buffer, offset, length) -> bytes.write(buffer.byteArray(), offset, length));
+    return bytes.toByteArray();
   }
 
   @Test

@@ -75,7 +75,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     if (rejection != null) {
       return rejection;
     }
-    PartialPacket packet = assembler.addFragment();
+    PartialPacket packet = assembler.addFragment(clock);
     return packet.isComplete()
         ? acceptPacket(packet.getBytes(), 0, packet.getLength(), packet.getFragmentCount())
         : null;

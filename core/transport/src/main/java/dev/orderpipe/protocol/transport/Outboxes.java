@@ -139,10 +139,7 @@ final class Outboxes {
         /* padsBursts= */ !identity.isNode(),
         (packet, end) ->
             splitter.splitPacket(
-                identity.endpoint(),
-                packet,
-                seal(endpoint, packet, compressIfSplit(packet, end)),
-                sink));
+                packet, seal(endpoint, packet, compressIfSplit(packet, end)), sink));
   }
 
   private ObjIntConsumer<Buffer> createDatagramSink(int endpoint) {

@@ -1,22 +1,28 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.codec.FragmentDecoder;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores the packets of other nodes' {@link PacketSplitter}s. It keeps {@value
- * #PACKETS_PER_SOURCE} incomplete packets per node, of at most 64 KiB each. The caller
- * authenticates the result.
+ * Restores the packets of other nodes' {@link PacketSplitter}s. It holds at most {@value
+ * #MAX_PACKET_COUNT} packets of at most 64 KiB, and takes memory only for those that are incomplete
+ * at once. The caller authenticates the result.
  */
 final class PacketAssembler {
-  /** Covers the reordering of datagrams across consecutive packets. */
-  private static final int PACKETS_PER_SOURCE = 4;
+  /** Jitter can interleave all packets of the sequencers' flow window. */
+  private static final int MAX_PACKET_COUNT = 1024;
 
-  /** By source, the most recently started first. */
-  private final PartialPacket[][] packets = new PartialPacket[NodeId.COUNT][PACKETS_PER_SOURCE];
+  /** After this time a missing fragment counts as lost. */
+  private static final long ASSEMBLY_TIMEOUT_NS = 500_000_000;
+
+  /** In the order of their first fragments. */
+  private final List<PartialPacket> incompletePackets = new ArrayList<>();
+
+  private final List<PartialPacket> freePackets = new ArrayList<>();
 
   private final FragmentDecoder fragment = new FragmentDecoder();
   private final Identity identity;
@@ -24,9 +30,6 @@ final class PacketAssembler {
 
   PacketAssembler(Identity identity) {
     this.identity = identity;
-    for (PartialPacket[] sourcePackets : packets) {
-      Arrays.setAll(sourcePackets, _ -> new PartialPacket());
-    }
   }
 
   /** Decodes a datagram. If the result is null, {@link #addFragment} may follow. */
@@ -37,31 +40,37 @@ final class PacketAssembler {
       return Rejection.MALFORMED;
     }
     boolean isRecipient =
-        identity.isNode()
-            && Endpoints.isNode(fragment.source())
-            && fragment.clusterId() == identity.settings().clusterId();
+        identity.isNode() && fragment.clusterId() == identity.settings().clusterId();
     return isRecipient ? null : Rejection.MISDIRECTED;
   }
 
   /** Stores the decoded fragment, and returns its packet, which is valid until the next call. */
-  PartialPacket addFragment() {
-    PartialPacket packet = selectPacket(packets[fragment.source()]);
+  PartialPacket addFragment(Clock clock) {
+    int index = incompletePackets.size() - 1;
+    while (index >= 0 && !incompletePackets.get(index).isAwaiting(fragment)) {
+      index--;
+    }
+    if (index < 0) {
+      index = startPacket(clock.getMonotonicNs());
+    }
+    PartialPacket packet = incompletePackets.get(index);
     packet.addFragment(fragment, partLength);
+    if (packet.isComplete()) {
+      freePackets.add(incompletePackets.remove(index));
+    }
     return packet;
   }
 
-  private PartialPacket selectPacket(PartialPacket[] candidates) {
-    int reusableIndex = candidates.length - 1;
-    for (int i = candidates.length - 1; i >= 0; i--) {
-      if (candidates[i].isAwaiting(fragment)) {
-        return candidates[i];
-      }
-      reusableIndex = candidates[i].isComplete() ? i : reusableIndex;
+  /** Returns the index of the new packet. */
+  private int startPacket(long nowNs) {
+    while (incompletePackets.size() == MAX_PACKET_COUNT
+        || (!incompletePackets.isEmpty()
+            && nowNs - incompletePackets.getFirst().getStartNs() > ASSEMBLY_TIMEOUT_NS)) {
+      freePackets.add(incompletePackets.removeFirst());
     }
-    PartialPacket packet = candidates[reusableIndex];
-    System.arraycopy(candidates, 0, candidates, 1, reusableIndex);
-    candidates[0] = packet;
-    packet.start(fragment);
-    return packet;
+    PartialPacket packet = freePackets.isEmpty() ? new PartialPacket() : freePackets.removeLast();
+    packet.start(fragment, nowNs);
+    incompletePackets.add(packet);
+    return incompletePackets.size() - 1;
   }
 }

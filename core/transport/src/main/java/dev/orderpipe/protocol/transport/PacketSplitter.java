@@ -21,15 +21,12 @@ final class PacketSplitter {
   }
 
   /** Passes each datagram, with its length, to {@code sink}. A packet that fits is not split. */
-  void splitPacket(int source, Buffer packet, int length, ObjIntConsumer<Buffer> sink) {
+  void splitPacket(Buffer packet, int length, ObjIntConsumer<Buffer> sink) {
     if (length <= datagram.capacity()) {
       sink.accept(packet, length);
       return;
     }
-    header
-        .source((short) source)
-        .packetId(packet.getLong(length - Long.BYTES))
-        .packetLength(length);
+    header.packetId(packet.getLong(length - Long.BYTES)).packetLength(length);
     int maxPartLength = datagram.capacity() - FragmentEncoder.BLOCK_LENGTH;
     for (int offset = 0; offset < length; offset += maxPartLength) {
       int partLength = Math.min(maxPartLength, length - offset);

@@ -9,11 +9,17 @@ final class PartialPacket {
 
   private byte[] bytes = {};
   private long packetId;
+  private long startNs;
   private int length;
   private int missingBytes;
   private long receivedBits;
 
-  void start(FragmentDecoder fragment) {
+  long getStartNs() {
+    return startNs;
+  }
+
+  void start(FragmentDecoder fragment, long nowNs) {
+    startNs = nowNs;
     packetId = fragment.packetId();
     length = fragment.packetLength();
     missingBytes = length;
@@ -24,7 +30,7 @@ final class PartialPacket {
   }
 
   boolean isAwaiting(FragmentDecoder fragment) {
-    return !isComplete() && fragment.packetId() == packetId && fragment.packetLength() == length;
+    return fragment.packetId() == packetId && fragment.packetLength() == length;
   }
 
   /** Takes the {@code partLength} bytes behind the header, which lie within the packet. */

@@ -39,7 +39,7 @@ class FragmentationTest {
 
   @Test
   void deliversShuffledAndDuplicatedFragmentsOnce() {
-    List<String> bodies = List.of(createBody(5000), createBody(5000), createBody(9000));
+    List<String> bodies = random.ints(400, 1500, 9000).mapToObj(this::createBody).toList();
     List<byte[]> datagrams = new ArrayList<>();
     bodies.forEach(body -> datagrams.addAll(sendBody(body)));
     datagrams.addAll(List.copyOf(datagrams));

@@ -33,6 +33,10 @@ final class Reporter {
   private static final long MAX_UNREPORTED_BYTES = 512 << 10;
 
   private static final int MAX_UNREPORTED_BATCHES = 512;
+
+  /** The window counts logged bytes, of which a later stage receives as little as a twentieth. */
+  private static final int MAX_UNREPORTED_RECORDS = 4096;
+
   private static final int LINK_CAPACITY_DIVISOR = 16;
 
   private final ReplicaReportEncoder report = new ReplicaReportEncoder();
@@ -52,6 +56,7 @@ final class Reporter {
   private boolean changed = true;
   private long reportedIndex;
   private long reportedBytes;
+  private long reportedSequence;
   private long lastReportNs;
   private long idleDelayNs;
 
@@ -94,6 +99,7 @@ final class Reporter {
     changed = false;
     reportedIndex = history.getLastIndex();
     reportedBytes = link.getConsumedBytes();
+    reportedSequence = history.getSequence(reportedIndex);
     lastReportNs = nowNs;
     idleDelayNs = clock.getAlignedDelayNs(IDLE_INTERVAL_NS);
     sendReport();
@@ -108,6 +114,7 @@ final class Reporter {
     long batchCount = history.getLastIndex() - reportedIndex;
     if (changed
         || batchCount >= maxUnreportedBatches
+        || history.getSequence(history.getLastIndex()) - reportedSequence >= MAX_UNREPORTED_RECORDS
         || link.getConsumedBytes() - reportedBytes >= maxUnreportedBytes) {
       return 0;
     }

@@ -24,3 +24,5 @@ know whom to blame. NAKs would need a second level of numbering. Not built.
 - Records shrink on the way: an order takes 40 bytes plus its ID in the log, 26 bytes into the risk
   stage and 3 into the reply stage. A datagram holds several messages, so later links carry several
   batches in each.
+
+A [later change](data-path.md) lifted the limit: the transport fragments one sender's signed packet, which avoids both objections.

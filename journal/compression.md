@@ -72,3 +72,7 @@ and to the gateway.
 | Rounds paced at half the pipeline's delay instead of a sixteenth | 3 of 3 runs without refusals against 1 of 3 in alternation, but only 3% fewer packets. Not adopted on that evidence |
 
 Not tried: compressing the gateways' requests and the TCP transfers, and turning off pipelined bursts between machines.
+
+## Later
+
+On a network that is not the bottleneck, compression nearly tripled the p99, so it is now [off by default](data-path.md) and works on whole packets.

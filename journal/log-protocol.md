@@ -73,3 +73,31 @@ Each bug was planted alone. "Random" is the first failing seed of `RandomFaultTe
 (*) Missed by the first fault schedule, although 2,000 of its seeds had passed. Uniform faults rarely
 produce majorities that overlap in one member. The schedule now rotates the isolated member and
 injects faults just after a change of state. (+) Written because the bug survived all tests.
+
+## Recovery times of commit 4346c72
+
+All 12 nodes and `orderpipe bench --rate 400000` ran on one 8-core VM and saturated it. The times are
+from the nodes' logs; each value is one occurrence.
+
+| Event | Time |
+|---|---|
+| From `SIGKILL` of the leader to the next leader's active view | 39 ms, 39 ms |
+| From `SIGSTOP` of the leader to the same | 75 ms, 71 ms |
+| From the restart of a killed member until it has delivered the whole log | 4.3 s, 5.6 s |
+| From the start of a member with an empty disk to the same | 6.0 s, about 7 s |
+
+Requests wait longer than the view change lasts. In two runs of `orderpipe chaos --rate 200000` on that
+VM, the longest delay was 183 and 220 ms in `leader-killed`, which includes the restart, and 184 and
+143 ms in `leader-paused`.
+
+## Commit times of commit 4346c72
+
+    benchmarks/run-log floor --seconds 5                          # the disk under TMPDIR alone
+    benchmarks/run-log commit --seconds 10 --retention-mib 1024   # the log without stages
+
+Three runs on an 8-core VM, with all three members on its one disk:
+
+| From, to | p50 (ms) | p99 (ms) |
+|---|---|---|
+| The start of three synchronous writes, to the end of the second | 0.31-0.35 | 0.58-0.91 |
+| A request's arrival, to its commit, at 400,000 requests/s | 0.58-0.61 | 1.7-2.1 |

@@ -13,7 +13,7 @@ record NetworkDefaults(int datagramBytes, boolean compression) {
 
   /**
    * Compression halves the bytes between nodes, but adds its processor time to every hop, and so is
-   * off. Turn it on if the network's bandwidth limits the rate; see journal/compression.md.
+   * off. Turn it on if the network's bandwidth limits the rate; see journal/data-path.md.
    */
   static NetworkDefaults of(List<PartitionConfig> partitions) {
     List<InetAddress> hosts = PartitionConfig.listHosts(partitions);

@@ -1,0 +1,79 @@
+# The data path on three small servers
+
+## Problem
+
+On three emulated servers of 4 cores at an MTU of 1,500, commit `4346c72` had a p99 of 12 to 17 ms at 400,000 requests/s. The target is 3 ms.
+
+All runs: `benchmarks/run-lan 3 4` on 32-core AMD EPYC VMs with one disk, `bench --threads 5`, every answer checked.
+
+## Profile of `4346c72`
+
+One run of 14 s per row. Hops are mean microseconds since the stamp, on the leader's machine (`benchmarks/hops`).
+
+| Variant | Rounds/s | Leader's thread, cores | Order receives | Order sends | Risk sends | Reply sends | p50 ms | p99 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Defaults | 578 | 0.95 | 2,550 | 3,718 | 4,386 | 4,977 | 6.0 | 17.0 |
+| Data on tmpfs | 672 | 0.98 | 2,194 | 3,090 | 3,344 | 3,803 | 6.3 | 19.6 |
+| No compression | 1,212 | 0.91 | 1,276 | 1,758 | 2,141 | 2,444 | 2.7 | 6.0 |
+| No compression, MTU 9,000 | 1,852 | 0.94 | 826 | 1,062 | 1,251 | 1,495 | 1.9 | 4.2 |
+| No compression, spinning | 2,262 | 0.99 | 2,621 | 2,932 | 1,087 | 1,591 | 1.5 | 4.7 |
+
+In the last row, that machine's order replica stalled and the others answered. Zstandard took 45% of the leader's thread and 19% of the order
+replica's. So the bottleneck was the leader's processor time, and not the disk or the serial hop that had been suspected.
+
+## Roofline
+
+| Term | Microseconds |
+|---|--:|
+| Coalescing at the gateway, and one datagram to the leader | 100 |
+| Half a write in progress and one's own, at 240 to 400 each | 360 to 600 |
+| Two packets among the sequencers, three on the chain and one reply, at about 30 with the wake-up | 180 |
+| 100 to 150 requests through three stages, at 0.8 each | 100 |
+| Median | 750 to 1,000 |
+
+## Changes
+
+1. **Compression off.** Change 2 saves about as many bytes on the leader's machine as compression did.
+2. **One body per order replica.** The other sequencers send only marks.
+3. **Each machine's chain runs through.** Copies for other machines wait up to 2 ms.
+4. **Packets.** A batch holds 12,000 bytes instead of 1,296, and the transport signs up to 25,000 bytes before it splits them.
+
+Runs of 10 s after 8 s of warm-up, with pinned threads and shared gateway sockets, before nodes warmed themselves up. Each row includes those above it.
+
+| Variant | p50 / p99 / worst second's p99 in ms, on a quiet host | Runs while the host withheld CPU time |
+|---|---|---|
+| 1 | 1.27 / 3.6 / 5.8 | Two, which refused 15% and 0.3% |
+| 4, and no standby reply replica | 1.05 / 2.3 / 4.5 | Two, which refused 43% and 1% |
+| 2 | 1.04 / 2.3 / 4.9 and 1.14 / 4.4 / 7.5 | One, which refused 44% |
+| 3 | 1.06 / 2.7 / 4.3 and 1.18 / 2.7 / 4.3 | One, which refused 46% |
+| Overlapping stages, two generator threads | 0.95 / 2.9 / 5.7 | |
+| Overlapping stages, data on tmpfs | 0.62 / 3.2 / 5.5 | |
+
+**Changes 2 and 3 gained nothing measurable here,** although they were expected to gain most. The emulated switch has no wire delay, and passes a
+burst as one buffer, so a further copy costs one system call. They stay for what the emulation omits: a sequencer sends the log to the order stage
+once instead of three times, and no answer waits for a network hop between the stages. The median is at the roofline, and tmpfs does not shorten the tail.
+
+## Confirmation without marks at the gateway
+
+The first design sent six marks with each reply, for the gateway to merge. Marks must then be bound to the state that produced a run, or a
+rebuilt replica's marks confirm its earlier wrong reply, and they must be sent again when they advance.
+
+Instead, a reply replica answers once the replicas *of its own slot*, or two replicas, have computed the batch. Two slots never share a
+replica, so two equal replies prove two computations per stage, whatever the placement. The gateway's rule stayed as it was, apart from the chained digest
+and the epoch. The price: a replica that miscomputes now taints the rest of its chain. Where no copy is deferred, receivers therefore still wait for two.
+
+A standby reply replica would have made every answer wait for two particular machines, so it is gone.
+
+## Planted bugs
+
+| Bug | Caught by |
+|---|---|
+| Every replica takes slot 1 as its own | 10 of 30 seeds: `ConfirmationChecker` in nine, a wrong decision in one |
+| Copies are deferred by 200 ms | None of 6 seeds of `BrokenChainsScenario`, because the next round or heartbeat sends them. `DeferredCopyTest` |
+| A run's digest omits the earlier stages | None of 30 seeds: the simulator's miscomputations also change a decision. A test in `ReplyStateMachineTest` was added for it |
+
+## Failures
+
+- The assembler first kept four incomplete packets per sender. With 60 ms of jitter at 400,000/s every packet was evicted before its last
+  fragment, and nothing committed. 470 simulator seeds had passed, because their rates are too low.
+- Large datagrams inside a machine were not built: with segmentation offload, [a burst costs what one datagram does](datagram-cost.md).

@@ -19,5 +19,11 @@
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <classifier>cloud</classifier>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -49,3 +49,8 @@ found to withhold up to half of the CPU time, but steal was not recorded for the
 
 In a profile from that period, compiled Java took 48% of the sender thread at 400,000/s, and idle polling most of the rest.
 No Java method had over 4.5%, and the hash routines of the tags had 3.6%. So GMAC for gateways was not built.
+
+## Replay
+
+On the same cluster, one run each: 3 rows took 1.3 s, and 5,060,000 rows that were all due at once 13.9 s, with start-up,
+validation and warm-up. A profile of the validation has no method over 8%, so the parser was left alone.

@@ -40,6 +40,15 @@ compares scheduling classes only within a session's group.
 
 Built into the nodes, over seconds 2 to 16 of one run each: the median second went from 1.9 / 5.1 to 1.3 / 3.2.
 
-Compiler and collector threads keep their priority. The idle class cannot be left without privileges, and a restarted node
-needs its compiler while every core is busy. The price is that a loaded server looks fully used, and that another program in
-the nodes' session can starve their workers.
+The price is that a loaded server looks fully used, and that another program in the nodes' session can starve their workers.
+
+## Restarts
+
+The first version pinned and demoted at the start. After a restart under load, one checkpoint took 4.8 s instead of 0.1, probably because
+the compilers of four JVMs left no idle time. A node now claims its core after its warm-up, or after 10 s of service.
+
+## A failure: demoting the compilers
+
+Run-queue waits of 4 to 14 ms remained, and C2 still took 0.05 to 0.08 cores. So warm nodes moved their compiler and collector threads to the idle class too.
+In the one run, two reply replicas computed for 356 and 289 ms in its first second, probably spinning on a lock that a preempted compiler held.
+The number of run-queue waits did not fall (1,609, against 1,402 without it). It was removed.

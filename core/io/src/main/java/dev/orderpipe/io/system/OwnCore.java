@@ -4,16 +4,14 @@ import dev.orderpipe.io.Environment;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The core of a polling thread on a machine that has none to spare for background work. The thread
- * blocks between cycles. Workers, compilers and a spinner fill the gaps in Linux's idle class,
- * which a waking thread preempts at once. See journal/own-core.md.
+ * blocks between cycles. Workers and a spinner fill the gaps in Linux's idle class, which a waking
+ * thread preempts at once. See journal/own-core.md.
  */
 final class OwnCore implements AutoCloseable {
-  private static final Pattern JVM_BACKGROUND_THREAD = Pattern.compile("C[12] Compiler|ZWorker");
 
   /** The background workers that started before the claim. */
   private final Set<Integer> workerIds = ConcurrentHashMap.newKeySet();
@@ -29,7 +27,10 @@ final class OwnCore implements AutoCloseable {
     mask.set(processors[index % processors.length]);
   }
 
-  /** Pins the calling thread, and demotes the background threads for good. */
+  /**
+   * Pins the calling thread, and demotes the workers for good. The JVM's own threads keep their
+   * priority, because the polling thread can spin on their locks.
+   */
   void claimCore() {
     claimed = true;
     spinner = new CoreSpinner("core-spinner", spinNs, this::initializeSpinner);
@@ -65,8 +66,7 @@ final class OwnCore implements AutoCloseable {
 
   private boolean initializeSpinner() {
     for (int id : ThreadIds.listIds()) {
-      if (workerIds.contains(id)
-          || JVM_BACKGROUND_THREAD.matcher(ThreadIds.readName(id)).lookingAt()) {
+      if (workerIds.contains(id)) {
         ThreadScheduling.enterIdleClass(id);
       }
     }

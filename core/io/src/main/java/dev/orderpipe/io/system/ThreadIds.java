@@ -28,15 +28,6 @@ final class ThreadIds {
     }
   }
 
-  /** Returns an empty name for a thread that has ended. */
-  static String readName(int id) {
-    try {
-      return Files.readString(THREADS.resolve(id + "/comm"));
-    } catch (IOException _) {
-      return "";
-    }
-  }
-
   private static int parseId(Path threadDirectory) {
     return Integer.parseInt(String.valueOf(threadDirectory.getFileName()));
   }

@@ -1,5 +1,7 @@
 # FIX and HTTP front ends
 
+This is the first design, on QuickFIX/J. [The FIX engine](fix-engine.md) replaced its FIX side.
+
 ## The trading day of a resend
 
 A request's identity includes its trading day, but a FIX message has no such field, and the gateway

@@ -39,6 +39,7 @@ public final class NodeWarmUp implements Agent {
   /** Heartbeats alone stay below this. */
   private static final long MIN_BUSY_DATAGRAMS_PER_STEP = 80;
 
+  private static final int MIN_LOAD_STEPS = 4;
   private static final int MAX_BUSY_STEPS = 50;
   private static final Duration SERVICE_UNTIL_WARM = Duration.ofSeconds(10);
 
@@ -88,8 +89,8 @@ public final class NodeWarmUp implements Agent {
   /** Returns whether none of {@code nodes} is warming up after at most {@code timeout}. */
   public static boolean awaitEnd(Cluster cluster, List<NodeConfig> nodes, Duration timeout)
       throws IOException {
-    // A node that has just become active starts its warm-up within two steps.
-    Polling.sleep(STEP.multipliedBy(3));
+    // A node that has just started samples its load before it begins.
+    Polling.sleep(STEP.multipliedBy(2 * MIN_LOAD_STEPS));
     return Polling.waitUntil(
         timeout,
         () ->
@@ -149,6 +150,8 @@ public final class NodeWarmUp implements Agent {
   private long runWarmUp(ClusterConfig config, TuningProfile profile, Path scratchDirectory)
       throws IOException {
     FileTrees.deleteTree(scratchDirectory);
+    // An empty disk in a loaded cluster also makes a new node, so the load must be sampled first.
+    Polling.sleep(STEP.multipliedBy(MIN_LOAD_STEPS));
     if (!awaitIdleNode()) {
       return 0;
     }
@@ -175,7 +178,7 @@ public final class NodeWarmUp implements Agent {
   /** Returns false if the node has been busy for so long that it is warm. */
   private boolean awaitIdleNode() throws IOException {
     int busyStepCount = 0;
-    while (busy || !(serving || isNewNode)) {
+    while (busy || !(serving || (isNewNode && busyStepCount < MIN_LOAD_STEPS))) {
       if (busy && ++busyStepCount == MAX_BUSY_STEPS) {
         return false;
       }

@@ -61,25 +61,14 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
             : Math.max(1, (double) nodeCount / coreCount);
     // With the shared profile and a core per node, other programs need those cores.
     boolean sharesHost = name == ProfileName.SHARED && nodeCount <= coreCount;
-    int ownCoreIndex = sharesHost ? PollingSettings.NO_CORE : selectOwnCore(cluster, node);
-    PollingSettings polling =
-        sharesHost ? PollingSettings.createBlocking() : selectPolling(nodeCount);
-    if (ownCoreIndex != PollingSettings.NO_CORE) {
-      polling =
-          PollingSettings.create(
-                  Objects.requireNonNullElse(tuning.spinDuration(), OWN_CORE_SPIN_DURATION),
-                  /* spinsForDisk= */ false)
-              .withOwnCore(ownCoreIndex);
-    } else if (tuning.spinDuration() != null) {
-      polling = PollingSettings.create(tuning.spinDuration(), polling.spinsForDisk());
-    }
+
     // Datagrams on loopback cost far less than those on a network.
     boolean isSaturated =
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE && !cluster.isSingleMachine();
     boolean isSmall = coreCount <= MAX_SMALL_MACHINE_CORES && nodeCount >= coreCount;
     return new TuningProfile(
         name,
-        polling,
+        selectNodePolling(cluster, node, sharesHost),
         isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
             Math.min(nodesPerCore * nodesPerCore / 4, MAX_ROUND_INTERVAL_PER_DELAY),
@@ -88,6 +77,23 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
             ? Duration.ZERO
             : WARM_UP_LIMIT,
         selectJvmOptionFiles(isSmall));
+  }
+
+  private PollingSettings selectNodePolling(
+      ClusterConfig cluster, NodeConfig node, boolean sharesHost) {
+    Duration configuredSpin = cluster.tuning().spinDuration();
+    int ownCoreIndex = sharesHost ? PollingSettings.NO_CORE : selectOwnCore(cluster, node);
+    if (ownCoreIndex != PollingSettings.NO_CORE) {
+      Duration spin = Objects.requireNonNullElse(configuredSpin, OWN_CORE_SPIN_DURATION);
+      return PollingSettings.create(spin, /* spinsForDisk= */ false).withOwnCore(ownCoreIndex);
+    }
+    PollingSettings polling =
+        sharesHost
+            ? PollingSettings.createBlocking()
+            : selectPolling(countLocalNodes(cluster, node));
+    return configuredSpin == null
+        ? polling
+        : PollingSettings.create(configuredSpin, polling.spinsForDisk());
   }
 
   /** Returns the settings for one of this machine's {@code threadCount} polling threads. */

@@ -182,4 +182,31 @@ In the kills of over 15 s with the 4 s timeout, a quarter of the machine was idl
 2 to 4.7 s, the leader superseded it after 4 s, and the risk replicas then skipped its successor. The order replica
 waits for a stable checkpoint meanwhile. The timeout is now 8 s, but no counter or comparable run has confirmed this.
 
-Not built: incremental risk snapshots. They would shorten the checkpoint, its age and its transfer, which all grow with the open orders.
+
+## At 400,000 requests/s
+
+`benchmarks/run-restart 3 4`, with a small state. Seconds until the sequencer, order, risk and reply replica are active; each cell is one
+restart. The builds also differ in the data path, and the first row ran on another host. **The target of 5 s is missed.**
+
+| Build | Killed | Power loss | Empty replica disks |
+|---|---|---|---|
+| 4346c72 | 7.4, 12.5, 4.8, 3.0 | 6.7, 10.5, 4.8, 4.1 | 12.0, 15.0, 7.3, 4.7 |
+| [Incremental snapshots](incremental-snapshots.md), workers in the idle class; another program wrote to the disk | 10.1, over 11, 6.2, 4.1 | 10.1, over 11, 7.6, 3.5 | Over 11, over 11, 6.5, 3.7 |
+| A sequencer ring of 192 MiB, and the idle class only once warm | 8.7, 9.6, 4.6, 3.6 | 8.6, 7.9, 4.3, 3.9 | Not run |
+
+| Finding | Change |
+|---|---|
+| The order replica fell off the ring in one restart of each of the first two rows. A ring of 64 MiB holds about 2 s, and a NAK returns 128 KiB per round trip of a slow, cold thread | The longer ring. It did not recur in two restarts |
+| On a host with heavy steal, constant congestion held a transfer at 4 MB/s, while the index grew by 11 MB/s | The lowest rate follows the request rate |
+| The wait until redundancy is restored was a suspect. In the logs, the stable checkpoint followed the order stage's within 0.4 s, before the transfer ended | None |
+
+The first 6 s take 22 of the machine's 24 CPU seconds, 7.9 of them in the compilers. The order replica then needs 3.5 to 5 s for a backlog of under 3 s.
+The sequencer scans its own log for 1.5 to 1.8 s, and then copies the log from the fallback checkpoint on.
+
+### A warmed standby process
+
+Not built. A machine that resumes after SIGSTOP has compiled code and even its state, so it shows the most that standbys could gain.
+After 5 s its nodes needed 1.5, 6.1, 3.2 and 0.9 s. That saves 3.5 s, and still misses the target. Each process had an RSS of about 390 MB just after
+its warm-up, and a standby does not survive the restart of its machine. One second of that pause had a p99 of 154 ms, which was not traced.
+
+The order replica's replay is therefore the next step: it should fetch a long gap over TCP, not by NAK. After that, a replica should load its local files during the transfer.

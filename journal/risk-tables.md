@@ -1,5 +1,7 @@
 # The risk stage's tables
 
+The layout described here has been replaced by [dense rows](incremental-snapshots.md). The findings on slabs and prefetching still apply.
+
 ## Problem
 
 The stage holds millions of open orders. It must neither rehash them in one step nor stop to copy

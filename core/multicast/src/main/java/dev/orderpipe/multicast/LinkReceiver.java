@@ -25,9 +25,6 @@ import dev.orderpipe.protocol.witness.WitnessRequestDecoder;
 public final class LinkReceiver implements Agent, MessageHandler {
   private static final long MARKS_REQUEST_INTERVAL_NS = 50_000_000;
 
-  /** A repair must start before the senders have filled the rest of their rings. */
-  private static final int MAX_RECENT_RING_PERCENT = 90;
-
   private final RepairEndDecoder repairEnd = new RepairEndDecoder();
   private final SenderRings rings = new SenderRings();
   private final Role senderRole;
@@ -128,15 +125,6 @@ public final class LinkReceiver implements Agent, MessageHandler {
   /** Returns whether a sender has evicted the batch after {@code index}. */
   public boolean hasLeftRings(long index) {
     return rings.countEvictions(index + 1) > 0;
-  }
-
-  /** Returns whether the batches after {@code index} fill at most 90% of the senders' rings. */
-  public boolean isRecent(long index) {
-    long batchCount = rings.getHighestIndex() - index;
-    long ringBatchCount = rings.getHighestIndex() - rings.getMedianOldestIndex();
-    return batchCount >= 0
-        && 100 * batchCount <= MAX_RECENT_RING_PERCENT * ringBatchCount
-        && index > 0;
   }
 
   /** Returns whether no live sender can supply the first missing batch any more. */

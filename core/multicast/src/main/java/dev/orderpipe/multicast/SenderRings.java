@@ -2,7 +2,6 @@ package dev.orderpipe.multicast;
 
 import static dev.orderpipe.protocol.NodeId.GROUP_SIZE;
 
-import dev.orderpipe.protocol.NodeId;
 import java.util.Arrays;
 
 /** The range of batches that each sender last announced. A restarted sender's range may fall. */
@@ -53,10 +52,6 @@ final class SenderRings {
 
   long getHighestIndex() {
     return Math.max(highestIndexes[0], Math.max(highestIndexes[1], highestIndexes[2]));
-  }
-
-  long getMedianOldestIndex() {
-    return NodeId.getMajorityMark(oldestIndexes[0], oldestIndexes[1], oldestIndexes[2]);
   }
 
   /** Returns the number of senders whose ring starts after {@code index}. */

@@ -32,17 +32,6 @@ class LinkRepairTest {
     assertThat(pipeline.reply).map(node -> node.getMetric("link_sent_naks_total")).containsOnly(0L);
   }
 
-  @Test
-  void indexIsRecentUnlessItIsAboutToLeaveTheRings() {
-    pipeline.publishBatches(401);
-    pipeline.assertAllDelivered();
-    LinkReceiver receiver = pipeline.risk.getFirst().receiver;
-    int oldestRecentIndex = 401 - 360;
-
-    assertThat(receiver.isRecent(oldestRecentIndex)).isTrue();
-    assertThat(receiver.isRecent(oldestRecentIndex - 1)).isFalse();
-  }
-
   @Property(tries = 30, seed = "1")
   void deliversInOrderUnderLossDuplicationAndReordering(@ForAll long seed) {
     long windowBytes = 1L << new SplittableRandom(seed).nextInt(10, 22);

@@ -1,0 +1,38 @@
+# Incremental snapshots of the risk tables
+
+## Problem
+
+Every checkpoint wrote all open orders. With 38,000,000 that took up to 35 s, and 2 of 9 checkpoints became stable.
+The replicas' files also differed, so a restarted one fetched everything.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Changes by key, and a full snapshot every n-th time | Not built: the full one still outlasts the interval, and a load needs a lookup per change |
+| One file per changed page | Not built: cancels of old orders touch every page |
+| **Changed rows by index, and one rotating stripe of all rows** | No checkpoint writes everything, and the chain has at most 32 files |
+
+This needs rows that never move, so the keys went to a separate hash index. A new key takes the lowest vacant row, which depends only on the occupied
+rows. A free list would have had to be part of the snapshot. The stripes follow from the count of checkpoint records and of changed rows.
+With a cursor, one skipped snapshot would have made all later files of that replica differ.
+
+The rows stay in `long[]` slabs. Memory segments would allow huge pages, but are [several times slower](restart-time.md) before C2 has compiled them.
+The index costs accounts a second dependent load, which `RowCache` removes for small numbers.
+
+## Result
+
+`benchmarks/run-storage tables DIR 10000000` on a 32-core VM with a contended host, one process each. Writes are paced.
+
+| Rows changed, at random | Full snapshots | Incremental |
+|---|---|---|
+| All (the first) | Not recorded | 297 MB, 4.1 s |
+| 10% | Not recorded | 64 MB, 1.33 and 1.34 s |
+| 1% | 295 MB, 3.56 and 3.58 s | 13 MB, 0.53 to 0.57 s (five) |
+| Load | 295 MB, 4.2 s | 491 MB in 8 files, 4.8 s |
+
+**Wrong guess: an image loads in about a second.** In a profile, 1.7 s went to copying from fresh pages of the page cache, which
+the host had not backed, and 1.2 s to rebuilding the index. A load now reads each file once, with direct reads. That was not timed alone.
+Storing the index would not help, because every checkpoint changes nearly all its pages.
+
+A restarted risk replica used to replay from its own snapshot. That path is gone: with 10,200,000 open orders, it fetched 45 MB in two rounds.

@@ -67,7 +67,7 @@ Each variant alone, at 20,000/s for each API, on one build; 5 s after the first 
 | Also spinning for 1 ms | 10, 13 | 38, 108 | 4, 17 | 1.0 |
 | Chosen: spinning for 0.2 ms. A later build, 9 s after 6 s | 26, 27, 53 | 112, 144, 464 | 30 (cold client), 13, 15 | 1.0 |
 
-The shorter spin costs nothing below 5,000 wake-ups per second. In the last series, the library's own p99 was 4.2 to 4.5 ms,
+The shorter spin stays inactive below 5,000 wake-ups per second. In the last series, the library's own p99 was 4.2 to 4.5 ms,
 against 1.0 to 2.2 ms before, so it does not compare the two spin times. The warm-up uses a stand-in for the cluster, and
 leaves the library cold. In the contended series, C1 alone and compiling untaken branches did not improve the first second
 (91 and 86 ms, against 59 ms by default and 445 ms cold; one run each).

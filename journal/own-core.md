@@ -52,3 +52,6 @@ the compilers of four JVMs left no idle time. A node now claims its core after i
 Run-queue waits of 4 to 14 ms remained, and C2 still took 0.05 to 0.08 cores. So warm nodes moved their compiler and collector threads to the idle class too.
 In the one run, two reply replicas computed for 356 and 289 ms in its first second, probably spinning on a lock that a preempted compiler held.
 The number of run-queue waits did not fall (1,609, against 1,402 without it). It was removed.
+
+Those two runs had a p99 of 9.0 and 7.5 ms, on a host with a slow disk: about 150 log writes per second and sequencer took over 1 ms.
+The reply replica on the core that takes the disk's interrupts waited for that core most often.

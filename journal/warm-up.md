@@ -31,6 +31,8 @@ The first second stayed slow until `bench` ran its own generator and checker aga
 In 8 s a node decided 100,000 private requests on 32 cores, but only 25,000 on a 4-core server, so the limit is now 14 s.
 
 The price is that every JVM compiles all four roles, and briefly holds about 400 MB. `ZUncommitDelay` went from 90 s to 1 s to return that.
+An idle reply node still keeps 172 MB instead of 105, although only 9 MB of its heap are live: one 32 MB page of ZGC, compiled code
+and the C library's arenas remain. `MALLOC_ARENA_MAX=2` gave 155 MB; it is not set, because its effect on latency was not measured.
 Excluding the other roles from C2 was not built: the private nodes' thread takes far more time than the compilers.
 
 ## The AOT cache, again

@@ -53,6 +53,29 @@ Runs of 10 s after 8 s of warm-up, with pinned threads and shared gateway socket
 burst as one buffer, so a further copy costs one system call. They stay for what the emulation omits: a sequencer sends the log to the order stage
 once instead of three times, and no answer waits for a network hop between the stages. The median is at the roofline, and tmpfs does not shorten the tail.
 
+## Other layouts and faults
+
+Single runs of 10 to 16 s at 400,000/s, with the audit record and the nodes' own warm-up, on two VMs.
+
+| Layout | p50 / p99 / worst second's p99 in ms | Remark |
+|---|---|---|
+| 3 servers of 4 cores | 1.46 / 3.7 / 6.4 | |
+| The same, a follower's machine paused after about 4 s | 1.08 / 2.8 / 4.8 | No second stands out |
+| The same, that machine killed | 1.32 / 7.4 / 12.5 | The worst second preceded the kill; the last six had 2.4 to 4.6 |
+| The same again | 2.48 / 51 / 70 | The host withheld CPU time; the last seven seconds had 2.6 to 6.1 |
+| 3 servers of 8 cores | 0.84 / 1.8 / 2.9 | |
+| 12 servers of 2 cores | 1.33 / 4.9 / 7.2 | While `benchmarks/hops` ran |
+| The same with 4 partitions | 2.53 / 19.9 / 29.5 | The host withheld CPU time |
+| One machine of 8 cores, overlapping stages | 2.77 / 12.3 / 19.2 | |
+| **The same without overlap** | 2.76 / 8.6 / 16.3 | |
+| With overlap, and copies deferred inside the machine | 2.24 / 8.3 / 15.7 | Not adopted: only copies for another machine may be deferred |
+
+The aim was one set of batching rules for all machines. The batch size is now the same everywhere, but overlapping stages
+lost on shared cores, [as before](latency.md), so the profile still selects that.
+
+Offered 2,500,000/s on one 32-core machine, a partition decided 1,830,000/s. The flow window holds about 32,000 requests and the reply stage
+reported every 10 ms, which predicts such a limit, so replicas now also report after 4,096 records. The one run after that had a contended host and refused 59%.
+
 ## Confirmation without marks at the gateway
 
 The first design sent six marks with each reply, for the gateway to merge. Marks must then be bound to the state that produced a run, or a

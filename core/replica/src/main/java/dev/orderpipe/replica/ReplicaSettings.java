@@ -11,6 +11,8 @@ import dev.orderpipe.replica.snapshot.TransferSettings;
  * @param link the bounds of its input and output links
  * @param minFreeDiskBytes the free space below which it reports a low disk
  * @param openOrderCapacity the memory that it reports for the risk tables, or 0 if unknown
+ * @param overlapsStages whether a stage emits a backlog in several steps. The extra datagrams cost
+ *     more than they gain where nodes share cores; see journal/data-path.md.
  * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
  */
 public record ReplicaSettings(
@@ -18,12 +20,14 @@ public record ReplicaSettings(
     TransferSettings transfer,
     long minFreeDiskBytes,
     long openOrderCapacity,
+    boolean overlapsStages,
     boolean plansOnSecondThread) {
   public ReplicaSettings {
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
   }
 
   public ReplicaSettings withOpenOrderCapacity(long capacity) {
-    return new ReplicaSettings(link, transfer, minFreeDiskBytes, capacity, plansOnSecondThread);
+    return new ReplicaSettings(
+        link, transfer, minFreeDiskBytes, capacity, overlapsStages, plansOnSecondThread);
   }
 }

@@ -58,7 +58,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final FileScrubber scrubber;
   private final SnapshotMonitor snapshotMonitor;
   private final ApplyMetrics metrics;
-  private final boolean hasNextStage;
+  private final boolean overlapsStages;
   private final long initialStableIndex;
   private boolean hasRestoredRedundancy;
   private @Nullable DiscardCause storageFailure;
@@ -85,7 +85,7 @@ final class RunningStage implements Agent, MessageHandler {
     applier = new BatchApplier(machine, loaded.position(), context.observer());
     input = new StageInput(link, machine, applier, context.settings().plansOnSecondThread());
     Responder responder = loaded.stage().responder();
-    hasNextStage = responder == null;
+    overlapsStages = responder == null && context.settings().overlapsStages();
     output =
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
@@ -181,7 +181,7 @@ final class RunningStage implements Agent, MessageHandler {
    * and the cost of the datagrams that end a cycle falls as the load rises.
    */
   private long getCycleRecordLimit() {
-    if (!hasNextStage || !catchUp.isCaughtUp()) {
+    if (!overlapsStages || !catchUp.isCaughtUp()) {
       return MAX_RECORDS_PER_CYCLE;
     }
     long backlogBatchCount = link.getHighestIndex() - applier.getIndex();

@@ -65,6 +65,7 @@ final class TestReplica implements ApplyObserver {
               TRANSFER,
               MIN_FREE_BYTES,
               /* openOrderCapacity= */ 0,
+              /* overlapsStages= */ true,
               /* plansOnSecondThread= */ true);
       ReplicaContext context =
           new ReplicaContext(id, settings, process, node.transport(), snapshots, this);

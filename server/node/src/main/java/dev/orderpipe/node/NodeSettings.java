@@ -73,7 +73,12 @@ public record NodeSettings(
             .withTimers(timers.logHeartbeatInterval(), timers.defersHandover()),
         sequencer,
         new ReplicaSettings(
-            link, transfer, minFreeDiskBytes, /* openOrderCapacity= */ 0, plansOnSecondThread),
+            link,
+            transfer,
+            minFreeDiskBytes,
+            /* openOrderCapacity= */ 0,
+            profile.batching().overlapsStages(),
+            plansOnSecondThread),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB),
         profile);
   }

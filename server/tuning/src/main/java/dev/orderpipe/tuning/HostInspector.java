@@ -72,6 +72,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
             Math.min(nodesPerCore * nodesPerCore / 4, MAX_ROUND_INTERVAL_PER_DELAY),
+            /* overlapsStages= */ name == ProfileName.DEDICATED,
             /* plansOnSecondThread= */ nodesPerCore <= 0.5),
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || isSmall
             ? Duration.ZERO

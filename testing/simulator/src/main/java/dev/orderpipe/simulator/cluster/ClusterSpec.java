@@ -193,6 +193,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             transfer,
             sequencer.minFreeDiskBytes(),
             /* openOrderCapacity= */ 1_000_000,
+            /* overlapsStages= */ true,
             /* plansOnSecondThread= */ true),
         new StorageSettings(
             random.nextInt(5, 11), random.nextInt(6, 12), Draws.drawLogUniform(random, 1, 1 << 30)),

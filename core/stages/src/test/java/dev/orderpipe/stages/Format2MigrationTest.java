@@ -72,11 +72,19 @@ class Format2MigrationTest {
         createCancel(2, 1, "C1", "A1").withClient("").withCondition("BRK.B", Side.BUY), "ok");
     assertDecision(createFill(2, 1, "F1", "A2", 1, 4), "ok");
     assertThat(chain.queryOrder(2, 1, "A2")).isEqualTo("partially_filled 0 1");
-    assertDecision(createFill(2, 1, "F2", "A2", 1, 7), "ok");
+    assertDecision(createFill(2, 1, "F2", "A2", 1, 6), "ok");
     assertThat(chain.queryOrder(2, 1, "A2")).isEqualTo("filled 0 2");
-    assertThat(chain.queryAccount(1)).containsExactly(1000L, 381L, 11L, 37L);
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 380L, 10L, 37L);
     assertDecision(createEndOfDay(2), "ok");
-    assertThat(chain.queryAccount(1)).containsExactly(1000L, 11L, 11L, 0L);
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 10L, 10L, 0L);
+  }
+
+  @Test
+  void migratedOrderCanBeCancelledAfterAFillAboveItsValue() {
+    assertDecision(createFill(2, 1, "F", "A1", 1, 11), "ok");
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 391L, 11L, 39L);
+    assertDecision(createCancel(2, 1, "C1", "A1"), "ok");
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 391L, 11L, 38L);
   }
 
   @Test

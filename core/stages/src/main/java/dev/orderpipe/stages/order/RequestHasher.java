@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.record.Instruments;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.orderpipe.protocol.BatchDigest;
@@ -82,6 +84,9 @@ final class RequestHasher {
     target.orderKeyHigh = identityHash.getFirstHalf();
     target.orderKeyLow = (int) identityHash.getSecondHalf();
     target.clientHash = request.getClientHash();
+    target.isCancel = type == RecordType.CANCEL;
+long condition = target.isCancel ? Instruments.pack(request) : 0;
+target.conditionHash = condition == 0 ? 0 : fieldHasher.hashLongLongToLong(condition, target.keyHigh) | 1;
   }
 
   /** Hashes the type and the fields after the account, but not a fill's optional order day. */

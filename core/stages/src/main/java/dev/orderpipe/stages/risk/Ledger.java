@@ -80,7 +80,7 @@ final class Ledger {
     if (row == LongTable.ABSENT) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    boolean closesOrder = isOpen && releasedValue == orders.getOpenValue();
+    boolean closesOrder = isOpen && orders.isClosedByFill(fill.quantity(), value);
     if (closesOrder) {
       orders.removeOrder();
     } else if (isOpen) {

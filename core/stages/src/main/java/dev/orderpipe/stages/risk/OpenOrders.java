@@ -125,7 +125,12 @@ final class OpenOrders {
         : Math.min(quantity, getOpenQuantity()) * getPrice();
   }
 
-  /** Applies a fill that releases less than the open value. */
+  /** A fill above the value of a migrated order may have a higher price, and leave a quantity. */
+  boolean isClosedByFill(long quantity, long fillValue) {
+    return row == ABSENT ? fillValue == getOpenValue() : quantity >= getOpenQuantity();
+  }
+
+  /** Applies a fill that does not close the order. */
   void reduceOrder(long quantity, long releasedValue) {
     if (row == ABSENT) {
       migratedOrders.addToValue(migratedRow, MIGRATED_VALUE, -releasedValue);

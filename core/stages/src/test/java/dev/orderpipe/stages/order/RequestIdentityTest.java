@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.record.Side;
+
 import static dev.orderpipe.stages.LoggedRecord.createCancel;
 import static dev.orderpipe.stages.LoggedRecord.createConfigure;
 import static dev.orderpipe.stages.LoggedRecord.createDecisionQuery;
@@ -46,6 +48,17 @@ class RequestIdentityTest {
     }
     assertDecision(createDeposit(1, 1, "D", 100).withClient("desk-b"), "ok, duplicate");
     assertDecision(createDeposit(1, 1, "D", 101).withClient("desk-b"), "id_conflict");
+  }
+
+  @Test
+  void repeatedCancelWithAnotherSymbolIsAConflict() {
+    LoggedRecord cancel = createCancel(1, 1, "C", "A");
+    assertDecision(createOrder(1, 1, "A", 2, 5), "ok");
+    assertDecision(cancel.withClient("desk-a").withCondition("BRK.B", Side.BUY), "ok");
+    assertDecision(cancel.withClient("desk-a").withCondition("MSFT", Side.BUY), "id_conflict");
+    assertDecision(cancel.withClient("desk-a").withCondition("BRK.B", Side.BUY), "ok, duplicate");
+    assertDecision(cancel.withClient("desk-a"), "ok, duplicate");
+assertDecision(cancel, "ok, duplicate");
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.orderpipe.stages.reply;
 
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.OrderStateEncoder;
+import dev.orderpipe.protocol.OrderStatus;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Addresses;
@@ -53,7 +58,8 @@ class ReplyStateMachineTest {
   private final Transport gateway = createGateway(GATEWAY);
   private final Buffer body = new Buffer(BatchLayout.MAX_BODY_BYTES);
   private Stage stage = loadStage(List.of());
-  private long sequence;
+  private final List<String> orderStates = new ArrayList<>();
+private long sequence;
   private long requestNumber;
   private long oldestUnanswered;
 
@@ -151,6 +157,23 @@ class ReplyStateMachineTest {
     assertThat(sendNak(createGateway(GATEWAY + 1), 0)).isEmpty();
   }
 
+  @Test
+  void orderStateOfARejectedOrderHasItsDecision() {
+    new DecisionEncoder().wrap(body, 0).reason((byte) (Reason.KILL_SWITCH.code() | BatchWriter.ORDER_DECISION_FLAG));
+    applyRequest(DecisionEncoder.TEMPLATE_ID);
+    new OrderStateEncoder().wrap(body, 0).sequence(sequence).status(OrderStatus.CANCELLED.code());
+    applyRequest(OrderStateEncoder.TEMPLATE_ID);
+    releaseThrough(sequence);
+    assertThat(orderStates).containsOnly("rejected: kill_switch");
+  }
+
+  private void recordOrderState(ReplyRunReader run) {
+    if (run.hasDetail()) {
+      var state = new OrderStateDecoder().wrap(run.getBuffer(), run.getDetailOffset() + BatchLayout.RECORD_HEADER_BYTES, OrderStateDecoder.BLOCK_LENGTH, 0);
+      orderStates.add(OrderStatus.fromCode(state.status()) + ": " + Reason.fromCode(state.decision()));
+    }
+  }
+
   private void applyDecision(Reason reason) {
     new DecisionEncoder().wrap(body, 0).reason(reason.code());
     applyRequest(DecisionEncoder.TEMPLATE_ID);
@@ -189,7 +212,8 @@ class ReplyStateMachineTest {
               position += ReplyRuns.getLength(buffer, position)) {
             ReplyRunReader run = new ReplyRunReader().wrap(buffer, position);
             for (long number = ReplyRuns.getStartNumber(buffer, position); run.next(); number++) {
-              replies.add(
+              recordOrderState(run);
+replies.add(
                   new Reply(
                       number,
                       run.getDecisionSequence(),

@@ -2,8 +2,8 @@ package dev.orderpipe.stages.order;
 
 /**
  * An index entry's fingerprint: the hash of the request's values, with tags in the low bits by
- * exclusive or. One tag is the client's, and a cancel has another for its symbol and side. A tag is 0
- * if the request lacks that part, and then matches every value.
+ * exclusive or. One tag is the client's, and a cancel has another for its symbol and side. A tag is
+ * 0 if the request lacks that part, and then matches every value.
  */
 final class Fingerprints {
   private static final int TAG_BITS = 28;
@@ -31,7 +31,8 @@ final class Fingerprints {
 
   private static long getTags(PlannedRecord request) {
     int conditionBits = getConditionBits(request);
-    return (createTag(request.clientHash, TAG_BITS - conditionBits) << conditionBits) | createTag(request.conditionHash, CONDITION_BITS);
+    return (createTag(request.clientHash, TAG_BITS - conditionBits) << conditionBits)
+        | createTag(request.conditionHash, CONDITION_BITS);
   }
 
   private static int getConditionBits(PlannedRecord request) {

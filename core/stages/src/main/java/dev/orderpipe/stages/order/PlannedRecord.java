@@ -22,10 +22,10 @@ final class PlannedRecord {
   int orderKeyLow;
   long valueHash;
   long clientHash;
-boolean isCancel;
+  boolean isCancel;
 
-/** The hash of a cancel's symbol and side, or else 0. */
-long conditionHash;
+  /** The hash of a cancel's symbol and side, or else 0. */
+  long conditionHash;
 
   /** The current day at this record. */
   int currentDay;

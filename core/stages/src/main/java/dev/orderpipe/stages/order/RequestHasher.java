@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.protocol.record.Instruments;
-
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.orderpipe.protocol.BatchDigest;
@@ -10,6 +8,7 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.DecisionQueryDecoder;
 import dev.orderpipe.protocol.record.FillDecoder;
+import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 
@@ -85,8 +84,9 @@ final class RequestHasher {
     target.orderKeyLow = (int) identityHash.getSecondHalf();
     target.clientHash = request.getClientHash();
     target.isCancel = type == RecordType.CANCEL;
-long condition = target.isCancel ? Instruments.pack(request) : 0;
-target.conditionHash = condition == 0 ? 0 : fieldHasher.hashLongLongToLong(condition, target.keyHigh) | 1;
+    long condition = target.isCancel ? Instruments.pack(request) : 0;
+    target.conditionHash =
+        condition == 0 ? 0 : fieldHasher.hashLongLongToLong(condition, target.keyHigh) | 1;
   }
 
   /** Hashes the type and the fields after the account, but not a fill's optional order day. */

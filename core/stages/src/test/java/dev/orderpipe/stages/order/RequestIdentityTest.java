@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.protocol.record.Side;
-
 import static dev.orderpipe.stages.LoggedRecord.createCancel;
 import static dev.orderpipe.stages.LoggedRecord.createConfigure;
 import static dev.orderpipe.stages.LoggedRecord.createDecisionQuery;
@@ -12,6 +10,7 @@ import static dev.orderpipe.stages.LoggedRecord.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageChain;
 import dev.orderpipe.storage.StorageSettings;
@@ -58,7 +57,7 @@ class RequestIdentityTest {
     assertDecision(cancel.withClient("desk-a").withCondition("MSFT", Side.BUY), "id_conflict");
     assertDecision(cancel.withClient("desk-a").withCondition("BRK.B", Side.BUY), "ok, duplicate");
     assertDecision(cancel.withClient("desk-a"), "ok, duplicate");
-assertDecision(cancel, "ok, duplicate");
+    assertDecision(cancel, "ok, duplicate");
   }
 
   @Test

@@ -1,23 +1,22 @@
 package dev.orderpipe.stages.reply;
 
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.OrderStateDecoder;
-import dev.orderpipe.protocol.record.OrderStateEncoder;
-import dev.orderpipe.protocol.OrderStatus;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.ReplyNakEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DecisionEncoder;
+import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.OrderStateEncoder;
 import dev.orderpipe.protocol.record.RetryEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.reply.ReplyRunReader;
@@ -59,7 +58,7 @@ class ReplyStateMachineTest {
   private final Buffer body = new Buffer(BatchLayout.MAX_BODY_BYTES);
   private Stage stage = loadStage(List.of());
   private final List<String> orderStates = new ArrayList<>();
-private long sequence;
+  private long sequence;
   private long requestNumber;
   private long oldestUnanswered;
 
@@ -159,7 +158,9 @@ private long sequence;
 
   @Test
   void orderStateOfARejectedOrderHasItsDecision() {
-    new DecisionEncoder().wrap(body, 0).reason((byte) (Reason.KILL_SWITCH.code() | BatchWriter.ORDER_DECISION_FLAG));
+    new DecisionEncoder()
+        .wrap(body, 0)
+        .reason((byte) (Reason.KILL_SWITCH.code() | BatchWriter.ORDER_DECISION_FLAG));
     applyRequest(DecisionEncoder.TEMPLATE_ID);
     new OrderStateEncoder().wrap(body, 0).sequence(sequence).status(OrderStatus.CANCELLED.code());
     applyRequest(OrderStateEncoder.TEMPLATE_ID);
@@ -169,8 +170,15 @@ private long sequence;
 
   private void recordOrderState(ReplyRunReader run) {
     if (run.hasDetail()) {
-      var state = new OrderStateDecoder().wrap(run.getBuffer(), run.getDetailOffset() + BatchLayout.RECORD_HEADER_BYTES, OrderStateDecoder.BLOCK_LENGTH, 0);
-      orderStates.add(OrderStatus.fromCode(state.status()) + ": " + Reason.fromCode(state.decision()));
+      var state =
+          new OrderStateDecoder()
+              .wrap(
+                  run.getBuffer(),
+                  run.getDetailOffset() + BatchLayout.RECORD_HEADER_BYTES,
+                  OrderStateDecoder.BLOCK_LENGTH,
+                  0);
+      orderStates.add(
+          OrderStatus.fromCode(state.status()) + ": " + Reason.fromCode(state.decision()));
     }
   }
 
@@ -213,7 +221,7 @@ private long sequence;
             ReplyRunReader run = new ReplyRunReader().wrap(buffer, position);
             for (long number = ReplyRuns.getStartNumber(buffer, position); run.next(); number++) {
               recordOrderState(run);
-replies.add(
+              replies.add(
                   new Reply(
                       number,
                       run.getDecisionSequence(),

@@ -1,26 +1,30 @@
 package dev.orderpipe.stages.risk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.record.NewDepositEncoder;
+import dev.orderpipe.protocol.record.NewOrderEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.replica.stage.StateMachine;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.stages.LoggedRecord;
+import dev.orderpipe.stages.SingleRecordBatch;
 import dev.orderpipe.storage.FileStore;
 import java.io.IOException;
 import java.util.List;
-import dev.orderpipe.stages.LoggedRecord;
-import dev.orderpipe.protocol.record.NewDepositEncoder;
-import dev.orderpipe.protocol.record.NewOrderEncoder;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.simulatedio.Simulation;
-import dev.orderpipe.stages.SingleRecordBatch;
-import dev.orderpipe.replica.stage.StateMachine;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class OrderKeyTest {
   private final Simulation simulation = new Simulation(1);
-  private final StateMachine machine = RiskStateMachine.load(simulation.createProcess("risk"), new FileStore(simulation.createDisk()), List.of()).machine();
+  private final StateMachine machine =
+      RiskStateMachine.load(
+              simulation.createProcess("risk"), new FileStore(simulation.createDisk()), List.of())
+          .machine();
   private long sequence;
 
   OrderKeyTest() throws IOException {}
@@ -59,7 +63,11 @@ class OrderKeyTest {
   }
 
   private Reason applyRecord(RecordType type, Buffer body) {
-    BatchReader output = new SingleRecordBatch(++sequence, 1, 0, 0, type.getCode(), body).applyTo(machine);
-    return Reason.fromCode((byte) (output.getBuffer().getByte(output.getBodyOffset()) & ~BatchWriter.ORDER_DECISION_FLAG));
+    BatchReader output =
+        new SingleRecordBatch(++sequence, 1, 0, 0, type.getCode(), body).applyTo(machine);
+    return Reason.fromCode(
+        (byte)
+            (output.getBuffer().getByte(output.getBodyOffset())
+                & ~BatchWriter.ORDER_DECISION_FLAG));
   }
 }

@@ -1,0 +1,46 @@
+# Charging file reads to their session
+
+## Problem
+
+A retry or query of an old ID reads an index block and a decision. A stamped request is never
+overtaken, so every gateway waited for those reads.
+
+## Design
+
+| Option | Result |
+|---|---|
+| Prefetch every request before it is stamped | Not built: a hop for all, and every ID hashed twice |
+| Only throttle the session | Not built: each read that remains still stops the stream |
+| **Prefetch and throttle only a session over its budget** | No message and no hop for other traffic |
+
+Each order replica keeps a leaky bucket per session (`ReadBudgets`), and reports an overrun to the
+sequencers. For the next 2 s the leader sends that session's queued requests to the order replicas,
+and stamps them when two have done the reads, or after 50 ms. An order replica also tells its reply
+replica which decisions to read. The session is paced only while one without an overrun is sending.
+
+## Measurements
+
+One 32-core virtual machine with all nodes and one disk. `--traffic cold-retries` at 500,000/s, of
+which one gateway offers 100,000/s of old retries. Runs of 8 to 12 s, one per row, every answer
+checked. The latency is that of the other gateways, and the standard traffic ran at 400,000/s in the
+same minutes with the same eviction from the page cache.
+
+| Version | Eviction | p50, ms | p99, ms | Standard p99, ms | Note |
+|---|---|--:|--:|--:|---|
+| No charging | 0.5 s | refused | 850 if decided | 103 | 54% refused. Contended host |
+| One prefetch message at a time | 0.5 s | 28 | 71 | 59 | None refused. Contended host |
+| All queued messages together, 5,000 disk reads/s | 0.5 s | 2.0 | 16.7 | 6.1 | 24 cores, beside other benchmarks |
+| The same | 1 s | 1.13 | 3.40 | 1.85 | Quiet host. Worst second 11.9 |
+| **1,250 disk reads/s**, 6,250 cached | 1 s | 0.75 | 2.19 | 1.85 | Quiet host. Worst second 4.3 against 3.0 |
+| **25,000 cached reads/s** | None | 1.38 | 7.3 | not run | 31 s of steal. 28,000 retries/s decided |
+
+The first guess was that prefetching makes reads free for the others. At 5,000/s even their median
+rose by half; six replicas read from the disk that also holds the three logs.
+
+The product combines the bold limits. That combination was not measured with eviction. At 1,250/s
+the held gateway refused all its requests of the measured seconds, presumably while it worked off
+those that it had queued during the warm-up.
+
+## What remains
+
+Requests that are stamped before the first report arrives still delay the stream, once per episode.

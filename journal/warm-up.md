@@ -48,4 +48,5 @@ of a 4-core server at 400,000/s, while [workers still starved](own-core.md#resta
 ## What remains of the old warm-up
 
 `BatchingWarmUp` and `ReplacementWarmUp` link the leader's code at every start. A node that restarts under load, or on one core,
-has no private warm-up and still must fail over in time. The reserved accounts remain for the replay of old logs.
+has no private warm-up and still must fail over in time. The reserved accounts remain for old logs.
+A migrated snapshot does not carry their balances over, so `audit` does not compare their decisions.

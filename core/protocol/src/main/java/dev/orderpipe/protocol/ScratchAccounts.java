@@ -2,8 +2,7 @@ package dev.orderpipe.protocol;
 
 /**
  * The accounts on which version 0.1.0 logged warm-up traffic, through operator sessions. Nothing
- * uses them any more. They remain because their orders counted towards the limit, so a replay of an
- * old log needs them.
+ * uses them any more. The audit and the feed omit their requests.
  */
 public final class ScratchAccounts {
   /** Far from the values that a faulty client would send, such as -1 or {@link Long#MIN_VALUE}. */

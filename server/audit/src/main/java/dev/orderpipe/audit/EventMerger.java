@@ -1,6 +1,7 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedEvent;
@@ -43,11 +44,21 @@ final class EventMerger implements LogReplay.RecordHandler {
     } else if (recorded.getReasonCode() == reasonCode
         && recorded.getOriginalSequence() == originalSequence) {
       comparedCount++;
-    } else {
+    } else if (isExported(record, reasonCode) || isExported(record, recorded.getReasonCode())) {
       throw new IOException(
-          "the replay does not reproduce the recorded decision at sequence number "
-              + record.getSequence());
+          "the replay does not reproduce the recorded decision at sequence number %d: it gives %s (original %d) instead of %s (original %d)"
+              .formatted(
+                  record.getSequence(),
+                  Reason.fromCode(reasonCode),
+                  originalSequence,
+                  Reason.fromCode(recorded.getReasonCode()),
+                  recorded.getOriginalSequence()));
     }
+  }
+
+  /** Excludes old warm-up traffic, whose balances are not carried over from a migrated snapshot. */
+  private boolean isExported(BatchReader record, byte reasonCode) {
+    return decoder.decodeEvent(record, reasonCode, /* originalSequence= */ 0) != null;
   }
 
   void exportRecordedBefore(long sequence) throws IOException {

@@ -70,7 +70,7 @@ public final class FeedBenchmark {
         int count = feed.poll(this::recordEvent);
         eventCount += System.nanoTime() >= startNs ? count : 0;
       }
-      System.out.println("feed_live_rate=" + eventCount / duration.toSeconds());
+      System.out.printf("feed_live_rate=%.0f%n", eventCount * 1e9 / (System.nanoTime() - startNs));
       // The load must have a subscriber until it ends.
       while (feed.poll(_ -> {}) > 0) {}
       return feed.getPosition().sequence();

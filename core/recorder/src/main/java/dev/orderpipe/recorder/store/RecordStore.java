@@ -23,12 +23,20 @@ import org.slf4j.LoggerFactory;
 public final class RecordStore {
   private static final Logger LOG = LoggerFactory.getLogger(RecordStore.class);
 
-  /** Sequence numbers that the record lacks; both bounds are inclusive. */
+  /** They span the newest 2 GiB, where a subscriber continues that has fallen behind. */
+private static final int MAX_SEEK_POINTS = 4096;
+
+/** Sequence numbers that the record lacks; both bounds are inclusive. */
   public record Gap(long firstSequence, long lastSequence) {}
 
   private final ConcurrentNavigableMap<Long, RecordFile> filesBySequence =
       new ConcurrentSkipListMap<>();
-  private final AtomicLong lastSequence = new AtomicLong();
+  
+
+/** The position of some blocks in their files, by their first sequence number. */
+private final ConcurrentNavigableMap<Long, Long> seekPoints = new ConcurrentSkipListMap<>();
+
+private final AtomicLong lastSequence = new AtomicLong();
   private final Disk disk;
 
   private RecordStore(Disk disk) {
@@ -68,7 +76,10 @@ public final class RecordStore {
     return floor != null && sequence <= floor.getValue().lastSequence() ? floor.getValue() : null;
   }
 
-  public @Nullable RecordFile findLastFile() {
+  /** Returns the position in {@code file} of a block at or before {@code sequence}. */
+public long findSeekPosition(RecordFile file, long sequence) { Map.Entry<Long, Long> point = seekPoints.floorEntry(sequence); return point == null || point.getKey() <= file.firstSequence() ? 0 : point.getValue(); }
+
+public @Nullable RecordFile findLastFile() {
     Map.Entry<Long, RecordFile> last = filesBySequence.lastEntry();
     return last == null ? null : last.getValue();
   }
@@ -96,7 +107,7 @@ public final class RecordStore {
   }
 
   /** Turns the part of {@code file} from its first corrupt block on into a gap. */
-  public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {
+  public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {seekPoints.clear();
     try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
       RecordFile intactPart = reader.scanBlocks(file.lastIndex());
       if (intactPart != null) {
@@ -114,7 +125,9 @@ public final class RecordStore {
     lastSequence.accumulateAndGet(file.lastSequence(), Math::max);
   }
 
-  boolean containsFile(RecordFile file) {
+  void addSeekPoint(long firstSequence, long position) { seekPoints.put(firstSequence, position); if (seekPoints.size() > MAX_SEEK_POINTS) { seekPoints.pollFirstEntry(); } }
+
+boolean containsFile(RecordFile file) {
     return file.equals(filesBySequence.get(file.firstSequence()));
   }
 

@@ -67,7 +67,38 @@ public final class EventDecoder {
       case KILL_SWITCH -> EventType.KILL_SWITCH;
       case ORDER_LIMIT -> EventType.ORDER_LIMIT;
       case RESIZE -> EventType.RESIZE;
-      default -> null;
+      case ACCOUNT_QUERY,
+          DECISION_QUERY,
+          ORDER_STATUS_QUERY,
+          CONTROL_QUERY,
+          CONFIGURE,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED,
+          NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          null;
     };
   }
 

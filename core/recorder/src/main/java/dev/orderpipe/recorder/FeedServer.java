@@ -42,9 +42,10 @@ final class FeedServer implements Network.BulkHandler {
 
   private static final long LIVE_SUBSCRIBER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final ThreadLocal<BulkMessage> READ_WINDOW = ThreadLocal.withInitial(BulkMessage::new);
+  private static final ThreadLocal<BulkMessage> READ_WINDOW =
+      ThreadLocal.withInitial(BulkMessage::new);
 
-/** Advances one phase whenever the ring has new entries. It takes no lock. */
+  /** Advances one phase whenever the ring has new entries. It takes no lock. */
   private final Phaser progress = new Phaser(1);
 
   private final SubscriberTable subscribers = new SubscriberTable();
@@ -184,8 +185,10 @@ final class FeedServer implements Network.BulkHandler {
         previous.fileName().equals(file.name()) && previous.sequence() == sequence;
     subscriber.readPosition =
         new SubscriberTable.ReadPosition(file.name(), file.firstSequence(), 0);
-    try (RecordFileReader reader = new RecordFileReader(files.getDisk(), file.name(), READ_WINDOW.get())) {
-      reader.seek(sequence, continuesRead ? previous.position() : files.findSeekPosition(file, sequence));
+    try (RecordFileReader reader =
+        new RecordFileReader(files.getDisk(), file.name(), READ_WINDOW.get())) {
+      reader.seek(
+          sequence, continuesRead ? previous.position() : files.findSeekPosition(file, sequence));
       do {
         long nextSequence = reader.readBlock(response).lastSequence() + 1;
         subscriber.readPosition =

@@ -1,7 +1,6 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedEvent;
@@ -18,11 +17,19 @@ final class EventMerger implements LogReplay.RecordHandler {
   private final EventDecoder decoder;
   private final Coverage coverage;
   private final FeedHandler handler;
+  private final boolean spansUpgrade;
+  private boolean hasReplayDiverged;
   private @Nullable DecidedEntry recorded;
   private long comparedCount;
 
-  EventMerger(RecordCursor cursor, EventDecoder decoder, Coverage coverage, FeedHandler handler)
+  EventMerger(
+      RecordCursor cursor,
+      EventDecoder decoder,
+      Coverage coverage,
+      FeedHandler handler,
+      boolean spansUpgrade)
       throws IOException {
+    this.spansUpgrade = spansUpgrade;
     this.cursor = cursor;
     this.decoder = decoder;
     this.coverage = coverage;
@@ -38,27 +45,23 @@ final class EventMerger implements LogReplay.RecordHandler {
   @Override
   public void onRecord(BatchReader record, byte reasonCode, long originalSequence)
       throws IOException {
+    if (hasReplayDiverged) {
+      return;
+    }
     exportRecordedBefore(record.getSequence());
     if (recorded == null || recorded.getRecord().getSequence() != record.getSequence()) {
       exportRecord(record, Coverage.UNKNOWN_DAY, reasonCode, originalSequence);
     } else if (recorded.getReasonCode() == reasonCode
         && recorded.getOriginalSequence() == originalSequence) {
       comparedCount++;
-    } else if (isExported(record, reasonCode) || isExported(record, recorded.getReasonCode())) {
+    } else if (spansUpgrade) {
+      // This machine lacks the snapshots that the cluster migrated, so only the record counts.
+      hasReplayDiverged = true;
+    } else {
       throw new IOException(
-          "the replay does not reproduce the recorded decision at sequence number %d: it gives %s (original %d) instead of %s (original %d)"
-              .formatted(
-                  record.getSequence(),
-                  Reason.fromCode(reasonCode),
-                  originalSequence,
-                  Reason.fromCode(recorded.getReasonCode()),
-                  recorded.getOriginalSequence()));
+          "the replay does not reproduce the recorded decision at sequence number "
+              + record.getSequence());
     }
-  }
-
-  /** Excludes old warm-up traffic, whose balances are not carried over from a migrated snapshot. */
-  private boolean isExported(BatchReader record, byte reasonCode) {
-    return decoder.decodeEvent(record, reasonCode, /* originalSequence= */ 0) != null;
   }
 
   void exportRecordedBefore(long sequence) throws IOException {

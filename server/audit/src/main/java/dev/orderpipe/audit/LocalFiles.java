@@ -57,14 +57,7 @@ record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
    * the current log that was written last.
    */
   List<List<Path>> listSegments() throws IOException {
-    List<Path> directories = new ArrayList<>();
-    for (NodeConfig node : sequencers) {
-      Path archive = AuditArchive.of(cluster.directory(), node).root();
-      // Earlier releases renamed a node's archive after a failed copy, or the loss of its disk.
-      directories.addAll(FileTrees.listFiles(archive, node.getFileName() + "{,-until-*}"));
-      directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
-    }
-    List<List<Path>> segments = listByDirectory(directories, SEGMENT_GLOB);
+    List<List<Path>> segments = listOlderSegments();
     if (listRunningSequencers().isEmpty()) {
       listByDirectory(sequencers.stream().map(this::getDataDirectory).toList(), SEGMENT_GLOB)
           .stream()
@@ -72,6 +65,22 @@ record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
           .ifPresent(segments::add);
     }
     return segments;
+  }
+
+  /** Returns whether this machine has log segments of an earlier release. */
+  boolean hasOlderLog() throws IOException {
+    return !listOlderSegments().isEmpty();
+  }
+
+  private List<List<Path>> listOlderSegments() throws IOException {
+    List<Path> directories = new ArrayList<>();
+    for (NodeConfig node : sequencers) {
+      Path archive = AuditArchive.of(cluster.directory(), node).root();
+      // Earlier releases renamed a node's archive after a failed copy, or the loss of its disk.
+      directories.addAll(FileTrees.listFiles(archive, node.getFileName() + "{,-until-*}"));
+      directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
+    }
+    return listByDirectory(directories, SEGMENT_GLOB);
   }
 
   /**

@@ -26,9 +26,17 @@ final class LogReplay {
   private final ReplyDecoder reply = new ReplyDecoder();
   private final List<OfflineStage> stages;
   private final RecordHandler handler;
+  private final boolean spansUpgrade;
   private long lastRequestSequence;
 
-  LogReplay(List<OfflineStage> stages, RecordHandler handler) {
+  /**
+   * Starts before the first entry.
+   *
+   * @param spansUpgrade whether to continue from every snapshot, as the cluster did at its upgrade:
+   *     a migrated snapshot knows less about its orders than a replay of them does
+   */
+  LogReplay(List<OfflineStage> stages, RecordHandler handler, boolean spansUpgrade) {
+    this.spansUpgrade = spansUpgrade;
     this.stages = stages;
     this.handler = handler;
     tryLoadCheckpoint(0, _ -> true);
@@ -60,6 +68,9 @@ final class LogReplay {
       digest = stage.getApplier().getOutputDigest();
     }
     visitRecords(batch);
+    if (spansUpgrade && getFirstApplier().isAtCheckpoint()) {
+      tryLoadCheckpoint(entry.getIndex(), logDigest -> logDigest == entry.getDigest());
+    }
   }
 
   /** Loads a snapshot of each stage, if there are three that consumed each other's output. */

@@ -44,7 +44,7 @@ final class PartitionAudit {
       long recordedIndex = cursor.getLastIndex();
       EventDecoder decoder =
           new EventDecoder(files.cluster().config().clusterId(), files.partition());
-      EventMerger merger = new EventMerger(cursor, decoder, coverage, handler);
+      EventMerger merger = new EventMerger(cursor, decoder, coverage, handler, files.hasOlderLog());
       ReplayEnd end = replayLog(work, merger);
       merger.exportRecordedBefore(Long.MAX_VALUE);
       coverage.skipThrough(Math.max(liveSequence, end.lastRequestSequence()));
@@ -83,7 +83,7 @@ final class PartitionAudit {
     try (OfflineStage order = openStage(Role.ORDER, work);
         OfflineStage risk = openStage(Role.RISK, work);
         OfflineStage reply = openStage(Role.REPLY, work)) {
-      LogReplay replay = new LogReplay(List.of(order, risk, reply), merger);
+      LogReplay replay = new LogReplay(List.of(order, risk, reply), merger, files.hasOlderLog());
       LogAudit.Summary log = LogAudit.readEntries(segments, entry -> replayEntry(replay, entry));
       return new ReplayEnd(log, replay.getLastRequestSequence());
     }

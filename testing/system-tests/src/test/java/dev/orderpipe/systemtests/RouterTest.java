@@ -72,7 +72,8 @@ class RouterTest {
 
       router.killProcess();
       String earlierPosition = Files.readString(router.getPositionFile());
-      submitOrder(client, 1, "B2", Side.BUY);
+      long sequence = submitOrder(client, 1, "B2", Side.BUY).getSequence();
+      submitAccepted(client, new Request().setDeposit(1, "EXEC-" + sequence, 1));
       fixture.runCommand("end-of-day", "--trading-day=2").assertExitCode(0);
       for (int run = 0; run < 2; run++) {
         Files.writeString(router.getPositionFile(), earlierPosition);
@@ -96,8 +97,8 @@ class RouterTest {
     return new RouterProcess(clusterPath, directory.resolve("router"), 2, 0);
   }
 
-  private static void submitOrder(GatewayClient client, long account, String id, Side side) {
-    submitAccepted(
+  private static Result submitOrder(GatewayClient client, long account, String id, Side side) {
+    return submitAccepted(
         client, new Request().setOrder(account, id, "X", side, 1, PRICE).setClient("desk-a"));
   }
 

@@ -12,7 +12,7 @@ public interface Exchange {
   /**
    * A trade of the order ({@code orderDay}, {@code account}, {@code orderId}).
    *
-   * @param id becomes the fill's request ID, so it differs from all other IDs of the account
+   * @param id becomes the fill's request ID, so no other trade of the account has it
    */
   record Execution(
       String id, int orderDay, long account, String orderId, long quantity, long price) {}

@@ -62,7 +62,9 @@ public final class Router {
     feed.poll(this::routeEvent);
     List<Execution> executions = exchange.pollExecutions();
     List<CompletableFuture<Result>> results =
-        executions.stream().map(execution -> submitFill(execution, execution.orderDay())).toList();
+        executions.stream()
+            .map(execution -> submitFill(execution, execution.orderDay(), 0))
+            .toList();
     for (int i = 0; i < executions.size(); i++) {
       awaitAcceptance(executions.get(i), results.get(i).join());
     }
@@ -89,23 +91,28 @@ public final class Router {
   private void awaitAcceptance(Execution execution, Result firstResult)
       throws InterruptedException {
     int tradingDay = execution.orderDay();
+    int conflictCount = 0;
     for (Result result = firstResult;
         result.getOutcome() != Outcome.ACCEPTED;
-        result = submitFill(execution, tradingDay).join()) {
+        result = submitFill(execution, tradingDay, conflictCount).join()) {
       switch (result.getReason()) {
         case DAY_CLOSED -> tradingDay++;
+        case ID_CONFLICT -> conflictCount++;
         case TIMEOUT, SESSION_LOST, UNAVAILABLE, OVERLOADED, LOW_DISK -> Thread.sleep(RETRY_DELAY);
         default -> throw new IllegalStateException("cannot report " + execution + ": " + result);
       }
     }
   }
 
-  private CompletableFuture<Result> submitFill(Execution execution, int tradingDay) {
+  /** A client of the account may have used the ID. That stays so, and so does the suffix. */
+  private CompletableFuture<Result> submitFill(
+      Execution execution, int tradingDay, int conflictCount) {
+    String id = conflictCount == 0 ? execution.id() : execution.id() + "~" + conflictCount;
     return client.submit(
         new Request()
             .setFill(
                 execution.account(),
-                execution.id(),
+                id,
                 execution.orderId(),
                 execution.quantity(),
                 execution.price(),

@@ -61,7 +61,8 @@ public final class RecordAppender {
       target.file().writeBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
     }
     if (start / EVICTION_INTERVAL_BYTES < end / EVICTION_INTERVAL_BYTES) {
-      store.addSeekPoint(header.firstSequence(), start);target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES);
+      store.addSeekPoint(header.firstSequence(), start);
+      target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES);
     }
   }
 

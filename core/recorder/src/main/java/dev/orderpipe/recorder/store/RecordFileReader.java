@@ -14,16 +14,23 @@ import org.jspecify.annotations.Nullable;
 /** A cursor over the blocks of a record file. Blocking; it changes nothing. */
 public final class RecordFileReader implements Closeable {
   /** Files are rarely cached, and one read per block is too slow for a subscriber to catch up. */
-private static final int READ_AHEAD_BYTES = 320 << 10;
+  private static final int READ_AHEAD_BYTES = 320 << 10;
 
-private final BulkMessage window;private final String name;
+  private final BulkMessage window;
+  private final String name;
   private final DiskFile file;
-  private long position;private long windowPosition;
+  private long position;
+  private long windowPosition;
 
-  public RecordFileReader(Disk disk, String name) throws IOException { this(disk, name, new BulkMessage()); }
+  public RecordFileReader(Disk disk, String name) throws IOException {
+    this(disk, name, new BulkMessage());
+  }
 
-/** Reads ahead into {@code window}, which the caller may reuse after {@link #close}. */
-public RecordFileReader(Disk disk, String name, BulkMessage window) throws IOException { this.name = name; this.window = window; window.clear();
+  /** Reads ahead into {@code window}, which the caller may reuse after {@link #close}. */
+  public RecordFileReader(Disk disk, String name, BulkMessage window) throws IOException {
+    this.name = name;
+    this.window = window;
+    window.clear();
     file = disk.open(name, Disk.Mode.READ);
   }
 
@@ -93,7 +100,11 @@ public RecordFileReader(Disk disk, String name, BulkMessage window) throws IOExc
    *     it
    */
   public RecordBlockHeaderDecoder readBlock(BulkMessage target) throws IOException {
-    int headerOffset = loadWindow(RecordBlocks.HEADER_BYTES); int length = RecordBlocks.HEADER_BYTES + RecordBlocks.decodeHeader(window.getArray(), headerOffset).bodyBytes(); int windowOffset = loadWindow(length);
+    int headerOffset = loadWindow(RecordBlocks.HEADER_BYTES);
+    int length =
+        RecordBlocks.HEADER_BYTES
+            + RecordBlocks.decodeHeader(window.getArray(), headerOffset).bodyBytes();
+    int windowOffset = loadWindow(length);
     int offset = target.claim(length);
     System.arraycopy(window.getArray(), windowOffset, target.getArray(), offset, length);
     RecordBlockHeaderDecoder header = RecordBlocks.decodeHeader(target.getArray(), offset);
@@ -107,15 +118,19 @@ public RecordFileReader(Disk disk, String name, BulkMessage window) throws IOExc
     file.close();
   }
 
-/** Returns the offset in the window of the {@code length} bytes at the current position. */
-private int loadWindow(int length) throws IOException {
-if (position < windowPosition || position + length > windowPosition + window.getLength()) {
-int windowBytes = Math.max(length, Math.clamp(file.getLength() - position, 0, READ_AHEAD_BYTES));
-window.clear(); window.claim(windowBytes);
-windowPosition = Long.MAX_VALUE;
-readBytes(position, window.getArray(), 0, windowBytes);
-windowPosition = position; }
-return (int) (position - windowPosition); }
+  /** Returns the offset in the window of the {@code length} bytes at the current position. */
+  private int loadWindow(int length) throws IOException {
+    if (position < windowPosition || position + length > windowPosition + window.getLength()) {
+      int windowBytes =
+          Math.max(length, Math.clamp(file.getLength() - position, 0, READ_AHEAD_BYTES));
+      window.clear();
+      window.claim(windowBytes);
+      windowPosition = Long.MAX_VALUE;
+      readBytes(position, window.getArray(), 0, windowBytes);
+      windowPosition = position;
+    }
+    return (int) (position - windowPosition);
+  }
 
   private RecordBlockHeaderDecoder readHeader(long headerPosition) throws IOException {
     byte[] header = new byte[RecordBlocks.HEADER_BYTES];

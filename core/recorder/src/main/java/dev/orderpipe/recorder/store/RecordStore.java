@@ -24,19 +24,18 @@ public final class RecordStore {
   private static final Logger LOG = LoggerFactory.getLogger(RecordStore.class);
 
   /** They span the newest 2 GiB, where a subscriber continues that has fallen behind. */
-private static final int MAX_SEEK_POINTS = 4096;
+  private static final int MAX_SEEK_POINTS = 4096;
 
-/** Sequence numbers that the record lacks; both bounds are inclusive. */
+  /** Sequence numbers that the record lacks; both bounds are inclusive. */
   public record Gap(long firstSequence, long lastSequence) {}
 
   private final ConcurrentNavigableMap<Long, RecordFile> filesBySequence =
       new ConcurrentSkipListMap<>();
-  
 
-/** The position of some blocks in their files, by their first sequence number. */
-private final ConcurrentNavigableMap<Long, Long> seekPoints = new ConcurrentSkipListMap<>();
+  /** The position of some blocks in their files, by their first sequence number. */
+  private final ConcurrentNavigableMap<Long, Long> seekPoints = new ConcurrentSkipListMap<>();
 
-private final AtomicLong lastSequence = new AtomicLong();
+  private final AtomicLong lastSequence = new AtomicLong();
   private final Disk disk;
 
   private RecordStore(Disk disk) {
@@ -77,9 +76,12 @@ private final AtomicLong lastSequence = new AtomicLong();
   }
 
   /** Returns the position in {@code file} of a block at or before {@code sequence}. */
-public long findSeekPosition(RecordFile file, long sequence) { Map.Entry<Long, Long> point = seekPoints.floorEntry(sequence); return point == null || point.getKey() <= file.firstSequence() ? 0 : point.getValue(); }
+  public long findSeekPosition(RecordFile file, long sequence) {
+    Map.Entry<Long, Long> point = seekPoints.floorEntry(sequence);
+    return point == null || point.getKey() <= file.firstSequence() ? 0 : point.getValue();
+  }
 
-public @Nullable RecordFile findLastFile() {
+  public @Nullable RecordFile findLastFile() {
     Map.Entry<Long, RecordFile> last = filesBySequence.lastEntry();
     return last == null ? null : last.getValue();
   }
@@ -107,7 +109,8 @@ public @Nullable RecordFile findLastFile() {
   }
 
   /** Turns the part of {@code file} from its first corrupt block on into a gap. */
-  public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {seekPoints.clear();
+  public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {
+    seekPoints.clear();
     try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
       RecordFile intactPart = reader.scanBlocks(file.lastIndex());
       if (intactPart != null) {
@@ -125,9 +128,14 @@ public @Nullable RecordFile findLastFile() {
     lastSequence.accumulateAndGet(file.lastSequence(), Math::max);
   }
 
-  void addSeekPoint(long firstSequence, long position) { seekPoints.put(firstSequence, position); if (seekPoints.size() > MAX_SEEK_POINTS) { seekPoints.pollFirstEntry(); } }
+  void addSeekPoint(long firstSequence, long position) {
+    seekPoints.put(firstSequence, position);
+    if (seekPoints.size() > MAX_SEEK_POINTS) {
+      seekPoints.pollFirstEntry();
+    }
+  }
 
-boolean containsFile(RecordFile file) {
+  boolean containsFile(RecordFile file) {
     return file.equals(filesBySequence.get(file.firstSequence()));
   }
 

@@ -68,3 +68,32 @@ through phases of 1.1 s, and an extra client timed 9,400 requests in each kind:
 Only the last row stands out. A connection's thread has normal priority, unlike the writer. Moving it to
 the idle class while it reads files is the next thing to try; that cannot be undone, and those threads
 also serve the log.
+
+## The feed's lag
+
+`benchmarks/run-feed` at 400,000/s on emulated servers, one run per row. Lag is the time from a probe's
+result at a gateway to its event. Times are in ms.
+
+| Run | Lag p50 | Lag p99 | Main job's p99 | History, events/s |
+|---|--:|--:|--:|--:|
+| 8-core servers, about 11% steal | 7,086 | 7,827 | Refusals | 853,000 |
+| 8-core servers, 24% steal | 14 | 68 | Refusals | 871,000 |
+| 4-core servers, 3 to 8% steal: no subscriber | | | 14.3 | |
+| One subscriber | 3.0 | 37 | 27.3 | 966,000 |
+| And a backup | 3.3 | 27 | 26.6 | 961,000 |
+| No steal: the phases above, each with a new subscriber | 0.58 | 50 | | |
+| No steal: one subscriber | 181 | 1,432 | 3.2 | 1,480,000 |
+| No subscriber | | | 3.5 | |
+| One subscriber and a backup | 7,021 | 7,897 | 5.0 | 1,386,000 |
+
+The first 7 s were blamed on the host and the subscriber's collector, until they recurred without steal. A
+subscriber that starts cold falls off the 8 MiB ring, and continues from files that are not cached. It then
+made two disk reads per block, and up to 1,300 to find its position, which can exceed its failover timeout.
+Files are now read ahead, and the newest 2 GiB have seek points in memory. This cause was read from the
+code, not traced.
+
+## A replay across the upgrade
+
+`audit` failed on a default directory of `4346c72`: its replay from entry 1 contradicted the record. The cluster
+had continued from a migrated snapshot, which knows only an order's value. The replay now continues from every
+snapshot too. Without those snapshots it stops at the first difference, and the record counts.

@@ -23,6 +23,7 @@ public final class RestorePointServer {
   public record Answer(long lastChangeSequence, @Nullable RestorePoint point) {}
 
   private byte[] checkpointSnapshot = {};
+  private volatile boolean caughtUp;
   private volatile long lastChangeSequence;
   private volatile @Nullable Stable stable;
 
@@ -45,6 +46,9 @@ public final class RestorePointServer {
         next.handle(request, response);
         return;
       }
+      if (!caughtUp) {
+        throw new IOException("it has not caught up with its group");
+      }
       Stable current = stable;
       response.append(ByteBuffer.allocate(Long.BYTES).putLong(lastChangeSequence).array());
       if (current != null) {
@@ -52,6 +56,13 @@ public final class RestorePointServer {
             RestorePoint.create(current.snapshot().array(), current.digests()).getEncodedState());
       }
     };
+  }
+
+  /** A member that is still replaying its log would name too low a sequence number. */
+  void setCaughtUp(boolean isCaughtUp) {
+    if (caughtUp != isCaughtUp) {
+      caughtUp = isCaughtUp;
+    }
   }
 
   void recordCheckpoint(byte[] snapshot) {

@@ -149,6 +149,7 @@ public final class SequencerService implements NodeService, LogListener {
     int workCount = log.doWork(nowNs);
     replacer.doWork(nowNs);
     boolean caughtUp = commits.isCaughtUp();
+    getRestorePoints().setCaughtUp(caughtUp);
     if (nowNs >= heartbeat.getNextTickNs()) {
       heartbeat.runTick(caughtUp, nowNs);
       stallDetector.recordProgress(log, monitor, nowNs);

@@ -29,6 +29,8 @@ import java.util.Objects;
 final class LivePartition implements AutoCloseable {
   private static final List<NodeId> SEQUENCERS = NodeId.ALL.subList(0, NodeId.GROUP_SIZE);
 
+  private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(10);
+
   /** Several checkpoint intervals. */
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(60);
 
@@ -69,14 +71,20 @@ final class LivePartition implements AutoCloseable {
   RestorePointServer.Answer fetchPosition() throws IOException {
     List<RestorePointServer.Answer> answers = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (NodeId sequencer : SEQUENCERS) {
-      try {
-        answers.add(RestorePointServer.fetchAnswer(transport.getBulkTransport(), sequencer));
-      } catch (IOException e) {
-        failures.add(sequencer + ": " + e.getMessage());
-      }
-    }
-    if (answers.size() < failures.size()) {
+    Polling.Condition hasMajority =
+        () -> {
+          answers.clear();
+          failures.clear();
+          for (NodeId sequencer : SEQUENCERS) {
+            try {
+              answers.add(RestorePointServer.fetchAnswer(transport.getBulkTransport(), sequencer));
+            } catch (IOException e) {
+              failures.add(sequencer + ": " + e.getMessage());
+            }
+          }
+          return answers.size() > failures.size();
+        };
+    if (!Polling.waitUntil(MAJORITY_TIMEOUT, hasMajority)) {
       throw new IOException(
           "two sequencers of partition "
               + partition

@@ -29,7 +29,6 @@ class BackupTest {
     backup = directory.resolve("backup");
     fixture = new ClusterFixture(directory);
     fixture.initializeCluster("--accounts=100");
-    assertThat(updateBackup(1)).contains("two sequencers of partition 0 must be running");
     startCluster();
     fixture.runCommand("backup", directory.toString()).assertExitCode(2);
     submitDeposit("D-1");
@@ -39,7 +38,12 @@ class BackupTest {
     fixture.runCommand("backup", directory.resolve("second").toString()).assertExitCode(0);
     submitDeposit("D-3");
 
-    fixture.runCommand("down").assertExitCode(0);
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+    // Without replicas these two never deliver D-3, so their position must not count.
+    try (CommandProcess _ = fixture.startCommand("node", "sequencer-1");
+        CommandProcess _ = fixture.startCommand("node", "sequencer-2")) {
+      assertThat(updateBackup(1)).contains("two sequencers of partition 0 must be running");
+    }
     Path data = fixture.openCluster().directory().getDataRoot();
     for (Path replica : FileTrees.listFiles(data, "risk-*")) {
       FileTrees.deleteTree(replica);

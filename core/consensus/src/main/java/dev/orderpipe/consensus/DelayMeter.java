@@ -11,7 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Measures this member's round trips and sync time. A round trip runs between polling threads, so
- * it includes their waits for a processor.
+ * it includes their waits for a processor. Each is weighted by its duration: a stall delays every
+ * request that arrives meanwhile, but yields only one sample.
  */
 final class DelayMeter {
   /** A longer round trip is a pause, which the failure detector handles. */
@@ -21,7 +22,7 @@ final class DelayMeter {
   private final int[] clockOffsetsMicros = new int[NodeId.GROUP_SIZE];
 
   private final long[] roundTripSumsMicros = new long[NodeId.GROUP_SIZE];
-  private final int[] sampleCounts = new int[NodeId.GROUP_SIZE];
+  private final long[] squareSums = new long[NodeId.GROUP_SIZE];
   private final int[] roundTripsMicros = new int[NodeId.GROUP_SIZE];
   private final int ownSlot;
   private final Clock clock;
@@ -45,19 +46,20 @@ final class DelayMeter {
     int nowMicros = getNowMicros();
     clockOffsetsMicros[peer.getSlot()] = status.sendTimeMicros() - nowMicros;
     if (peer.isReceivingFrom(ownSlot) && status.incarnations(ownSlot) == ownIncarnation) {
-      int roundTripMicros = nowMicros - status.echoTimesMicros(ownSlot);
-      roundTripSumsMicros[peer.getSlot()] += Math.clamp(roundTripMicros, 1, MAX_ROUND_TRIP_MICROS);
-      sampleCounts[peer.getSlot()]++;
+      int elapsedMicros = nowMicros - status.echoTimesMicros(ownSlot);
+      long roundTripMicros = Math.clamp(elapsedMicros, 1, MAX_ROUND_TRIP_MICROS);
+      roundTripSumsMicros[peer.getSlot()] += roundTripMicros;
+      squareSums[peer.getSlot()] += roundTripMicros * roundTripMicros;
     }
   }
 
   /** Replaces the published means by those of the samples since the previous call. */
   void closeWindow() {
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      roundTripsMicros[slot] = (int) (roundTripSumsMicros[slot] / Math.max(1, sampleCounts[slot]));
+      roundTripsMicros[slot] = (int) (squareSums[slot] / Math.max(1, roundTripSumsMicros[slot]));
     }
     Arrays.fill(roundTripSumsMicros, 0);
-    Arrays.fill(sampleCounts, 0);
+    Arrays.fill(squareSums, 0);
     long writeCount = totalWriteCount.get() - previousWriteCount;
     long writeNs = totalWriteNs.get() - previousWriteNs;
     syncMicros = (int) TimeUnit.NANOSECONDS.toMicros(writeNs / Math.max(1, writeCount));

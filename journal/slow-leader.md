@@ -41,6 +41,23 @@ Starting a delay takes about 180 ms of these times.
 - Wrong guess: that the mean round trip would show a busy processor. The p99 rose from about 3 ms to 8 to 13, without a
   verdict. The one view change came from silence.
 
+A leader that waits for its processor runs no rounds, so a stall yields one sample among hundreds. Weighting each round trip
+by its duration gives the delay that a request sees. The leader's excess was then 0 in all but one of 30 healthy windows, and
+mostly 1 to 3 ms beside the busy processes. Three more runs had that, the transport's fix and a few trace lines, without steal time:
+
+| Fault | New view after, ms | Longest delay, ms |
+|---|---|---|
+| Busy processes | 873, 1,457, 1,834 | 24, 14, 20 |
+| 500 writes/s | 76, 639, 658 | 100, 22, 10 |
+| Jitter | 608, 494, 562 | 20,534 refused; 329; 13,406 refused |
+| Killed | 23, 23, 23 | 38, 39, 39 |
+
+- A planned handover costs at most 10 to 24 ms, not one round. After a kill, detection took 21 ms, the view change 3, and the
+  first commit 7 to 8 more. That last part includes the gateways' retransmission, and is the next thing to examine.
+- The first view change for the disk was no handover: it came before any verdict.
+- With the transport's fix, the jittering leader commits slowly instead of not at all, and gateways refuse. The window is
+  therefore now 40 ms on dedicated cores, so a verdict can take 160 ms instead of 400. That has run only in the simulator.
+
 ## A planted bug
 
 The successor of a slow leader was made to keep its own log.

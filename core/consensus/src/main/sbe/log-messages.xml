@@ -52,7 +52,7 @@
          which the sender has held it. -->
     <field name="sendTimeMicros" id="30" type="int32"/>
     <field name="echoTimesMicros" id="31" type="SlotMicros"/>
-    <!-- The means of the last 100 ms, or 0 without a sample. -->
+    <!-- The means of the last window, or 0 without a sample. -->
     <field name="roundTripsMicros" id="32" type="SlotMicros"/>
     <field name="syncMicros" id="33" type="int32"/>
   </sbe:message>

@@ -7,13 +7,15 @@ import java.time.Duration;
  *
  * @param minSilenceMargin how late a heartbeat may be; the margin grows with the observed lateness
  * @param minSlowExcess the least delay, beyond that of its peers, for which a member is slow
+ * @param delayWindow the period of that comparison; a verdict takes at least four
  */
-public record DetectionSettings(Duration minSilenceMargin, Duration minSlowExcess) {
+public record DetectionSettings(
+    Duration minSilenceMargin, Duration minSlowExcess, Duration delayWindow) {
   /** For a polling thread that has a core of its own. */
   public static final DetectionSettings FAST =
-      new DetectionSettings(Duration.ofMillis(15), Duration.ofMillis(1));
+      new DetectionSettings(Duration.ofMillis(15), Duration.ofMillis(1), Duration.ofMillis(40));
 
   /** For a polling thread that waits for its core. */
   public static final DetectionSettings TOLERANT =
-      new DetectionSettings(Duration.ofMillis(60), Duration.ofMillis(10));
+      new DetectionSettings(Duration.ofMillis(60), Duration.ofMillis(10), Duration.ofMillis(100));
 }

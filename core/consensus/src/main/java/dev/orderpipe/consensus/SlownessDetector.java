@@ -12,39 +12,44 @@ import org.slf4j.LoggerFactory;
  */
 final class SlownessDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
-  private static final long WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The sum of the windows' excess delays at which the member is slow. */
-  private static final int SLOW_EVIDENCE_MICROS = 20_000;
+  /** The product of excess delay and its duration at which the member is slow. */
+  private static final double SLOW_EXCESS_MICROS_TIMES_NS = 1000 * 1.5e9;
 
-  /** One pause can raise the means of two windows of each member. */
-  private static final int MAX_EVIDENCE_PER_WINDOW_MICROS = SLOW_EVIDENCE_MICROS / 4;
+  /** One pause can raise the means of two windows. */
+  private static final double MAX_EVIDENCE_PER_WINDOW = 0.25;
 
-  private static final int RECOVERED_EVIDENCE_MICROS = 2000;
+  private static final double RECOVERED_EVIDENCE = 0.1;
+  private static final double EVIDENCE_DECAY_NS = 400e6;
   private static final long MIN_PROBATION_NS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_PROBATION_NS = TimeUnit.SECONDS.toNanos(60);
 
   /** A successor that was never fast for this long may be slow only because it leads. */
-  private static final int MIN_FAST_WINDOW_COUNT = 10;
+  private static final long MIN_FAST_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final MemberContext context;
   private final Members members;
   private final long minExcessMicros;
+  private final long windowNs;
   private final AtomicLong excessGauge;
 
   private long windowEndNs;
-  private long evidenceMicros;
+
+  /** From 0 to 1, at which the member is slow. */
+  private double evidence;
+
   private boolean slow;
   private long probationNs;
   private long probationEndNs;
   private int leaderSlot;
-  private int fastWindowCount;
+  private long fastWindowCount;
   private long earliestHandoverNs;
 
   SlownessDetector(MemberContext context) {
     this.context = context;
     members = context.members();
     minExcessMicros = TimeUnit.MICROSECONDS.convert(context.settings().detection().minSlowExcess());
+    windowNs = context.settings().detection().delayWindow().toNanos();
     excessGauge = context.registerMetric("log_excess_delay_nanoseconds");
     context.view().addResetAction(this::startView);
   }
@@ -67,19 +72,17 @@ final class SlownessDetector {
     if (nowNs < windowEndNs) {
       return;
     }
-    windowEndNs = nowNs + WINDOW_NS;
+    windowEndNs = nowNs + windowNs;
     members.getDelayMeter().closeWindow();
     long excessMicros = computeExcessMicros(members.getFirstPeer(), members.getSecondPeer());
     excessGauge.setRelease(TimeUnit.MICROSECONDS.toNanos(excessMicros));
     if (excessMicros >= minExcessMicros) {
-      evidenceMicros =
-          Math.min(
-              evidenceMicros + Math.min(excessMicros, MAX_EVIDENCE_PER_WINDOW_MICROS),
-              SLOW_EVIDENCE_MICROS);
+      double increment = (double) excessMicros * windowNs / SLOW_EXCESS_MICROS_TIMES_NS;
+      evidence = Math.min(1, evidence + Math.min(increment, MAX_EVIDENCE_PER_WINDOW));
       fastWindowCount = 0;
     } else {
-      evidenceMicros -= evidenceMicros / 4;
-      if (++fastWindowCount >= MIN_FAST_WINDOW_COUNT) {
+      evidence -= evidence * windowNs / EVIDENCE_DECAY_NS;
+      if (++fastWindowCount * windowNs >= MIN_FAST_DURATION_NS) {
         earliestHandoverNs = 0;
       }
     }
@@ -105,7 +108,7 @@ final class SlownessDetector {
   }
 
   private void updateVerdict(long excessMicros, long nowNs) {
-    if (!slow && evidenceMicros == SLOW_EVIDENCE_MICROS) {
+    if (!slow && evidence >= 1) {
       slow = true;
       boolean isRelapse = nowNs < probationEndNs + MAX_PROBATION_NS;
       probationNs = Math.clamp(isRelapse ? 2 * probationNs : 0, MIN_PROBATION_NS, MAX_PROBATION_NS);
@@ -114,7 +117,7 @@ final class SlownessDetector {
               + " takes {} us",
           excessMicros,
           members.getDelayMeter().getSyncMicros());
-    } else if (slow && evidenceMicros < RECOVERED_EVIDENCE_MICROS) {
+    } else if (slow && evidence < RECOVERED_EVIDENCE) {
       slow = false;
       LOG.info("This machine is no longer slow");
     }

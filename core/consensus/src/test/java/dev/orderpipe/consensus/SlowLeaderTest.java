@@ -39,7 +39,7 @@ class SlowLeaderTest extends GroupScenario {
   void successorCopiesTheCommittedEntriesThatItLacks() {
     group.useFullSizeEntries();
     setDelay(leader, 8, 8);
-    group.runForMillis(250);
+    group.runForMillis(80);
     group.network.setFilter(
         (_, target, data) ->
             !target.equals(second.name)

@@ -18,7 +18,7 @@ final class LossyHandoverScenario implements Scenario {
   private static final double LOSS_PROBABILITY = 0.5;
 
   /** Loss that starts earlier gets the successor ejected, and the other peer then leads. */
-  private static final Duration LOSS_DELAY = Duration.ofMillis(350);
+  private static final Duration LOSS_DELAY = Duration.ofMillis(140);
 
   private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(20);
 

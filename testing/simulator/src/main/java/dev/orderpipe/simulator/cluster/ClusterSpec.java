@@ -174,7 +174,8 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
     return new NodeSettings(
         new LogSettings(
                 log.store(), random.nextInt(log.store().maxWritesInFlight()) + 1, log.repairBytes())
-            .withDetection(defaults.log().detection()).withTimers(defaults.log().heartbeatInterval(), defaults.log().defersHandover()),
+            .withDetection(defaults.log().detection())
+            .withTimers(defaults.log().heartbeatInterval(), defaults.log().defersHandover()),
         new SequencerSettings(
             sequencer.partition(),
             payloadBytes,

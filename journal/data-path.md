@@ -99,4 +99,15 @@ A standby reply replica would have made every answer wait for two particular mac
 
 - The assembler first kept four incomplete packets per sender. With 60 ms of jitter at 400,000/s every packet was evicted before its last
   fragment, and nothing committed. 470 simulator seeds had passed, because their rates are too low.
+- Large entries cost throughput under heavy loss on all links. `EntrySizeLimit` returns to entries of one datagram once repairs fail repeatedly.
+  The table has the decisions in 3 s of one simulated run each, with 30,000 requests/s offered, 0.5 to 1 ms of delay and writes of 2 to 4 ms.
+  At 20%, the entries that were already stamped take about 3 s to pass; the following 12 s averaged 2,300 decisions/s.
+
+  | Loss | Before packets | Packets | With the limit |
+  |--:|--:|--:|--:|
+  | 1% | 89,718 | 89,680 | 89,680 |
+  | 5% | 83,184 | 71,080 | 78,472 |
+  | 10% | 35,975 | 17,155 | 39,401 |
+  | 20% | 9,999 | 471 | 832 |
+
 - Large datagrams inside a machine were not built: with segmentation offload, [a burst costs what one datagram does](datagram-cost.md).

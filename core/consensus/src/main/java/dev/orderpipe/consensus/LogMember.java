@@ -141,6 +141,11 @@ public final class LogMember
   }
 
   @Override
+  public int getPreferredPayloadBytes() {
+    return context.entrySizeLimit().getPayloadBytes(context.clock().getNowNs());
+  }
+
+  @Override
   public boolean canAppend() {
     return ordering.canAppend();
   }

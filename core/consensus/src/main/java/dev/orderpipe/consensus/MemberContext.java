@@ -3,6 +3,7 @@ package dev.orderpipe.consensus;
 import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.consensus.store.LogStore;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -17,6 +18,7 @@ record MemberContext(
     Messenger messenger,
     ReorderBuffer reorderBuffer,
     CongestionWindow congestionWindow,
+    EntrySizeLimit entrySizeLimit,
     TransferClient transferClient) {
 
   static MemberContext create(
@@ -42,6 +44,7 @@ record MemberContext(
         new Messenger(transport),
         new ReorderBuffer(settings.store().cacheBytes() / 2),
         new CongestionWindow(),
+        new EntrySizeLimit(Limits.getMaxPayloadBytes(transport.getMaxMessageLength())),
         new TransferClient(transport.getBulkTransport()));
   }
 

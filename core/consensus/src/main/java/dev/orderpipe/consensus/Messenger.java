@@ -32,7 +32,10 @@ final class Messenger {
     groupOutbox.append(MessageType.LOG_STATUS, status, 0, StatusEncoder.BLOCK_LENGTH);
   }
 
-  void broadcastEntry(long view, Entry entry) {
+  void broadcastEntry(long view, Entry entry, boolean avoidsFragmentation) {
+    if (avoidsFragmentation) {
+      groupOutbox.avoidFragmentation(ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
+    }
     encodeEntry(groupOutbox, view, entry);
   }
 

@@ -51,7 +51,10 @@ final class Ordering {
     check(isLeadingCurrentView(), "only the leader appends");
     check(length <= maxLength, "the payload fits a datagram", length, maxLength);
     Entry entry = log.appendNew(ledView, payload, offset, length);
-    context.messenger().broadcastEntry(ledView, entry);
+    context
+        .messenger()
+        .broadcastEntry(
+            ledView, entry, context.entrySizeLimit().isActive(context.clock().getNowNs()));
     context.clock().markBusy();
     context.congestionWindow().recordAppend();
     unflushedBytes += entry.getLength();

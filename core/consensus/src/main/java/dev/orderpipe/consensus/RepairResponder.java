@@ -43,6 +43,9 @@ final class RepairResponder {
 
   private void reportLoss(int slot, long lostIndex) {
     LocalLog log = context.getLog();
+    context
+        .entrySizeLimit()
+        .recordRepairRequest(slot, lostIndex, log.getCommitIndex(), context.clock().getNowNs());
     Members members = context.members();
     int followerCount =
         (isFollowing(members.getFirstPeer()) ? 1 : 0)

@@ -37,6 +37,9 @@ public interface ReplicatedLog extends Agent {
    */
   boolean canAppend();
 
+  /** Returns the payload length above which the network currently loses an entry too often. */
+  int getPreferredPayloadBytes();
+
   /** Copies {@code payload} into a new entry and returns its index. Requires {@link #canAppend}. */
   long append(Buffer payload, int offset, int length);
 

@@ -42,7 +42,11 @@ final class FairBatcher {
 
   /** Adds runs to an empty batch until it is full or all queues are empty. */
   void fillBatch(BatchWriter batch) {
-    int freeBytes = maxPayloadBytes - BatchLayout.HEADER_BYTES;
+    fillBatch(batch, maxPayloadBytes);
+  }
+
+  void fillBatch(BatchWriter batch, int preferredBytes) {
+    int freeBytes = Math.min(maxPayloadBytes, preferredBytes) - BatchLayout.HEADER_BYTES;
     while (hasRequests()) {
       RequestQueue queue = queues.getFirst();
       int runBytes =

@@ -172,7 +172,7 @@ public final class SessionIntake {
     if (!batcher.hasRequests()) {
       return false;
     }
-    batcher.fillBatch(stamper.beginBatch());
+    batcher.fillBatch(stamper.beginBatch(), stamper.getPreferredPayloadBytes());
     stamper.endBatch();
     if (!batcher.hasRequests()) {
       round.clear();

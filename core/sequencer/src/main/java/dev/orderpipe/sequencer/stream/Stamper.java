@@ -43,6 +43,11 @@ public final class Stamper {
     return window.isOpen(log.getLastIndex(), appliedIndex);
   }
 
+  /** See {@link ReplicatedLog#getPreferredPayloadBytes}. */
+  public int getPreferredPayloadBytes() {
+    return log.getPreferredPayloadBytes();
+  }
+
   public BatchWriter beginBatch() {
     batch.beginBatch(state.getLastSequence() + 1, clock.getEpochMicros());
     return batch;

@@ -38,9 +38,11 @@ The first guess was that prefetching makes reads free for the others. At 5,000/s
 rose by half; six replicas read from the disk that also holds the three logs.
 
 The product combines the bold limits. That combination was not measured with eviction. At 1,250/s
-the held gateway refused all its requests of the measured seconds, presumably while it worked off
-those that it had queued during the warm-up.
+the held gateway refused all its requests of the measured seconds, presumably behind those that it
+had queued during the warm-up. It does not starve: a replay of 20,000 old retries at once, with
+eviction and beside a second gateway, got all its decisions at about 1,300/s.
 
 ## What remains
 
 Requests that are stamped before the first report arrives still delay the stream, once per episode.
+That replay decided 4,186 retries in its first second, so about 2,900 were not paced.

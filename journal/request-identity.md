@@ -41,6 +41,10 @@ The first rule made every match in the previous day ambiguous. A request that ha
 by a millisecond then could not be sent again. The order stage now keeps the sequence number of the
 close, and ignores later entries.
 
+A request that misses the close, and whose ID the closed day has with other values, gets
+`id_conflict` as before. `day_closed` was tried, but it cannot be recorded under that ID, so a retry
+with the result's day would get another answer.
+
 One gap remains. If `ambiguous_day` is lost and the caller gets `unknown`, a retry that is dated
 with that result's day is executed. Repeating the request undated is safe.
 

@@ -150,7 +150,7 @@ public final class ReplyStateMachine implements StateMachine {
               buffer.getByte(offset + DecisionDecoder.reasonEncodingOffset()));
       case RETRY -> StoredDecisions.encodeOtherRecord(getOriginalDecision(input));
       case ORDER_STATE ->
-          StoredDecisions.isOrder(getOriginalDecision(input))
+          StoredDecisions.mayBeOrder(getOriginalDecision(input))
               ? OK
               : StoredDecisions.encodeOtherRecord(Reason.NOT_FOUND.code());
       case SESSION_OPENED -> {
@@ -231,9 +231,13 @@ public final class ReplyStateMachine implements StateMachine {
       return;
     }
     orderState.putBytes(0, input.getBuffer(), input.getBodyOffset(), orderState.capacity());
-    byte decision = getOriginalDecision(input);
+    byte stored = getOriginalDecision(input);
+    byte decision = StoredDecisions.getReasonCode(stored);
+    byte status = orderState.getByte(OrderStateDecoder.statusEncodingOffset());
     if (decision != Reason.OK.code()) {
       orderStateEncoder.status(OrderStatus.REJECTED.code()).decision(decision);
+    } else if (status == OrderStatus.CANCELLED.code() && !StoredDecisions.isOrder(stored)) {
+      orderStateEncoder.status(OrderStatus.CLOSED.code());
     }
     run.addDetail(reason, RecordType.ORDER_STATE, orderState, 0, orderState.capacity());
   }

@@ -91,6 +91,8 @@ class RequestIdentityTest {
     assertDecision(createDeposit(1, 1, "E", 1), "day_closed, duplicate");
     assertDecision(createDeposit(2, 1, "E", 1).withoutDate(), "ok");
     assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "ok, duplicate");
+    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
+    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
   }
 
   @Test

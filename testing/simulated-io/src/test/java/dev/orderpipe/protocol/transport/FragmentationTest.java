@@ -72,6 +72,19 @@ class FragmentationTest {
   }
 
   @Test
+  void joinsNoFragmentsOfDifferentBoots() {
+    byte[] firstOfOldBoot = sendBody(createBody(2000)).getFirst();
+    String body = createBody(2000);
+    TestEndpoint restarted = new TestEndpoint(simulation, SOURCE);
+    TestEndpoint.appendText(restarted.transport.getOutbox(TARGET), MessageType.BATCH, body);
+    List<byte[]> newBoot = restarted.flushDatagrams();
+
+    assertThat(receiveBodies(List.of(firstOfOldBoot, newBoot.getLast()))).isEmpty();
+    assertThat(receiveBodies(List.of(newBoot.getFirst()))).containsExactly(body);
+    assertThat(Rejection.values()).allMatch(cause -> receiver.getRejectionCount(cause) == 0);
+  }
+
+  @Test
   void keepsRepairsInSeparateDatagrams() {
     Outbox outbox = sender.transport.getOutbox(TARGET);
     for (int i = 0; i < 6; i++) {

@@ -66,8 +66,11 @@ The successor of a slow leader was made to keep its own log.
 |---|---|---|
 | It skips the choice of the best log | 60 general and 15 slow-machine seeds | Not noticed. The tail merge fetches the same entries |
 | It also skips the tail merge | 9 slow-machine seeds | Not noticed. A slow link loses nothing, so the successor lacked nothing |
-| The same | 9 seeds of the new `LossyHandoverScenario` | 1 failed, in `ProgressChecker`. Probably the replicas' witness check refused the short log in the others |
+| The same | 9 seeds of the new `LossyHandoverScenario` | 1 failed in `ProgressChecker`, but perhaps for the defect below. Probably the replicas' witness check refused the short log in the others |
 | The same | New: `successorCopiesTheCommittedEntriesThatItLacks` | Failed on the invariant "a view starts with every entry that a voter has committed" |
+
+That scenario later found a real defect. When a lossy successor failed to start its view, the view could return to the slow
+member, which then applied the 60 s rule for successors to itself.
 
 ## Refills
 

@@ -127,7 +127,7 @@ final class SlownessDetector {
   }
 
   private void startView() {
-    if (members.getStatus(leaderSlot).isSlow()) {
+    if (leaderSlot != members.getSelf().getSlot() && members.getStatus(leaderSlot).isSlow()) {
       earliestHandoverNs = context.clock().getNowNs() + MAX_PROBATION_NS;
       fastWindowCount = 0;
     }

@@ -200,8 +200,11 @@ restart. The builds also differ in the data path, and the first row ran on anoth
 | On a host with heavy steal, constant congestion held a transfer at 4 MB/s, while the index grew by 11 MB/s | The lowest rate follows the request rate |
 | The wait until redundancy is restored was a suspect. In the logs, the stable checkpoint followed the order stage's within 0.4 s, before the transfer ended | None |
 
-The first 6 s take 22 of the machine's 24 CPU seconds, 7.9 of them in the compilers. The order replica then needs 3.5 to 5 s for a backlog of under 3 s.
+The first 6 s take 22 of the machine's 24 CPU seconds, 8 of them in the compilers. The order replica then needs 3.5 to 5 s for a backlog of under 3 s.
 The sequencer scans its own log for 1.5 to 1.8 s, and then copies the log from the fallback checkpoint on.
+
+With 200,000,000 IDs and 10,500,000 open orders, one restart after a kill took 7.7, 16.1, 14.1 and 4.6 s. The order and risk replicas fetched 106 and 15 MB, in 1.2 and 0.6 s.
+They loaded for 2.9 and 5.6 s, and caught up for 8.5 and 4.8 s.
 
 ### A warmed standby process
 

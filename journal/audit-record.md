@@ -92,6 +92,10 @@ made two disk reads per block, and up to 1,300 to find its position, which can e
 Files are now read ahead, and the newest 2 GiB have seek points in memory. This cause was read from the
 code, not traced.
 
+After that change, three runs on another 32-core machine had a lag of 0.37, 0.30 and 0.39 ms at p50, and 3.4,
+2.5 and 5.2 ms at p99. None fell behind. The tail was not traced; one suspect is the connection's thread, which
+shares four cores with four pinned polling threads. A backup was not measured again.
+
 ## A replay across the upgrade
 
 `audit` failed on a default directory of `4346c72`: its replay from entry 1 contradicted the record. The cluster

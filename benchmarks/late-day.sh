@@ -3,6 +3,8 @@
 # 200,000,000 generated IDs from the directory $LATE_DAY, which the first use fills, and then
 # 10,000,000 open orders from checked traffic.
 
+scratch=${scratch:?run-lan sets it}
+
 # The index replaces that of a checkpoint, which must be stable.
 until (($(find "$scratch" -path '*/order-*' -name '*.manifest' | wc -l) >= 3)); do sleep 0.5; done
 sleep 1

@@ -381,3 +381,31 @@ Every fuzz target ran without a failure, in two to eight processes. The table co
 |---|--:|--:|--:|--:|--:|
 | b09c7fc, 300 s | 32,316 | 23,677 | 1,845 | 3,708 | 112,443,895 |
 | ee9b044, 150 s | 39,829 | 6,692 | 792 | 1,068 | 80,078,020 |
+
+## The fixed schedule on the new data path: verdict `fail`
+
+One run of `short-gaps.csv`, unchanged, at 75,000 requests/s. Three 4-core VMs and an 8-core gateway machine were linked by
+tunnels with an MTU of 1,500; the servers lost 3 to 5% of their time to the host. The checker gained the rule for `ambiguous_day`.
+The random schedule and the memory check were not run.
+
+All 34,907,282 decisions, 613 account samples and 11,422 digests were right. A fault of one machine delayed a request by at most 332 ms,
+except in the second row:
+
+| Fault | Violation |
+|---|---|
+| `kill-machine`, both times | Not all nodes were active after 11 s |
+| `pause-machine`, after the first of those | An order replica was still recovering: 43,149 refusals, and a delay of 1,052 ms |
+| `power-loss-all` | Not all active after 11 s |
+| `empty-disk` | Not all active after 24 s |
+
+This is worse than the runs above, which refused nothing, although the VMs differ. On the same servers, one was then killed
+repeatedly under `bench --rate 75000`, with the options in turn:
+
+| Options of the restarted nodes | Seconds until 12 are active |
+|---|---|
+| Defaults | 14.0, 13.7, 13.5 |
+| Compilers at nice 5, and start-up libraries compiled late | 16.1, 14.0 |
+| C1 only | 8.6, 8.0 |
+
+So the optimizing compiler, whose restriction on 4 cores was lifted for the sake of latency, costs about 5.5 s of each restart.
+The guess that a lower priority would hide it was wrong. Not tried: keeping C2 off only until the node has caught up.

@@ -17,7 +17,18 @@
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-chaos</artifactId>
+      <exclusions>
+        <!-- Its logging configuration would print every simulated node's warnings. -->
+        <exclusion>
+          <groupId>dev.orderpipe</groupId>
+          <artifactId>orderpipe-supervisor</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.orderpipe</groupId>

@@ -26,8 +26,7 @@ public final class SubmitOrder {
       Result result = client.submit(order).join();
       System.out.println("order:   " + result);
 
-      // After an unknown outcome, repeat the request with its trading day. It runs at most once.
-      order.setTradingDay(result.getTradingDay());
+      // After an unknown outcome, repeat the request unchanged. It runs at most once.
       System.out.println("retry:   " + client.submit(order).join());
 
       Request cancel = new Request().setCancel(ACCOUNT, "A-2", "A-1");

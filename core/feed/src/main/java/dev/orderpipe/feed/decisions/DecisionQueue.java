@@ -27,7 +27,7 @@ public final class DecisionQueue {
     return buffer;
   }
 
-  /** Returns where the first batch's decisions start, encoded by {@link DecisionCodec}. */
+  /** Returns where the first batch's decisions start, encoded by {@code DecisionCodec}. */
   public int getDecisionOffset() {
     return startOffset + HEADER_BYTES;
   }

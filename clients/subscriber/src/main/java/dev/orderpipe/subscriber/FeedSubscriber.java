@@ -80,7 +80,8 @@ public final class FeedSubscriber implements AutoCloseable {
    * returns after about 100 ms, or after up to 9 s during an outage. An outage is no error: see
    * {@link #getOutageCause}.
    *
-   * @throws PositionGoneException if the cluster no longer retains the next event
+   * @throws dev.orderpipe.feed.PositionGoneException if the cluster no longer retains the next
+   *     event
    */
   public int poll(FeedHandler handler) throws IOException {
     eventCount = 0;

@@ -40,6 +40,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [One datagram for all sessions of a thread](shared-datagrams.md)
 - [One sequencer group, not one per stage](one-sequencer-group.md)
 - [One tuning profile](tuning-profiles.md)
+- [Performance of `4346c72`](performance-4346c72.md)
 - [Pinning threads on 8 cores](core-pinning.md)
 - [Placement, host names and the host file](placement.md)
 - [Recovery of stage replicas](replica-recovery.md)

@@ -111,3 +111,16 @@ A standby reply replica would have made every answer wait for two particular mac
   | 20% | 9,999 | 471 | 832 |
 
 - Large datagrams inside a machine were not built: with segmentation offload, [a burst costs what one datagram does](datagram-cost.md).
+
+## All changes against `4346c72`
+
+Runs of 20 s at 400,000/s on quiet hosts, in turn. The first 8-core run of the new build preceded the alternation.
+
+| Layout | `4346c72`: p99, and worst second's, ms | With all changes |
+|---|---|---|
+| 3 servers of 4 cores | 21.1, 17.4, 15.8; 30, 29, 19 | 2.6, 2.6, 2.0; 4.0, 12.3, 3.9 |
+| All nodes on 8 cores | 11.4, 11.0; 18, 18 | **42.6, 30.3, 14.4**; 80, 43, 27 |
+| The same, cancelling the oldest of 4,000,000 orders, one run | 1,107 | 14.8 |
+
+The second row is a regression, and was not traced. The suspects are the three audit writers, which took 0.2 cores each in
+an early profile, and the risk stage's higher cost per request.

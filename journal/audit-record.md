@@ -94,7 +94,7 @@ code, not traced.
 
 After that change, three runs on another 32-core machine had a lag of 0.37, 0.30 and 0.39 ms at p50, and 3.4,
 2.5 and 5.2 ms at p99. None fell behind. The tail was not traced; one suspect is the connection's thread, which
-shares four cores with four pinned polling threads. A backup was not measured again.
+shares four cores with four pinned polling threads. [The backup's entry](backup.md) has later runs with a backup.
 
 ## A replay across the upgrade
 

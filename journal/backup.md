@@ -17,3 +17,14 @@ backups incremental, and also lets a copy that outlasts its checkpoint continue 
 The retained log covers about 40 s at peak rate, too little to rebuild a stage from a backup. The audit record holds
 the same entries for two days, so `rebuild` replays that. It cannot start from an empty state: the record omits the
 index's secret key, because subscribers read it.
+
+## A backup that omitted a deposit
+
+The first version trusted each sequencer's position. After a kill of all nodes, two restarted sequencers named what they
+had replayed so far: the backup ended at sequence number 41 and reported success, although deposit 43 was acknowledged.
+A sequencer now answers only once it has caught up.
+
+## Cost
+
+With one subscriber, [three runs](../docs/backup.md#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target
+of 1.2. The cause was not traced, and no pacing beyond that of the file writers was tried.

@@ -96,6 +96,9 @@
     <field name="requestLimit" id="14" type="int64"/>
     <!-- From the leader: the messages of the session's holder in this view, wrapping. -->
     <field name="holderMessageCount" id="30" type="int32"/>
+    <!-- From the leader, while the session is open: the address from which it was opened. -->
+    <field name="holderHost" id="32" type="IpAddress"/>
+    <field name="holderPort" id="33" type="uint16"/>
     <field name="testCluster" id="31" type="int8"/>
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
     <field name="committedSequence" id="40" type="int64"/>

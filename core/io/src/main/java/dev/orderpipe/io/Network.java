@@ -21,6 +21,16 @@ public interface Network {
   /** Binds a socket whose datagrams wake the polling thread. Port 0 selects a free port. */
   DatagramSocket openDatagramSocket(InetSocketAddress address) throws IOException;
 
+  /** Returns whether {@code address} belongs to this machine, and its UDP port is free. */
+  default boolean canBindDatagramSocket(InetSocketAddress address) {
+    try {
+      openDatagramSocket(address).close();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   Closeable listen(InetSocketAddress address, BulkHandler handler) throws IOException;
 
   /**

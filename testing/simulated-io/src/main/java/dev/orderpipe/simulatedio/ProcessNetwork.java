@@ -25,6 +25,7 @@ final class ProcessNetwork implements Network {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final List<Runnable> closeActions = new ArrayList<>();
+  private boolean addressesAreRemote;
 
   ProcessNetwork(SimulatedProcess process, Scheduler scheduler, SimulatedNetwork network) {
     this.process = process;
@@ -39,6 +40,11 @@ final class ProcessNetwork implements Network {
     network.getSockets().bind(localAddress, socket);
     closeActions.add(socket::close);
     return socket;
+  }
+
+  @Override
+  public boolean canBindDatagramSocket(InetSocketAddress address) {
+    return !addressesAreRemote && Network.super.canBindDatagramSocket(address);
   }
 
   @Override
@@ -62,6 +68,10 @@ final class ProcessNetwork implements Network {
     byte[] answer = callHandler(listener, transferMessage(process, listener.process(), request));
     response.clear();
     response.append(transferMessage(listener.process(), process, answer));
+  }
+
+  void treatAddressesAsRemote() {
+    addressesAreRemote = true;
   }
 
   void closeAll() {

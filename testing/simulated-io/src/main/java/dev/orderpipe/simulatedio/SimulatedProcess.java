@@ -74,6 +74,11 @@ public final class SimulatedProcess implements Environment {
     }
   }
 
+  /** Makes {@link Network#canBindDatagramSocket} fail, as it does for another machine's address. */
+  public void treatAddressesAsRemote() {
+    network.treatAddressesAsRemote();
+  }
+
   public void setCore(SimulatedCore core) {
     this.core = core;
   }

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.UnsupportedAddressTypeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,17 @@ final class SystemNetwork implements Network {
       return socket;
     } catch (BindException e) {
       throw describeBindFailure("UDP", address, e);
+    }
+  }
+
+  /** Unlike {@link #openDatagramSocket}, allocates no buffers and does not warn of their size. */
+  @Override
+  public boolean canBindDatagramSocket(InetSocketAddress address) {
+    try (DatagramChannel channel = DatagramChannel.open()) {
+      channel.bind(address);
+      return true;
+    } catch (IOException | UnsupportedAddressTypeException _) {
+      return false;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.orderpipe.sequencer.session;
 
+import dev.orderpipe.protocol.Addresses;
+import dev.orderpipe.protocol.control.SessionStatusEncoder;
 import java.util.concurrent.TimeUnit;
 
 /** What the leader knows about an open session beyond its replicated state. */
@@ -13,6 +15,8 @@ final class ClientSession {
   private final long number;
   private final RequestQueue queue;
   private final ClientRoute route = new ClientRoute();
+  private final byte[] holderHost;
+  private final int holderPort;
   private long lastMessageNs;
   private int messageCount;
   private long announcedLimit;
@@ -23,6 +27,8 @@ final class ClientSession {
     this.number = number;
     this.queue = queue;
     this.route.copyFrom(route);
+    holderHost = Addresses.encode(route.getAddress());
+    holderPort = route.getAddress().getPort();
     lastMessageNs = nowNs;
     announcedLimit = queue.getRequestLimit();
   }
@@ -32,8 +38,12 @@ final class ClientSession {
     messageCount++;
   }
 
-  int getMessageCount() {
-    return messageCount;
+  /** Sets the fields from which another process concludes whether the holder still runs. */
+  void encodeHolder(SessionStatusEncoder status) {
+    status
+        .holderMessageCount(messageCount)
+        .putHolderHost(holderHost, 0, Addresses.LENGTH)
+        .holderPort(holderPort);
   }
 
   boolean isExpired(long nowNs) {

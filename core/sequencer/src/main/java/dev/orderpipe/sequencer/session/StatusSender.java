@@ -66,9 +66,9 @@ final class StatusSender {
     if (leaderSession != null && leaderSession.getNumber() == session.number()) {
       RequestQueue queue = leaderSession.getQueue();
       status.nextRequestNumber(queue.getNextRequestNumber()).requestLimit(queue.getRequestLimit());
-      status.holderMessageCount(leaderSession.getMessageCount());
+      leaderSession.encodeHolder(status);
     } else {
-      status.nextRequestNumber(0).requestLimit(0).holderMessageCount(0);
+      status.nextRequestNumber(0).requestLimit(0).holderMessageCount(0).holderPort(0);
     }
     relay.sendToClient(route, MessageType.SESSION_STATUS, message, 0, message.capacity());
   }

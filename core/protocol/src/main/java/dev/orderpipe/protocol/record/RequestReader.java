@@ -15,6 +15,12 @@ public final class RequestReader {
   /** Is set in {@code tradingDay} if the library, and not its caller, chose the day. */
   public static final int UNDATED_FLAG = Integer.MIN_VALUE;
 
+  /**
+   * From this value to -1, {@code tradingDay} is the negated day that the library chose for an
+   * earlier attempt. The request counts as undated while that day is open, and then as dated on it.
+   */
+  public static final int MIN_ASSUMED_DAY = UNDATED_FLAG / 2;
+
   public static final int CANCEL_CONDITION_BYTES = 1 + Long.BYTES;
 
   private Buffer buffer = new Buffer(0);
@@ -45,12 +51,17 @@ public final class RequestReader {
   }
 
   public int getTradingDay() {
-    return buffer.getInt(bodyOffset + OrderDecoder.tradingDayEncodingOffset()) & ~UNDATED_FLAG;
+    int field = getDayField();
+    return isUndated() ? field & ~UNDATED_FLAG : Math.abs(field);
   }
 
   public boolean isUndated() {
-    return (buffer.getInt(bodyOffset + OrderDecoder.tradingDayEncodingOffset()) & UNDATED_FLAG)
-        != 0;
+    return getDayField() < MIN_ASSUMED_DAY;
+  }
+
+  /** Returns whether the request may repeat one of the day before {@code currentDay}. */
+  public boolean searchesPreviousDay(int currentDay) {
+    return isUndated() || getDayField() == -currentDay;
   }
 
   public long getAccount() {
@@ -157,6 +168,10 @@ public final class RequestReader {
       return getField(offsetInOrder);
     }
     return typeCode == FillDecoder.TEMPLATE_ID ? getField(offsetInFill) : 0;
+  }
+
+  private int getDayField() {
+    return buffer.getInt(bodyOffset + OrderDecoder.tradingDayEncodingOffset());
   }
 
   private long getField(int offsetInBody) {

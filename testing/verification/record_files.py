@@ -84,7 +84,7 @@ def parse_attempt(row, request, result):
         int(sequence) if sequence else None,
         duplicate == "true",
         int(latency_us),
-        int(day or 0),
+        abs(int(day or 0)),
         bool(requested_day),
     )
 

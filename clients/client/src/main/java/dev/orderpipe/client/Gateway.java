@@ -35,6 +35,7 @@ public final class Gateway implements Agent, AutoCloseable {
 
   private final PartitionClient[] partitions;
   private final BitSet availablePartitions = new BitSet();
+  private final BitSet lowDiskPartitions = new BitSet();
   private final DeadlineTable deadlines;
   private final GatewayConnection connection;
   private final boolean ownsConnection;
@@ -163,9 +164,17 @@ public final class Gateway implements Agent, AutoCloseable {
     return closeReason == null ? deadlines.getEarliestDeadlineNs() : Long.MAX_VALUE;
   }
 
-  /** Returns whether every partition has an open session and accepts requests. */
+  /** Returns whether every partition has an open session and accepts at least cancels. */
   public boolean isAvailable() {
     return closeReason == null && availablePartitions.cardinality() == partitions.length;
+  }
+
+  /** Returns why some partition refuses orders whatever the load, or null if none does. */
+  public @Nullable Reason findRefusalReason() {
+    if (!isAvailable()) {
+      return closeReason == null ? Reason.UNAVAILABLE : closeReason;
+    }
+    return lowDiskPartitions.isEmpty() ? null : Reason.LOW_DISK;
   }
 
   /**
@@ -252,6 +261,7 @@ public final class Gateway implements Agent, AutoCloseable {
 
   private void updateState(int partition) {
     availablePartitions.set(partition, partitions[partition].isAvailable());
+    lowDiskPartitions.set(partition, partitions[partition].hasLowDisk());
     OpenGuard guard = partitions[partition].getOpenGuard();
     startNs = Math.max(startNs, guard.getLastObservationNs(startNs));
     if (closeReason == null && guard.getRefusal() != null) {

@@ -82,7 +82,7 @@ public final class GatewayClient implements AutoCloseable {
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
-  /** Returns whether every partition has an open session and accepts requests. */
+  /** Returns whether every partition has an open session and accepts at least cancels. */
   public boolean isAvailable() {
     return adapter.isAvailable();
   }

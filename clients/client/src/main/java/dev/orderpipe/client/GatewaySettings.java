@@ -3,6 +3,7 @@ package dev.orderpipe.client;
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * The limits of one gateway.
@@ -55,64 +56,49 @@ public record GatewaySettings(
         /* testClusterOnly= */ false);
   }
 
-  public GatewaySettings withTakeOver(boolean takeOver) {
-    return new GatewaySettings(
-        requestTimeout,
-        queueCapacity,
-        maxQueueDelay,
-        maxCoalescingDelay,
-        takeOver,
-        testClusterOnly);
-  }
-
-  public GatewaySettings withTestClusterOnly(boolean testClusterOnly) {
-    return new GatewaySettings(
-        requestTimeout,
-        queueCapacity,
-        maxQueueDelay,
-        maxCoalescingDelay,
-        takeOver,
-        testClusterOnly);
-  }
-
   public GatewaySettings withRequestTimeout(Duration requestTimeout) {
-    return new GatewaySettings(
-        requestTimeout,
-        queueCapacity,
-        maxQueueDelay,
-        maxCoalescingDelay,
-        takeOver,
-        testClusterOnly);
+    return copyWith(copy -> copy.requestTimeout = requestTimeout);
   }
 
   public GatewaySettings withQueueCapacity(int queueCapacity) {
-    return new GatewaySettings(
-        requestTimeout,
-        queueCapacity,
-        maxQueueDelay,
-        maxCoalescingDelay,
-        takeOver,
-        testClusterOnly);
+    return copyWith(copy -> copy.queueCapacity = queueCapacity);
   }
 
   public GatewaySettings withMaxQueueDelay(Duration maxQueueDelay) {
-    return new GatewaySettings(
-        requestTimeout,
-        queueCapacity,
-        maxQueueDelay,
-        maxCoalescingDelay,
-        takeOver,
-        testClusterOnly);
+    return copyWith(copy -> copy.maxQueueDelay = maxQueueDelay);
   }
 
   public GatewaySettings withMaxCoalescingDelay(Duration maxCoalescingDelay) {
+    return copyWith(copy -> copy.maxCoalescingDelay = maxCoalescingDelay);
+  }
+
+  public GatewaySettings withTakeOver(boolean takeOver) {
+    return copyWith(copy -> copy.takeOver = takeOver);
+  }
+
+  public GatewaySettings withTestClusterOnly(boolean testClusterOnly) {
+    return copyWith(copy -> copy.testClusterOnly = testClusterOnly);
+  }
+
+  private GatewaySettings copyWith(Consumer<MutableCopy> change) {
+    MutableCopy copy = new MutableCopy();
+    change.accept(copy);
     return new GatewaySettings(
-        requestTimeout,
-        queueCapacity,
-        maxQueueDelay,
-        maxCoalescingDelay,
-        takeOver,
-        testClusterOnly);
+        copy.requestTimeout,
+        copy.queueCapacity,
+        copy.maxQueueDelay,
+        copy.maxCoalescingDelay,
+        copy.takeOver,
+        copy.testClusterOnly);
+  }
+
+  private final class MutableCopy {
+    Duration requestTimeout = requestTimeout();
+    int queueCapacity = queueCapacity();
+    Duration maxQueueDelay = maxQueueDelay();
+    Duration maxCoalescingDelay = maxCoalescingDelay();
+    boolean takeOver = takeOver();
+    boolean testClusterOnly = testClusterOnly();
   }
 
   private static void checkDuration(String name, Duration value) {

@@ -25,4 +25,16 @@ public record OrderState(
     long price,
     long openQuantity,
     long filledQuantity,
-    long filledValue) {}
+    long filledValue) {
+  /** Returns false if {@code filledQuantity} is 0 although the order may have fills. */
+  public boolean hasFillTotals() {
+    return filledQuantity > 0
+        || (status != OrderStatus.CLOSED && status != OrderStatus.PARTIALLY_FILLED);
+  }
+
+  /** Returns false for an order that is open since an upgrade, and has only its value stored. */
+  public boolean hasOpenQuantity() {
+    return openQuantity > 0
+        || (status != OrderStatus.OPEN && status != OrderStatus.PARTIALLY_FILLED);
+  }
+}

@@ -156,6 +156,10 @@ final class PartitionClient {
     return session.isOpen() && !isRefusing();
   }
 
+  boolean hasLowDisk() {
+    return sequencers.hasLowDisk();
+  }
+
   boolean isFenced() {
     return session.isLost();
   }

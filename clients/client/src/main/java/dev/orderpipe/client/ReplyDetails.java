@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
 import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
@@ -29,6 +30,10 @@ final class ReplyDetails {
         BatchLayout.getRecordLength(buffer, recordOffset) - BatchLayout.RECORD_HEADER_BYTES;
     RecordType type = RecordType.fromCode(BatchLayout.getRecordType(buffer, recordOffset));
     switch (type) {
+      case DECISION ->
+          result.setFillTotals(
+              CancelDecisions.getFilledQuantity(buffer, offset),
+              CancelDecisions.getFilledValue(buffer, offset));
       case DATED_DECISION ->
           result.setTradingDay(decision.wrap(buffer, offset, length, VERSION).tradingDay());
       case ACCOUNT_STATE -> {

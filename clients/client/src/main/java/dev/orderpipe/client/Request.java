@@ -265,9 +265,12 @@ public final class Request {
    * Dates the request; call it after setting the content. A retry repeats the {@link
    * Result#getTradingDay} of the first attempt, so that it cannot become a new request on a later
    * day. A program that repeats the previous day's IDs and values dates its new requests too.
+   *
+   * @param tradingDay a day, {@link #CURRENT_TRADING_DAY}, or a negated day that was only assumed.
+   *     While an assumed day is open, the request counts as undated.
    */
   public Request setTradingDay(int tradingDay) {
-    checkAtLeast("tradingDay", tradingDay, CURRENT_TRADING_DAY);
+    checkAtLeast("tradingDay", tradingDay, RequestReader.MIN_ASSUMED_DAY);
     this.tradingDay = tradingDay;
     return this;
   }
@@ -311,8 +314,9 @@ public final class Request {
     return tradingDay;
   }
 
+  /** Returns {@code tradingDay}, or for an undated request {@code currentDay} as an assumed day. */
   static int resolveTradingDay(int tradingDay, int currentDay) {
-    return tradingDay == CURRENT_TRADING_DAY ? currentDay : tradingDay;
+    return tradingDay == CURRENT_TRADING_DAY ? -currentDay : tradingDay;
   }
 
   private boolean isPartitionWideCommand() {

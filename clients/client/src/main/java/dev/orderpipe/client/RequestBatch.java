@@ -67,9 +67,9 @@ final class RequestBatch {
       if (RecordType.fromCode(BatchLayout.getRecordType(records, offset)).hasRequestId()) {
         records.putInt(
             offset + TRADING_DAY_OFFSET,
-            tradingDays[index] | (isUndated ? RequestReader.UNDATED_FLAG : 0));
+            isUndated ? currentDay | RequestReader.UNDATED_FLAG : tradingDays[index]);
       } else if (isEndOfDay(index)) {
-        records.putInt(offset + TRADING_DAY_OFFSET, tradingDays[index]);
+        records.putInt(offset + TRADING_DAY_OFFSET, Math.abs(tradingDays[index]));
       }
       offset += BatchLayout.getRecordLength(records, offset);
     }
@@ -99,6 +99,7 @@ final class RequestBatch {
     return tags[index];
   }
 
+  /** Returns a negated day if the library chose it. */
   int getTradingDay(int index) {
     return tradingDays[index];
   }

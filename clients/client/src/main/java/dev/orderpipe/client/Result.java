@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.CancelDecisions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ public final class Result {
   /** The sequence number of a result that is not a decision. */
   public static final long NO_SEQUENCE = 0;
 
+  /** The {@link #getFilledQuantity} of an order whose fill totals the cluster does not keep. */
+  public static final long NOT_STORED = CancelDecisions.NOT_STORED;
+
   private Reason reason = Reason.CLOSED;
   private int partition;
   private int tradingDay;
@@ -21,6 +25,8 @@ public final class Result {
   private long exposure;
   private long openOrderCount;
   private long filledExposure;
+  private long filledQuantity;
+  private long filledValue;
   private @Nullable OrderState orderState;
   private @Nullable Control control;
 
@@ -47,10 +53,11 @@ public final class Result {
   }
 
   /**
-   * Returns the value for {@link Request#setTradingDay} on a retry. With {@link
-   * Reason#AMBIGUOUS_DAY} it is the day of the earlier request, and the next day is the current
-   * one. With {@link Reason#NOT_FOUND} for an undated query it is the later of the two searched
-   * days.
+   * Returns the value for {@link Request#setTradingDay} on a retry. It is negative if the library
+   * assumed the day and the cluster has not answered, so that the retry still cannot repeat a
+   * request of the previous day. With {@link Reason#AMBIGUOUS_DAY} it is the day of the earlier
+   * request, and the next day is the current one. With {@link Reason#NOT_FOUND} for an undated
+   * query it is the later of the two searched days.
    */
   public int getTradingDay() {
     return tradingDay;
@@ -86,6 +93,19 @@ public final class Result {
     return openOrderCount;
   }
 
+  /**
+   * Returns the filled quantity, or {@link #NOT_STORED}, of the order that this attempt cancelled;
+   * otherwise 0, also for a duplicate.
+   */
+  public long getFilledQuantity() {
+    return filledQuantity;
+  }
+
+  /** Returns the sum of quantity times price over the fills of {@link #getFilledQuantity}. */
+  public long getFilledValue() {
+    return filledValue;
+  }
+
   /** Returns what an accepted order status query found; otherwise null. */
   public @Nullable OrderState getOrderState() {
     return orderState;
@@ -100,6 +120,7 @@ public final class Result {
     Result copy = new Result().reset(reason, partition, tradingDay);
     copy.setDecision(sequence, duplicate);
     copy.setAccountState(balance, exposure, openOrderCount, filledExposure);
+    copy.setFillTotals(filledQuantity, filledValue);
     copy.orderState = orderState;
     copy.control = control;
     return copy;
@@ -117,6 +138,7 @@ public final class Result {
     this.tradingDay = tradingDay;
     setDecision(NO_SEQUENCE, /* duplicate= */ false);
     setAccountState(0, 0, 0, 0);
+    setFillTotals(0, 0);
     orderState = null;
     control = null;
     return this;
@@ -129,6 +151,11 @@ public final class Result {
 
   void setTradingDay(int tradingDay) {
     this.tradingDay = tradingDay;
+  }
+
+  void setFillTotals(long quantity, long value) {
+    filledQuantity = quantity;
+    filledValue = value;
   }
 
   void setOrderState(OrderState orderState) {

@@ -46,7 +46,7 @@ final class ResultReporter {
         Objects.requireNonNull(
             Reason.fromCode(reply.getReasonCode()),
             "the cluster sent a reason code that this library version does not know");
-    result.reset(reason, partition, batch.getTradingDay(index));
+    result.reset(reason, partition, Math.abs(batch.getTradingDay(index)));
     if (reason.outcome().isDecision()) {
       result.setDecision(reply.getDecisionSequence(), reply.isDuplicate());
     }

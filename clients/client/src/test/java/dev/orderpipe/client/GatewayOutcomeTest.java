@@ -80,6 +80,11 @@ class GatewayOutcomeTest {
     simulation.runFor(ofMillis(500));
     assertThat(client.submitDeposit()).isEqualTo(Reason.LOW_DISK);
     assertThat(client.submit(new Request().setCancel(1, "C-1", "A-1"))).isNull();
+    assertThat(client.gateway.findRefusalReason()).isEqualTo(Reason.LOW_DISK);
+
+    partition.lowDisk = false;
+    simulation.runFor(ofMillis(500));
+    assertThat(client.gateway.findRefusalReason()).isNull();
   }
 
   @Test
@@ -167,6 +172,26 @@ class GatewayOutcomeTest {
     assertThat(partition.records)
         .map(body -> body.getInt(DepositDecoder.tradingDayEncodingOffset()))
         .containsExactly(7 | RequestReader.UNDATED_FLAG, 6);
+  }
+
+  @Test
+  void anAssumedDayStaysAssumedUntilTheClusterAnswers() throws IOException {
+    partition.tradingDay = 7;
+    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withRequestTimeout(ofMillis(50)));
+    Request deposit = new Request().setDeposit(1, "D-1", 1);
+    for (Reason reply : Arrays.asList(null, null, Reason.OK)) {
+      Arrays.fill(partition.replyReasons, reply);
+      client.submit(deposit);
+      simulation.runFor(ofMillis(100));
+      deposit.setTradingDay(client.results.getLast().getTradingDay());
+      Arrays.fill(partition.replyReasons, Reason.OK);
+      simulation.runFor(ofMillis(500));
+    }
+
+    assertThat(client.results).extracting(Result::getTradingDay).containsExactly(-7, -7, 7);
+    assertThat(partition.records)
+        .map(body -> body.getInt(DepositDecoder.tradingDayEncodingOffset()))
+        .containsExactly(7 | RequestReader.UNDATED_FLAG, -7, -7);
   }
 
   @Test

@@ -120,7 +120,7 @@ class RequestTest {
     assertInvalid("quantity", () -> request.setOrder(1, "A", "ABC", Side.BUY, -1, 1));
     assertInvalid("price", () -> request.setOrder(1, "A", "ABC", Side.BUY, 1, 0));
     assertInvalid("cause", () -> request.setEndOfDay("alice", LONGEST_CAUSE + "x"));
-    assertInvalid("tradingDay", () -> request.setTradingDay(-1));
+    assertInvalid("tradingDay", () -> request.setTradingDay(Integer.MIN_VALUE));
   }
 
   @Test

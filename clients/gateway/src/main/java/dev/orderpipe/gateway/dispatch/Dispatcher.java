@@ -29,7 +29,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   private final Environment environment;
   private final Gateway gateway;
   private long nextTag;
-  private volatile boolean isAvailable;
+  private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
 
   public Dispatcher(Environment environment, ClusterAccess access, GatewaySettings settings)
@@ -79,8 +79,8 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
-  public boolean isAvailable() {
-    return isAvailable;
+  public @Nullable Reason findRefusalReason() {
+    return refusalReason;
   }
 
   @Override
@@ -104,7 +104,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
       submitCall(call);
     }
     int workCount = gateway.doWork(nowNs);
-    isAvailable = gateway.isAvailable();
+    refusalReason = gateway.findRefusalReason();
     return workCount;
   }
 
@@ -123,7 +123,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   /** Refuses the queued and all later calls of {@link #awaitAnswer}. */
   public void stopAcceptingCalls() {
     isClosed = true;
-    isAvailable = false;
+    refusalReason = Reason.CLOSED;
     refuseCalls();
   }
 

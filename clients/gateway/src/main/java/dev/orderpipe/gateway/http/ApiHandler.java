@@ -69,7 +69,7 @@ final class ApiHandler implements HttpHandler {
     if (path.equals(DESCRIPTION_PATH) || path.equals(HEALTH_PATH)) {
       request.checkMethod("GET");
       return path.equals(HEALTH_PATH)
-          ? Response.fromAvailability(pipeline.isAvailable())
+          ? Response.fromHealth(pipeline.findRefusalReason())
           : description;
     }
     Operations operations = new Operations(pipeline, request.authenticateClient(clients));

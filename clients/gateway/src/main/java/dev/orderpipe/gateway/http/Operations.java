@@ -75,7 +75,8 @@ record Operations(BlockingPipeline pipeline, Client client) {
   private static Response createDecisionResponse(Answer answer) {
     // The gateway has validated every other field.
     if (answer.reason() == Reason.MALFORMED) {
-      throw new IllegalArgumentException(TRADING_DAY + " is later than the current trading day");
+      throw new IllegalArgumentException(
+          TRADING_DAY + " or order_day is later than the current trading day");
     }
     return Response.fromAnswer(answer);
   }

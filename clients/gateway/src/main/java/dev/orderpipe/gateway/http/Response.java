@@ -19,6 +19,7 @@ import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The status and body of an HTTP response. */
 record Response(int status, String contentType, String body, Map<String, String> headers) {
@@ -69,9 +70,11 @@ record Response(int status, String contentType, String body, Map<String, String>
             .put("status", order.status().name().toLowerCase(Locale.ROOT))
             .put("reason", order.decision().toString())
             .put("sequence", order.sequence())
-            .put("trading_day", tradingDay)
-            .put("filled_quantity", order.filledQuantity())
-            .put("filled_value", Money.format(order.filledValue()));
+            .put("trading_day", tradingDay);
+    if (order.hasFillTotals()) {
+      body.put("filled_quantity", order.filledQuantity())
+          .put("filled_value", Money.format(order.filledValue()));
+    }
     if (order.side() != null) {
       body.put("symbol", order.symbol())
           .put("side", order.side().name().toLowerCase(Locale.ROOT))
@@ -81,9 +84,11 @@ record Response(int status, String contentType, String body, Map<String, String>
     return new Response(HTTP_OK, body);
   }
 
-  static Response fromAvailability(boolean isAvailable) {
-    return new Response(
-        isAvailable ? HTTP_OK : HTTP_UNAVAILABLE, createObject().put("available", isAvailable));
+  static Response fromHealth(@Nullable Reason refusalReason) {
+    ObjectNode body = createObject().put("available", refusalReason == null);
+    return refusalReason == null
+        ? new Response(HTTP_OK, body)
+        : new Response(HTTP_UNAVAILABLE, body.put("reason", refusalReason.toString()));
   }
 
   void writeTo(HttpExchange exchange) throws IOException {

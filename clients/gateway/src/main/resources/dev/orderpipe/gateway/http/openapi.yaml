@@ -90,7 +90,7 @@ paths:
   /health:
     get:
       operationId: getHealth
-      summary: Tell whether every partition accepts requests from this gateway
+      summary: Tell whether every partition accepts orders from this gateway
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}
@@ -159,6 +159,7 @@ components:
             required: [available]
             properties:
               available: {type: boolean}
+              reason: {type: string, example: low_disk, description: Why orders are refused}
     Undecided:
       description: >-
         No decision. 503: this attempt was refused. 504: the outcome is unknown. 410: it is unknown,
@@ -266,9 +267,11 @@ components:
         duplicate: {type: boolean, description: Whether an earlier attempt got this decision}
         trading_day: {type: integer, format: int32}
     OrderState:
-      description: Symbol, side, price and open_quantity are kept only while the order is open
+      description: >-
+        Symbol, side, price and open_quantity are kept only while the order is open. The fill totals
+        are absent if they are not stored, as for the previous day.
       type: object
-      required: [status, reason, sequence, trading_day, filled_quantity, filled_value]
+      required: [status, reason, sequence, trading_day]
       properties:
         status: {type: string, enum: [open, partially_filled, filled, cancelled, rejected, closed]}
         reason: {type: string, description: That of the order's decision}

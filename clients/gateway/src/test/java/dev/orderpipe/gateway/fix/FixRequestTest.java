@@ -68,7 +68,7 @@ class FixRequestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2-1-B", "2-2-A", "x-1-A", "A"})
+  @ValueSource(strings = {"2-1-B", "2-2-A", "x-1-A", "0-1-A", "A"})
   void rejectsACancelWhoseOrderIdNamesAnotherOrder(String orderId) {
     pipeline.refusal = Reason.UNAVAILABLE;
     TestConnection connection = fixture.logOn();

@@ -65,9 +65,17 @@ class FixTradingDayTest {
   @Test
   void aClockErrorDoesNotHideTodaysDecision() {
     connection.sendMessage('D', 2, ORDER.replace("-12:00", "-11:15"));
-    pipeline.answerCall(2, Reason.OK, 2, true);
+    pipeline.answerCall(UNDATED, Reason.OK, 2, true);
     pipeline.answerCall(2, Reason.OK, 2, true);
     connection.expectMessage("150=0", "97=Y");
+  }
+
+  @Test
+  void aClockErrorDoesNotRejectAnOrderThatWasAcceptedYesterday() {
+    connection.sendMessage('D', 2, ORDER.replace("-12:00", "-10:00"));
+    pipeline.answerCall(UNDATED, Reason.OK, 1, true);
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day", "cluster's clock");
   }
 
   @Test

@@ -100,8 +100,8 @@ public final class HttpFuzzer implements BlockingPipeline {
   }
 
   @Override
-  public boolean isAvailable() {
-    return true;
+  public Reason findRefusalReason() {
+    return null;
   }
 
   private ApiRequest createRequest() throws URISyntaxException {

@@ -124,7 +124,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--trading-day",
       paramLabel = "DAY",
-      description = "For a retry: the day of the first attempt.")
+      description = "For a retry: the trading_day of the first attempt, with its sign.")
   private int tradingDay = Request.CURRENT_TRADING_DAY;
 
   @Mixin private SingleRequestOptions options;
@@ -146,10 +146,9 @@ public final class SubmitCommand implements Callable<Integer> {
               + " %d for that decision, or --trading-day %d to execute it again today.%n",
           day, day + 1);
     } else if (result.getOutcome() == Outcome.UNKNOWN && result.getReason() != Reason.DAY_EXPIRED) {
-      // Dating an ID that the user chose would skip the search of the previous day.
-      String retry =
-          hasOption("--id") ? "the same options" : "--id %s --trading-day %d".formatted(id, day);
-      output.println("The request may have been applied. Retry with " + retry + ".");
+      output.printf(
+          "The request may have been applied. Retry with %s and --trading-day=%d.%n",
+          hasOption("--id") ? "the same --id" : "--id " + id, day);
     }
   }
 

@@ -35,7 +35,7 @@ final class LoadSender implements RequestSource {
   private final AtomicLong refusedCount = new AtomicLong();
 
   /** Pairs of request number and trading day. The history's window bounds their count. */
-  private final LongArrayQueue unknownRequests = new LongArrayQueue(-1);
+  private final LongArrayQueue unknownRequests = new LongArrayQueue();
 
   private long nextNumber;
   private long reconnectNumber;
@@ -85,7 +85,7 @@ final class LoadSender implements RequestSource {
         };
     if (isFinal) {
       answer.setResult(result.getReason(), result.getSequence(), result.isDuplicate(), resubmitted);
-      recordAnswer(number, result.getTradingDay(), nowNs);
+      recordAnswer(number, Math.abs(result.getTradingDay()), nowNs);
     } else {
       addUnknownRequest(number, result.getTradingDay());
     }

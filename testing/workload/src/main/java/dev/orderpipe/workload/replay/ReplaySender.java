@@ -66,7 +66,7 @@ final class ReplaySender implements RequestSource {
   public void onResult(long number, Result result, long nowNs) {
     answer.setResult(
         result.getReason(), result.getSequence(), result.isDuplicate(), /* resubmitted= */ false);
-    recordAnswer(number, result.getTradingDay(), nowNs);
+    recordAnswer(number, Math.abs(result.getTradingDay()), nowNs);
   }
 
   @Override

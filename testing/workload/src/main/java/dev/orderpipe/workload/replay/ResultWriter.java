@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.replay;
 
+import dev.orderpipe.client.Request;
 import dev.orderpipe.workload.history.Answer;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -71,11 +72,19 @@ final class ResultWriter implements Closeable {
     line.append(',').append(answer.isDuplicate());
     line.append(',').append(answer.getTimeNs() / 1000 - row.timeMicros);
     line.append(',');
-    int tradingDay = row.tradingDay > 0 ? row.tradingDay : answer.getTradingDay();
-    if (tradingDay > 0) {
+    int tradingDay = selectRetryDay(row, answer);
+    if (tradingDay != 0) {
       line.append(tradingDay);
     }
     line.append('\n');
+  }
+
+  /** Without a decision, the day of an undated row is only assumed, and therefore negative. */
+  private static int selectRetryDay(RequestRow row, Answer answer) {
+    if (answer.getReason().outcome().isDecision()) {
+      return answer.getTradingDay();
+    }
+    return row.tradingDay == Request.CURRENT_TRADING_DAY ? -answer.getTradingDay() : row.tradingDay;
   }
 
   private void writeLine(ByteBuffer bytes) throws IOException {

@@ -2,6 +2,7 @@ package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestType;
 import java.io.IOException;
@@ -37,9 +38,7 @@ final class RowParser {
     row.account = cells.parseInteger(Column.ACCOUNT, Long.MIN_VALUE, Long.MAX_VALUE);
     row.id = cells.parseId(Column.ID);
     row.tradingDay =
-        cells.isBlank(Column.TRADING_DAY)
-            ? Request.CURRENT_TRADING_DAY
-            : parseDay(Column.TRADING_DAY);
+        cells.isBlank(Column.TRADING_DAY) ? Request.CURRENT_TRADING_DAY : parseTradingDay();
     parseTypeSpecificCells(row, row.type);
     return true;
   }
@@ -60,7 +59,7 @@ final class RowParser {
     long price = !isCancel && hasValue(type, Column.PRICE) ? cells.parseMoney(Column.PRICE) : 0;
     row.money = hasValue(type, Column.AMOUNT) ? cells.parseMoney(Column.AMOUNT) : price;
     row.orderId = hasValue(type, Column.ORDER_ID) ? cells.parseId(Column.ORDER_ID) : "";
-    row.orderDay = hasValue(type, Column.ORDER_DAY) ? parseDay(Column.ORDER_DAY) : 0;
+    row.orderDay = hasValue(type, Column.ORDER_DAY) ? parseDay(Column.ORDER_DAY, 1) : 0;
   }
 
   /** Rejects a stray value, which usually means that an unquoted comma has shifted the cells. */
@@ -85,7 +84,15 @@ final class RowParser {
     return symbol;
   }
 
-  private int parseDay(Column column) throws MalformedFileException {
-    return (int) cells.parseInteger(column, 1, Integer.MAX_VALUE);
+  private int parseTradingDay() throws MalformedFileException {
+    int day = parseDay(Column.TRADING_DAY, RequestReader.MIN_ASSUMED_DAY);
+    if (day == 0) {
+      throw cells.createError(Column.TRADING_DAY, "at least 1, or the negative day of a result");
+    }
+    return day;
+  }
+
+  private int parseDay(Column column, int min) throws MalformedFileException {
+    return (int) cells.parseInteger(column, min, Integer.MAX_VALUE);
   }
 }

@@ -25,7 +25,7 @@ class ResultWriterTest {
             row,outcome,reason,partition,sequence,duplicate,latency_us,trading_day
             1,accepted,ok,0,21,true,812,7
             2,refused,unavailable,0,,false,812,
-            3,unknown,timeout,0,,false,812,7
+            3,unknown,timeout,0,,false,812,-7
             """);
   }
 

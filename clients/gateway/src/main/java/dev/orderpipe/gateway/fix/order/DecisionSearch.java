@@ -48,7 +48,7 @@ final class DecisionSearch {
     }
     answer.error = DayRules.findClockError(request, calendar);
     if (answer.error != null) {
-      searchCurrentDay();
+      searchEarlierAttempt(Request.CURRENT_TRADING_DAY);
       return;
     }
     submittedDay = DayRules.selectDay(request, calendar, nowMillis);
@@ -91,31 +91,44 @@ final class DecisionSearch {
       answer.pendingText = AMBIGUOUS_DAY;
       searchCurrentDay();
     } else {
-      completionListener.run();
+      finishSearch();
     }
   }
 
-  /** Keeps the answer so far, unless an earlier attempt of the request was decided today. */
   private void searchCurrentDay() {
-    int today = Objects.requireNonNull(findCalendar()).currentDay();
+    searchEarlierAttempt(getCurrentDay());
+  }
+
+  /** Keeps the answer so far, unless a query dated {@code day} finds an earlier attempt. */
+  private void searchEarlierAttempt(int day) {
     submitRequest(
-        new Request().setDecisionQuery(request.account, request.id).setTradingDay(today),
+        new Request().setDecisionQuery(request.account, request.id).setTradingDay(day),
         result -> {
           if (!result.getOutcome().isDecision()) {
             finishWithResult(result);
           } else if (result.isDuplicate()) {
-            submitContent(today, this::onComparisonResult);
+            submitContent(result.getTradingDay(), this::onComparisonResult);
           } else {
-            completionListener.run();
+            finishSearch();
           }
         });
   }
 
   private void onComparisonResult(Result result) {
-    if (result.getReason() != Reason.ID_CONFLICT) {
-      answer.setResult(result);
+    if (result.getReason() == Reason.ID_CONFLICT || result.getReason() == Reason.DAY_CLOSED) {
+      finishSearch();
+    } else if (answer.error != null
+        && result.isDuplicate()
+        && result.getTradingDay() < getCurrentDay()) {
+      // A rejection would contradict the previous day's decision if this is its resend.
+      finishPending(AMBIGUOUS_DAY + ". " + answer.getRejectionText());
+    } else {
+      finishWithResult(result);
     }
-    completionListener.run();
+  }
+
+  private int getCurrentDay() {
+    return Objects.requireNonNull(findCalendar()).currentDay();
   }
 
   private boolean isResendOf(int closedDay) {
@@ -139,7 +152,32 @@ final class DecisionSearch {
 
   private void finishWithResult(Result result) {
     answer.setResult(result);
-    completionListener.run();
+    finishSearch();
+  }
+
+  /** Only the first acceptance of a cancel carries its order's fill totals. */
+  private void finishSearch() {
+    if (request.type == RequestType.CANCEL
+        && answer.isDuplicate
+        && answer.pendingText == null
+        && !answer.isRejected()) {
+      submitRequest(
+          new Request()
+              .setOrderStatusQuery(request.account, request.originalId)
+              .setTradingDay(answer.tradingDay),
+          this::onCancelledOrderStatus);
+    } else {
+      completionListener.run();
+    }
+  }
+
+  private void onCancelledOrderStatus(Result result) {
+    if (result.getOutcome().isDecision()) {
+      answer.setOrder(result.getOrderState());
+      completionListener.run();
+    } else {
+      finishUndecided(result.getReason());
+    }
   }
 
   private void finishUndecided(Reason cause) {

@@ -48,7 +48,7 @@ final class Exchange {
 
   void applyStatus(Result result) {
     if (result.getOutcome().isDecision()) {
-      answer.order = result.getOrderState();
+      answer.setOrder(result.getOrderState());
       answer.tradingDay = result.getTradingDay();
     } else {
       applyStatusFailure(result.getReason());

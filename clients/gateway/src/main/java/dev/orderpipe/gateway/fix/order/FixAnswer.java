@@ -23,6 +23,11 @@ final class FixAnswer {
   /** The order that the request is about, if a status query has found it. */
   @Nullable OrderState order;
 
+  /** The fill totals of that order or of the cancelled one, or {@link Result#NOT_STORED}. */
+  long filledQuantity;
+
+  long filledValue;
+
   /** Whether the status query after a rejection got no answer. */
   boolean isStatusUnknown;
 
@@ -32,6 +37,7 @@ final class FixAnswer {
     reason = Reason.OK;
     isDuplicate = false;
     order = null;
+    filledQuantity = 0;
     isStatusUnknown = false;
   }
 
@@ -43,8 +49,18 @@ final class FixAnswer {
       tradingDay = result.getTradingDay();
       sequence = result.getSequence();
       isDuplicate = result.isDuplicate();
+      filledQuantity = result.getFilledQuantity();
+      filledValue = result.getFilledValue();
     } else {
       setUndecided(result.getReason());
+    }
+  }
+
+  void setOrder(@Nullable OrderState order) {
+    this.order = order;
+    if (order != null) {
+      filledQuantity = order.hasFillTotals() ? order.filledQuantity() : Result.NOT_STORED;
+      filledValue = order.filledValue();
     }
   }
 

@@ -19,7 +19,10 @@ final class OrderIds {
     }
     try {
       if (matches && Long.parseLong(orderId, dayEnd + 1, accountEnd, 10) == account) {
-        return Integer.parseInt(orderId, 0, dayEnd, 10);
+        int day = Integer.parseInt(orderId, 0, dayEnd, 10);
+        if (day >= 1) {
+          return day;
+        }
       }
     } catch (NumberFormatException _) {
       // Reported below.

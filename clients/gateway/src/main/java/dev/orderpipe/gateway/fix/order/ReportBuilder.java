@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.record.Side;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Adds the groups of fields that several reports share. */
 final class ReportBuilder {
   private static final int AVERAGE_PRICE_DECIMALS = 8;
+
+  /** What FIX 4.4 prescribes where the required Symbol(55) has no value. */
+  private static final String NO_SYMBOL = "[N/A]";
 
   private final StringBuilder scratchText = new StringBuilder();
   private final SessionOutput output;
@@ -83,38 +87,57 @@ final class ReportBuilder {
     addText(FIX44Tags.Price, request.price);
   }
 
-  /** The cluster keeps symbol, side and price only while an order is open. */
+  /**
+   * Describes the order that the report names. The cluster keeps its fields only while it is open.
+   */
   void addRecordedOrder(FixRequest request, @Nullable OrderState order) {
-    if (order == null || order.symbol() == null) {
+    if (order == null) {
       addRequestedOrder(request);
+    } else if (order.symbol() == null) {
+      addText(FIX44Tags.Symbol, NO_SYMBOL);
+      addField(FIX44Tags.Side).setChar(SideValues.Undisclosed);
     } else {
       addText(FIX44Tags.Symbol, order.symbol());
       addField(FIX44Tags.Side).setChar(order.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
-      addText(
-          FIX44Tags.OrderQty, Long.toUnsignedString(order.openQuantity() + order.filledQuantity()));
+      if (order.hasFillTotals()) {
+        addField(FIX44Tags.OrderQty).setInt(order.openQuantity() + order.filledQuantity());
+      }
       addText(FIX44Tags.Price, Money.format(order.price()));
     }
   }
 
-  void addUnfilledQuantities(CharSequence openQuantity) {
-    addText(FIX44Tags.LeavesQty, openQuantity);
-    addField(FIX44Tags.CumQty).setInt(0);
-    addField(FIX44Tags.AvgPx).setInt(0);
+  void addRecordedQuantities(FixAnswer answer) {
+    addField(FIX44Tags.LeavesQty).setInt(answer.order == null ? 0 : answer.order.openQuantity());
+    addFillTotals(answer);
   }
 
-  void addRecordedQuantities(@Nullable OrderState order) {
-    if (order == null || order.filledQuantity() == 0) {
-      addUnfilledQuantities(order == null ? "0" : Long.toString(order.openQuantity()));
+  void addFillTotals(FixAnswer answer) {
+    if (answer.filledQuantity <= 0) {
+      addField(FIX44Tags.CumQty).setInt(0);
+      addField(FIX44Tags.AvgPx).setInt(0);
       return;
     }
     BigDecimal averagePrice =
-        Money.toDecimal(order.filledValue())
+        Money.toDecimal(answer.filledValue)
             .divide(
-                BigDecimal.valueOf(order.filledQuantity()),
+                BigDecimal.valueOf(answer.filledQuantity),
                 AVERAGE_PRICE_DECIMALS,
                 RoundingMode.HALF_EVEN);
-    addField(FIX44Tags.LeavesQty).setInt(order.openQuantity());
-    addField(FIX44Tags.CumQty).setInt(order.filledQuantity());
+    addField(FIX44Tags.CumQty).setInt(answer.filledQuantity);
     addText(FIX44Tags.AvgPx, averagePrice.stripTrailingZeros().toPlainString());
+  }
+
+  /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
+  void addPlaceholderNames(FixAnswer answer) {
+    scratchText.setLength(0);
+    if (answer.order != null && !answer.order.hasOpenQuantity()) {
+      scratchText.append(" LeavesQty(151)");
+    }
+    if (answer.filledQuantity == Result.NOT_STORED) {
+      scratchText.append(" CumQty(14) AvgPx(6)");
+    }
+    if (!scratchText.isEmpty()) {
+      addText(FIX44Tags.Text, scratchText.insert(0, "not stored:"));
+    }
   }
 }

@@ -41,6 +41,7 @@ final class ReportWriter {
       report.addText(FIX44Tags.Text, answer.getRejectionText());
     } else {
       buildAcceptance(request, answer);
+      report.addPlaceholderNames(answer);
     }
     output.sendMessage();
   }
@@ -81,7 +82,8 @@ final class ReportWriter {
     report.addExecId(answer);
     report.addStatus(status, status);
     report.addRequestedOrder(request);
-    report.addUnfilledQuantities(openQuantity);
+    report.addText(FIX44Tags.LeavesQty, openQuantity);
+    report.addFillTotals(answer);
   }
 
   private void buildOrderReject(FixRequest request, FixAnswer answer) {
@@ -92,8 +94,8 @@ final class ReportWriter {
     report.addStatus(
         ExecTypeValues.Rejected,
         isOnlyInvalid ? OrdStatusValues.Rejected : FixCodes.getOrderStatus(answer));
-    report.addRequestedOrder(request);
-    report.addRecordedQuantities(answer.order);
+    report.addRecordedOrder(request, answer.order);
+    report.addRecordedQuantities(answer);
     report.addField(FIX44Tags.OrdRejReason).setInt(FixCodes.getOrderRejectReason(answer));
   }
 
@@ -109,7 +111,7 @@ final class ReportWriter {
     report.addField(FIX44Tags.ExecID).setInt(0);
     report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
     report.addRecordedOrder(request, answer.order);
-    report.addRecordedQuantities(answer.order);
+    report.addRecordedQuantities(answer);
     if (answer.order == null) {
       report.addField(FIX44Tags.OrdRejReason).setInt(OrdRejReasonValues.UnknownOrder);
       report.addText(FIX44Tags.Text, Reason.NOT_FOUND.toString());

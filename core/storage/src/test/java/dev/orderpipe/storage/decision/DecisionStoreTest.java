@@ -16,15 +16,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.GenerationMode;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.constraints.IntRange;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 class DecisionStoreTest {
   private record State(long firstSequence, long nextSequence, long hash) {}
+
+  // The file of a page of 4 bits: one block, and a footer with a hash and two offsets.
+  private static final int PAGE_DECISION_COUNT = 16;
+  private static final int BLOCK_BYTES = PAGE_DECISION_COUNT + Block.CHECKSUM_BYTES;
+  private static final int FOOTER_BYTES = Long.BYTES + 2 * Integer.BYTES + Block.CHECKSUM_BYTES;
 
   private SplittableRandom random;
   private SimulatedHost host;
@@ -75,18 +82,39 @@ class DecisionStoreTest {
   }
 
   @Property(generation = GenerationMode.EXHAUSTIVE)
-  void blockOffsetThatIsCorruptedWhileOpenIsUnusedAndFailsTheNextLoad(
-      @ForAll @IntRange(min = 1, max = 8) int byteNumber) throws IOException {
+  void blockThatIsCorruptedWhileOpenFailsTheNextRead(
+      @ForAll @IntRange(max = BLOCK_BYTES - 1) int position) throws IOException {
+    createStore(1, 4);
+    applyBatch(100);
+    StoredFile page = host.takeSnapshot(store::writeSnapshot).getFirst();
+    host.corruptFile(page, position);
+
+    assertReportedAndDeleted(page, () -> applyBatch(1, 4));
+  }
+
+  /** A read takes the block offsets from memory, so only the verification reads the footer. */
+  @Property(generation = GenerationMode.EXHAUSTIVE)
+  void footerThatIsCorruptedWhileOpenChangesNoDecisionAndIsReported(
+      @ForAll @IntRange(max = FOOTER_BYTES - 1) int footerOffset, @ForAll boolean isReloaded)
+      throws IOException {
     createStore(1, 4);
     applyBatch(100);
     List<StoredFile> files = host.takeSnapshot(store::writeSnapshot);
     StoredFile page = files.getFirst();
-    host.corruptFile(page, page.length() - Block.CHECKSUM_BYTES - byteNumber);
+    assertThat(page.length()).isEqualTo(BLOCK_BYTES + FOOTER_BYTES);
+    host.corruptFile(page, (long) BLOCK_BYTES + footerOffset);
 
-    applyBatch(1, 4);
-    assertThatThrownBy(
-            () -> DecisionStore.load(host.getProcess(), host.getStore(), settings, files))
-        .isInstanceOf(CorruptFileException.class);
+    applyBatch(1, LongStream.rangeClosed(1, PAGE_DECISION_COUNT).toArray());
+
+    assertThat(
+            host.getMetric("decisions_cached_reads_total")
+                + host.getMetric("decisions_blocking_reads_total"))
+        .isEqualTo(PAGE_DECISION_COUNT);
+    assertReportedAndDeleted(
+        page,
+        isReloaded
+            ? () -> DecisionStore.load(host.getProcess(), host.getStore(), settings, files)
+            : () -> host.getStore().verify(page));
   }
 
   @Example
@@ -110,6 +138,13 @@ class DecisionStoreTest {
     createStore(1, 4);
     store.append(1, (byte) 2);
     assertThat(store.getStateHash()).isNotEqualTo(otherHash);
+  }
+
+  private void assertReportedAndDeleted(StoredFile page, ThrowingCallable operation) {
+    assertThatThrownBy(operation)
+        .isInstanceOf(CorruptFileException.class)
+        .hasMessageContaining(page.name());
+    assertThat(host.getStore().contains(page)).isFalse();
   }
 
   private void createStore(long seed, int pageBits) throws IOException {

@@ -55,7 +55,7 @@ final class IndexTraffic {
             lookup.getSequence());
       } else {
         Invariants.check(number > insertedCount, "an inserted ID is found", number, insertedCount);
-        index.insert(lookup, ++insertedCount, ~number);
+        index.insert(lookup, ++insertedCount, ~number, /* tags= */ 0);
       }
     }
   }

@@ -16,4 +16,14 @@ public final class AccountNumbers {
         ? Integer.MIN_VALUE + (int) (account - ScratchAccounts.FIRST)
         : NONE;
   }
+
+  /**
+   * Reverses {@link #narrow} for a scratch account, and returns the logged number of any account
+   * unchanged.
+   */
+  public static long widen(long account) {
+    return account < 0 && account >= Integer.MIN_VALUE
+        ? ScratchAccounts.FIRST + (account - Integer.MIN_VALUE)
+        : account;
+  }
 }

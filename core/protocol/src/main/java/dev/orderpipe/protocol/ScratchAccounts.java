@@ -1,8 +1,9 @@
 package dev.orderpipe.protocol;
 
 /**
- * The accounts on which version 0.1.0 logged warm-up traffic, through operator sessions. Nothing
- * uses them any more. The audit and the feed omit their requests.
+ * The accounts on which version 0.1.0 logged warm-up traffic, through operator sessions. They exist
+ * until the first {@code OpenOrderLimit} record, which follows that version's log. The audit and
+ * the feed omit their requests.
  */
 public final class ScratchAccounts {
   /** Far from the values that a faulty client would send, such as -1 or {@link Long#MIN_VALUE}. */

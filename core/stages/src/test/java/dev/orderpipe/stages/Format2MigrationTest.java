@@ -14,13 +14,12 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.storage.StorageSettings;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Continues from the snapshots that commit 4346c72 wrote after these records of account 1: on day 1
@@ -31,14 +30,7 @@ class Format2MigrationTest {
   private final StageChain chain = new StageChain(new StorageSettings(4, 4, 0));
 
   Format2MigrationTest() throws IOException {
-    try (DataInputStream input =
-        new DataInputStream(
-            new GZIPInputStream(
-                Objects.requireNonNull(getClass().getResourceAsStream("/stages-format-2.gz"))))) {
-      for (Role role : List.of(Role.ORDER, Role.RISK, Role.REPLY)) {
-        chain.getStage(role).importSnapshot(input);
-      }
-    }
+    chain.importSnapshots("/stages-format-2.gz");
   }
 
   @AfterEach
@@ -77,6 +69,28 @@ class Format2MigrationTest {
     assertThat(chain.queryAccount(1)).containsExactly(1000L, 380L, 10L, 37L);
     assertDecision(createEndOfDay(2), "ok");
     assertThat(chain.queryAccount(1)).containsExactly(1000L, 10L, 10L, 0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BRK.B, BUY, ok",
+    "BRK.B, NULL_VAL, ok",
+    "BRK.B, SELL, order_mismatch",
+    "MSFT, BUY, order_mismatch",
+    "MSFT, NULL_VAL, order_mismatch",
+    "'', BUY, order_mismatch"
+  })
+  void cancelOfAMigratedOrderIsCheckedAlsoAfterAFill(String symbol, Side side, String expected)
+      throws IOException {
+    assertDecision(createFill(2, 1, "F", "A2", 1, 3), "ok");
+    chain.reloadFromSnapshots();
+
+    for (String orderId : List.of("A1", "A2")) {
+      assertDecision(
+          createCancel(2, 1, "C" + orderId, orderId).withClient("").withCondition(symbol, side),
+          expected);
+    }
+    assertThat(chain.queryAccount(1).getLast()).isEqualTo(expected.equals("ok") ? 37 : 39);
   }
 
   @Test

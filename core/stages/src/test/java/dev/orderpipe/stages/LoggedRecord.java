@@ -204,17 +204,23 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
     return copy;
   }
 
+  public LoggedRecord withOrderDay(int orderDay) {
+    LoggedRecord copy = copyWithLength(length);
+    copy.body.putInt(FillEncoder.orderDayEncodingOffset(), orderDay);
+    return copy;
+  }
+
   public LoggedRecord withClient(String name) {
     LoggedRecord copy = copyWithLength(length + 1 + name.length());
     copy.body.putByte(length, (byte) copy.body.putStringWithoutLengthAscii(length + 1, name));
     return copy;
   }
 
-  /** Must follow {@link #withClient}. */
+  /** Must follow {@link #withClient}. An empty symbol and {@code NULL_VAL} are absent. */
   public LoggedRecord withCondition(String symbol, Side side) {
     LoggedRecord copy = copyWithLength(length + RequestReader.CANCEL_CONDITION_BYTES);
     copy.body.putByte(length, (byte) side.value());
-    copy.body.putLong(length + 1, FieldRules.encodeSymbol(symbol));
+    copy.body.putLong(length + 1, symbol.isEmpty() ? 0 : FieldRules.encodeSymbol(symbol));
     return copy;
   }
 

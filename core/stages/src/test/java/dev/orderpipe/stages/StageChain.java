@@ -16,10 +16,13 @@ import dev.orderpipe.stages.order.OrderStateMachine;
 import dev.orderpipe.stages.reply.ReplyStateMachine;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.StorageSettings;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
 
 /** The three state machines, each of which applies the output of the one before. */
 public final class StageChain implements AutoCloseable {
@@ -114,6 +117,18 @@ public final class StageChain implements AutoCloseable {
                   state.maxQuantity()));
     }
     return controls;
+  }
+
+  /** Loads the three stages from a compressed resource; see {@link StageHost#importSnapshot}. */
+  public void importSnapshots(String resourceName) throws IOException {
+    try (DataInputStream input =
+        new DataInputStream(
+            new GZIPInputStream(
+                Objects.requireNonNull(getClass().getResourceAsStream(resourceName))))) {
+      for (StageHost stage : stages) {
+        stage.importSnapshot(input);
+      }
+    }
   }
 
   public void reloadFromSnapshots() throws IOException {

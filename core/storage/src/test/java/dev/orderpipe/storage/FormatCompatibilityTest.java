@@ -45,8 +45,21 @@ class FormatCompatibilityTest {
   }
 
   @Test
-  void indexHasItsEntriesAndStateHash() throws IOException {
+  void indexHasItsEntriesAndStateHashAlsoAfterAnotherSnapshot() throws IOException {
     RequestIndex index = RequestIndex.load(host.getProcess(), host.getStore(), SETTINGS, snapshot);
+    assertSampleContent(index);
+
+    List<StoredFile> nextSnapshot = host.takeSnapshot(index::writeSnapshot);
+    assertThat(nextSnapshot)
+        .filteredOn(file -> file.name().contains("/run/"))
+        .isNotEmpty()
+        .isSubsetOf(snapshot);
+    index.close();
+    assertSampleContent(
+        RequestIndex.load(host.getProcess(), host.getStore(), SETTINGS, nextSnapshot));
+  }
+
+  private void assertSampleContent(RequestIndex index) throws IOException {
     assertThat(index.getStateHash()).isEqualTo(0xac4a1c84c3bbd3ebL);
     for (int sequence = 1; sequence <= ENTRY_COUNT; sequence++) {
       LookupBatch batch = new LookupBatch();
@@ -55,6 +68,7 @@ class FormatCompatibilityTest {
       assertThat(index.find(lookup)).isTrue();
       assertThat(lookup.getSequence()).isEqualTo(sequence);
       assertThat(lookup.getFingerprint()).isEqualTo(-sequence);
+      assertThat(lookup.getTags()).isZero();
     }
   }
 

@@ -41,6 +41,11 @@ public final class Instruments {
 
   /** Requires that {@code instrument} has a side. */
   public static Side getSide(long instrument) {
-    return Side.get((short) ((instrument & SIDE_MASK) >>> SYMBOL_BITS));
+    return Side.get(getSideCode(instrument));
+  }
+
+  /** Returns 0 if {@code instrument} has no side. */
+  public static short getSideCode(long instrument) {
+    return (short) ((instrument & SIDE_MASK) >>> SYMBOL_BITS);
   }
 }

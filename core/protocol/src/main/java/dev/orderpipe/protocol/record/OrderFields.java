@@ -8,8 +8,9 @@ import dev.orderpipe.protocol.Buffer;
  *
  * <p>A {@code NewOrder} has 7 bytes with its {@link Instruments instrument} and the lengths of
  * quantity and price, then those two without their leading zero bytes, and then its client's hash
- * unless that is 0. A {@code NewCancel} has the expected instrument in 7 bytes, and the order's
- * sequence number in 8, each unless it is 0.
+ * unless that is 0. A {@code NewCancel} has the expected instrument in 7 bytes unless that is 0. If
+ * its order may be from a snapshot of format 2, the order's sequence number follows. With an
+ * instrument, so do the order's fingerprint and the key of that hash.
  */
 public final class OrderFields {
   private static final int FIXED_BYTES = NewOrderEncoder.BLOCK_LENGTH;
@@ -17,13 +18,15 @@ public final class OrderFields {
   private static final int LENGTH_BITS = 3;
 
   static final int MAX_ORDER_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + 3 * Long.BYTES;
-  static final int MAX_CANCEL_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + Long.BYTES;
+  static final int MAX_CANCEL_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + 3 * Long.BYTES;
 
   private long instrument;
   private long quantity;
   private long price;
   private long clientHash;
   private long orderSequence;
+  private long orderFingerprint;
+  private long fingerprintKey;
 
   /** Returns the length of the body at {@code bodyOffset}. Overwrites up to 8 bytes after it. */
   public static int writeOrder(RequestReader order, Buffer target, int bodyOffset) {
@@ -42,12 +45,24 @@ public final class OrderFields {
   }
 
   /** Like {@link #writeOrder}. */
-  public static int writeCancel(
-      RequestReader cancel, long orderSequence, Buffer target, int bodyOffset) {
-    int offset =
-        writeUnlessZero(
-            Instruments.pack(cancel), INSTRUMENT_BYTES, target, bodyOffset + FIXED_BYTES);
-    return writeUnlessZero(orderSequence, Long.BYTES, target, offset) - bodyOffset;
+  public static int writeCancel(RequestReader cancel, Buffer target, int bodyOffset) {
+    return writeUnlessZero(
+            Instruments.pack(cancel), INSTRUMENT_BYTES, target, bodyOffset + FIXED_BYTES)
+        - bodyOffset;
+  }
+
+  /** Extends the body of {@code length} bytes from {@link #writeCancel}. Returns its new length. */
+  public static int appendOrderEntry(
+      long sequence, long fingerprint, long fingerprintKey, BatchWriter output, int length) {
+    Buffer target = output.getBuffer();
+    int offset = output.getBodyOffset() + length;
+    target.putLong(offset, sequence);
+    if (length == FIXED_BYTES) {
+      return length + Long.BYTES;
+    }
+    target.putLong(offset + Long.BYTES, fingerprint);
+    target.putLong(offset + 2 * Long.BYTES, fingerprintKey);
+    return MAX_CANCEL_BYTES;
   }
 
   public void readOrder(BatchReader input) {
@@ -67,12 +82,17 @@ public final class OrderFields {
   }
 
   public void readCancel(BatchReader input) {
+    Buffer source = input.getBuffer();
     int offset = input.getBodyOffset() + FIXED_BYTES;
     int length = input.getBodyLength() - FIXED_BYTES;
-    instrument =
-        length % Long.BYTES == 0 ? 0 : readValue(input.getBuffer(), offset, INSTRUMENT_BYTES);
-    orderSequence =
-        length < Long.BYTES ? 0 : input.getBuffer().getLong(offset + length - Long.BYTES);
+    int instrumentBytes = length % Long.BYTES;
+    instrument = instrumentBytes == 0 ? 0 : readValue(source, offset, INSTRUMENT_BYTES);
+    offset += instrumentBytes;
+    orderSequence = length < Long.BYTES ? 0 : source.getLong(offset);
+    if (input.getBodyLength() == MAX_CANCEL_BYTES) {
+      orderFingerprint = source.getLong(offset + Long.BYTES);
+      fingerprintKey = source.getLong(offset + 2 * Long.BYTES);
+    }
   }
 
   public long getInstrument() {
@@ -93,6 +113,16 @@ public final class OrderFields {
 
   public long getOrderSequence() {
     return orderSequence;
+  }
+
+  /** Requires a cancel with an instrument and an order's sequence number. */
+  public long getOrderFingerprint() {
+    return orderFingerprint;
+  }
+
+  /** Returns the hash key of {@link #getOrderFingerprint}. */
+  public long getFingerprintKey() {
+    return fingerprintKey;
   }
 
   private static int countBytes(long value) {

@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.RetryEncoder;
 import dev.orderpipe.storage.index.Lookup;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the order stage's output records, which contain no strings. */
 final class OrderOutput {
@@ -30,28 +31,33 @@ final class OrderOutput {
         OrderFields.writeOrder(request, output.getBuffer(), output.getBodyOffset()));
   }
 
+  /** {@code order} is the order's index entry if the order may be migrated. */
   void appendNewCancel(
       int account,
       RequestReader request,
       PlannedRecord plan,
-      long orderSequence,
+      @Nullable Lookup order,
+      long fingerprintKey,
       BatchWriter output) {
     putOrderKey(account, plan, output);
-    output.endRecord(
-        NewCancelEncoder.TEMPLATE_ID,
-        OrderFields.writeCancel(
-            request, orderSequence, output.getBuffer(), output.getBodyOffset()));
+    int length = OrderFields.writeCancel(request, output.getBuffer(), output.getBodyOffset());
+    if (order != null) {
+      length =
+          OrderFields.appendOrderEntry(
+              order.getSequence(), order.getFingerprint(), fingerprintKey, output, length);
+    }
+    output.endRecord(NewCancelEncoder.TEMPLATE_ID, length);
   }
 
   void appendNewFill(
       int account,
       RequestReader request,
       PlannedRecord plan,
-      long orderSequence,
+      @Nullable Lookup order,
       BatchWriter output) {
     putOrderKey(account, plan, output);
     fill.wrap(output.getBuffer(), output.getBodyOffset())
-        .orderSequence(orderSequence)
+        .orderSequence(order == null ? 0 : order.getSequence())
         .orderDay(request.getOrderDay() == 0 ? plan.currentDay : request.getOrderDay())
         .quantity(request.getQuantity())
         .price(request.getPrice());

@@ -139,16 +139,18 @@ public final class OrderStateMachine implements StateMachine {
       BatchReader input, PlannedRecord record, BatchWriter output) {
     Lookup previous = plan.getLookups().get(record.previousDayLookupIndex);
     boolean isInPreviousDay = index.find(previous);
-    if (isInPreviousDay
-        && Fingerprints.matches(previous.getFingerprint(), record)
-        && !state.isAfterClose(previous.getSequence())) {
+    boolean isRepeated = isInPreviousDay && Fingerprints.matches(previous, record);
+    if (isRepeated && !state.isAfterClose(previous.getSequence())) {
       encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, previous.getDay(), output);
     } else if (request.getTradingDay() == state.tradingDay()) {
       return insertRequest(plan.getLookups().get(record.lookupIndex), input, record, output);
     } else if (request.getTradingDay() < previous.getDay()) {
       output.appendDecision(Reason.DAY_EXPIRED);
+    } else if (isRepeated) {
+      encoder.appendRetry(previous, output);
     } else if (isInPreviousDay) {
-      appendRetryOrConflict(previous, record, output);
+      // ID_CONFLICT would hide from the caller that its ID is unused in the current day.
+      output.appendDecision(Reason.DAY_CLOSED);
     } else {
       return insertRequest(previous, input, record, output);
     }
@@ -158,19 +160,29 @@ public final class OrderStateMachine implements StateMachine {
   /** Adds the absent key of {@code lookup}. Returns false, after rejecting it, for a closed day. */
   private boolean insertRequest(
       Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
-    index.insert(lookup, input.getSequence(), Fingerprints.createFingerprint(record));
+    index.insert(
+        lookup,
+        input.getSequence(),
+        Fingerprints.createFingerprint(record, lookup.getDay()),
+        Fingerprints.createTags(record));
     if (lookup.getDay() == state.tradingDay()) {
       return true;
     }
-    output.appendDecision(Reason.DAY_CLOSED);
+    if (request.getType() == RecordType.ORDER) {
+      output.appendOrderDecision(Reason.DAY_CLOSED);
+    } else {
+      output.appendDecision(Reason.DAY_CLOSED);
+    }
     return false;
   }
 
   private void appendRetryOrConflict(Lookup entry, PlannedRecord record, BatchWriter output) {
-    if (Fingerprints.matches(entry.getFingerprint(), record)) {
+    if (Fingerprints.matches(entry, record)) {
       encoder.appendRetry(entry, output);
-    } else {
+    } else if (entry.getDay() == request.getTradingDay()) {
       output.appendDecision(Reason.ID_CONFLICT);
+    } else {
+      encoder.appendDatedDecision(Reason.ID_CONFLICT, entry.getDay(), output);
     }
   }
 
@@ -196,10 +208,15 @@ public final class OrderStateMachine implements StateMachine {
       case ORDER -> encoder.appendNewOrder(getAccount(input), request, record, output);
       case CANCEL ->
           encoder.appendNewCancel(
-              getAccount(input), request, record, findOrderSequence(record), output);
+              getAccount(input),
+              request,
+              record,
+              findEntry(record.orderLookupIndex),
+              state.hasher().getKeyHash(),
+              output);
       case FILL ->
           encoder.appendNewFill(
-              getAccount(input), request, record, findOrderSequence(record), output);
+              getAccount(input), request, record, findEntry(record.orderLookupIndex), output);
       case DEPOSIT -> forwardAccountRequest(RecordType.NEW_DEPOSIT, input, output);
       case WITHDRAWAL -> forwardAccountRequest(RecordType.NEW_WITHDRAWAL, input, output);
       case SETTLEMENT -> forwardAccountRequest(RecordType.NEW_SETTLEMENT, input, output);
@@ -265,11 +282,6 @@ public final class OrderStateMachine implements StateMachine {
 
   private int getAccount(BatchReader input) {
     return AccountNumbers.narrow(request.getAccount(), input.getSessionId());
-  }
-
-  private long findOrderSequence(PlannedRecord record) {
-    Lookup entry = findEntry(record.orderLookupIndex);
-    return entry == null ? 0 : entry.getSequence();
   }
 
   private @Nullable Lookup findEntry(int lookupIndex) {

@@ -21,11 +21,12 @@ final class PlannedRecord {
 
   int orderKeyLow;
   long valueHash;
-  long clientHash;
-  boolean isCancel;
 
-  /** The hash of a cancel's symbol and side, or else 0. */
-  long conditionHash;
+  // These are 0 if the request lacks them. Only a cancel has the last two.
+  int orderDay;
+  long clientHash;
+  long symbolHash;
+  int sideCode;
 
   /** The current day at this record. */
   int currentDay;

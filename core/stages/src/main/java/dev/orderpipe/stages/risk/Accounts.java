@@ -2,6 +2,7 @@ package dev.orderpipe.stages.risk;
 
 import static dev.orderpipe.stages.risk.RiskSettings.Column.CLOSED_DAY_COUNT;
 
+import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCache;
 
@@ -33,7 +34,12 @@ final class Accounts {
   }
 
   int findRow(long account) {
-    return rowCache.findRow(account);
+    return rowCache.findRow(AccountNumbers.widen(account));
+  }
+
+  /** The account must never get a row again, because its orders count as mass-cancelled. */
+  void removeRow(int row) {
+    table.removeRow(row);
   }
 
   RowCache getRowCache() {
@@ -45,7 +51,7 @@ final class Accounts {
     int row = findRow(account);
     return row != LongTable.ABSENT || settings.isAtAccountRowLimit(table)
         ? row
-        : table.insertRow(account);
+        : table.insertRow(AccountNumbers.widen(account));
   }
 
   long getBalance(int row) {
@@ -71,7 +77,7 @@ final class Accounts {
 
   /** Returns whether a mass cancel has followed the account's order at {@code orderSequence}. */
   boolean isMassCancelled(int row, long orderSequence) {
-    return orderSequence < table.getValue(row, MASS_CANCEL_SEQUENCE);
+    return row == LongTable.ABSENT || orderSequence < table.getValue(row, MASS_CANCEL_SEQUENCE);
   }
 
   void addToBalance(int row, long difference) {

@@ -13,7 +13,11 @@ import dev.orderpipe.stages.table.LongTable;
 final class FillTotals {
   private static final int QUANTITY = 1;
   private static final int VALUE = 2;
-  private static final int IS_COMPLETE = 3;
+
+  /** The sequence number of the first counted fill, and COMPLETE_FLAG. */
+  private static final int FIRST_SEQUENCE = 3;
+
+  private static final long COMPLETE_FLAG = Long.MIN_VALUE;
   static final int COLUMN_COUNT = 4;
 
   static final int OPEN_ORDERS_PER_ROW = 8;
@@ -27,7 +31,7 @@ final class FillTotals {
     this.settings = settings;
   }
 
-  void addFill(OrderKey key, long quantity, long value, boolean closesOrder) {
+  void addFill(OrderKey key, long quantity, long value, boolean closesOrder, long sequence) {
     int row = key.findRow(table);
     if (row == LongTable.ABSENT && hasCapacity()) {
       row = key.insertRow(table);
@@ -36,19 +40,31 @@ final class FillTotals {
       settings.setValue(FILL_TOTALS_INCOMPLETE, 1);
       return;
     }
+    if (table.getValue(row, QUANTITY) == 0) {
+      table.setValue(row, FIRST_SEQUENCE, sequence);
+    }
     addSaturating(row, QUANTITY, quantity);
     addSaturating(row, VALUE, value);
     if (closesOrder) {
-      table.setValue(row, IS_COMPLETE, 1);
+      table.addToValue(row, FIRST_SEQUENCE, COMPLETE_FLAG);
     }
   }
 
-  long getQuantity(OrderKey key) {
-    return table.getValue(key.findRow(table), QUANTITY);
+  /** Resets the totals if they include a fill that named the ID before this order had it. */
+  void discardFillsBefore(OrderKey key, long orderSequence) {
+    int row = key.findRow(table);
+    if (row != LongTable.ABSENT && !startsAfter(row, orderSequence)) {
+      table.setValue(row, QUANTITY, 0);
+      table.setValue(row, VALUE, 0);
+    }
   }
 
-  long getValue(OrderKey key) {
-    return table.getValue(key.findRow(table), VALUE);
+  long getQuantity(OrderKey key, long orderSequence) {
+    return getTotal(key, orderSequence, QUANTITY);
+  }
+
+  long getValue(OrderKey key, long orderSequence) {
+    return getTotal(key, orderSequence, VALUE);
   }
 
   /** Returns the status of an order that was accepted on the current day, and is not open. */
@@ -57,12 +73,23 @@ final class FillTotals {
     if (row == LongTable.ABSENT && settings.getValue(FILL_TOTALS_INCOMPLETE) != 0) {
       return OrderStatus.CLOSED;
     }
-    return table.getValue(row, IS_COMPLETE) != 0 ? OrderStatus.FILLED : OrderStatus.CANCELLED;
+    return (table.getValue(row, FIRST_SEQUENCE) & COMPLETE_FLAG) != 0
+        ? OrderStatus.FILLED
+        : OrderStatus.CANCELLED;
   }
 
   void clear() {
     table.clear();
     settings.setValue(FILL_TOTALS_INCOMPLETE, 0);
+  }
+
+  private long getTotal(OrderKey key, long orderSequence, int column) {
+    int row = key.findRow(table);
+    return startsAfter(row, orderSequence) ? table.getValue(row, column) : 0;
+  }
+
+  private boolean startsAfter(int row, long orderSequence) {
+    return (table.getValue(row, FIRST_SEQUENCE) & ~COMPLETE_FLAG) > orderSequence;
   }
 
   private void addSaturating(int row, int column, long addend) {

@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.ScratchAccounts;
 import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.OrderFields;
@@ -18,6 +19,7 @@ final class Ledger {
   private final OpenOrders orders;
   private final FillTotals fills;
   private final Controls controls;
+  private final MigratedOrderMatcher migratedOrderMatcher = new MigratedOrderMatcher();
 
   Ledger(RiskTables tables) {
     settings = tables.settings;
@@ -52,9 +54,7 @@ final class Ledger {
     if (!orders.selectOrder(key, cancel.getOrderSequence(), row)) {
       return Reason.UNKNOWN_ORDER;
     }
-    if (cancel.getInstrument() != 0
-        && orders.getInstrument() != 0
-        && !Instruments.matches(orders.getInstrument(), cancel.getInstrument())) {
+    if (cancel.getInstrument() != 0 && !matchesSelectedOrder(cancel)) {
       return Reason.ORDER_MISMATCH;
     }
     accounts.addToOpenOrders(row, -1, -orders.getOpenValue());
@@ -67,7 +67,7 @@ final class Ledger {
     return Reason.OK;
   }
 
-  Reason decideFill(OrderKey key, NewFillDecoder fill) {
+  Reason decideFill(OrderKey key, NewFillDecoder fill, long sequence) {
     int row = accounts.findRow(key.getAccount());
     long value = multiply(fill.quantity(), fill.price());
     boolean isOfToday = fill.orderDay() == settings.getTradingDay();
@@ -81,6 +81,9 @@ final class Ledger {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     boolean closesOrder = isOpen && orders.isClosedByFill(fill.quantity(), value);
+    if (isOpen) {
+      fills.discardFillsBefore(key, orders.getSequence());
+    }
     if (closesOrder) {
       orders.removeOrder();
     } else if (isOpen) {
@@ -89,7 +92,7 @@ final class Ledger {
     accounts.addToOpenOrders(row, closesOrder ? -1 : 0, -releasedValue);
     accounts.addToFilledExposure(row, value);
     if (isOfToday) {
-      fills.addFill(key, fill.quantity(), value, closesOrder);
+      fills.addFill(key, fill.quantity(), value, closesOrder, sequence);
     }
     return isOpen ? Reason.OK : Reason.LATE_FILL;
   }
@@ -129,6 +132,26 @@ final class Ledger {
     orders.clear();
     fills.clear();
     settings.addToValue(RiskSettings.Column.CLOSED_DAY_COUNT, 1);
+  }
+
+  /** Removes the {@link ScratchAccounts}, and closes their orders. */
+  void removeScratchAccounts() {
+    if (settings.hasScratchAccounts()) {
+      settings.setValue(RiskSettings.Column.SCRATCH_ACCOUNTS_REMOVED, 1);
+      for (int i = 0; i < ScratchAccounts.COUNT; i++) {
+        int row = accounts.findRow(ScratchAccounts.FIRST + i);
+        if (row != LongTable.ABSENT) {
+          orders.cancelAll(row, Long.MAX_VALUE);
+          accounts.removeRow(row);
+        }
+      }
+    }
+  }
+
+  private boolean matchesSelectedOrder(OrderFields cancel) {
+    return orders.getInstrument() == 0
+        ? migratedOrderMatcher.matches(orders.getMigratedOriginalValue(), cancel)
+        : Instruments.matches(orders.getInstrument(), cancel.getInstrument());
   }
 
   /** Returns the product of two positive numbers, or {@link #OVERFLOW}. */

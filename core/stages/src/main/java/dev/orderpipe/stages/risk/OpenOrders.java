@@ -6,6 +6,7 @@ import static dev.orderpipe.stages.risk.RiskSettings.Column.ORDER_SWEEP_ROW;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.STALE_ORDER_COUNT;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
+import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.stages.table.LongTable;
@@ -30,7 +31,8 @@ final class OpenOrders {
 
   private static final int MIGRATED_ACCOUNT = 0;
   private static final int MIGRATED_VALUE = 1;
-  static final int MIGRATED_COLUMN_COUNT = 2;
+  private static final int MIGRATED_RELEASED_VALUE = 2;
+  static final int MIGRATED_COLUMN_COUNT = 3;
 
   /** An order sweeps so many rows, while more than one row in so many is stale. */
   private static final int SWEEP_RATIO = 16;
@@ -91,7 +93,8 @@ final class OpenOrders {
       return row != ABSENT && !accounts.isMassCancelled(accountRow, orders.getValue(row, SEQUENCE));
     }
     migratedRow = migratedOrders.findRow(orderSequence);
-    return migratedOrders.getValue(migratedRow, MIGRATED_ACCOUNT) == key.getAccount()
+    return migratedOrders.getValue(migratedRow, MIGRATED_ACCOUNT)
+            == AccountNumbers.widen(key.getAccount())
         && !accounts.isMassCancelled(accountRow, orderSequence);
   }
 
@@ -108,8 +111,19 @@ final class OpenOrders {
     return orders.getValue(row, QUANTITY);
   }
 
+  long getSequence() {
+    return row == ABSENT ? migratedOrders.getKey(migratedRow) : orders.getValue(row, SEQUENCE);
+  }
+
   boolean hasFill() {
-    return (orders.getValue(row, INSTRUMENT) & HAS_FILL_FLAG) != 0;
+    return row == ABSENT
+        ? migratedOrders.getValue(migratedRow, MIGRATED_RELEASED_VALUE) != 0
+        : (orders.getValue(row, INSTRUMENT) & HAS_FILL_FLAG) != 0;
+  }
+
+  /** Returns the value of a migrated order before its fills. */
+  long getMigratedOriginalValue() {
+    return getOpenValue() + migratedOrders.getValue(migratedRow, MIGRATED_RELEASED_VALUE);
   }
 
   long getOpenValue() {
@@ -134,6 +148,7 @@ final class OpenOrders {
   void reduceOrder(long quantity, long releasedValue) {
     if (row == ABSENT) {
       migratedOrders.addToValue(migratedRow, MIGRATED_VALUE, -releasedValue);
+      migratedOrders.addToValue(migratedRow, MIGRATED_RELEASED_VALUE, releasedValue);
     } else {
       orders.addToValue(row, QUANTITY, -quantity);
       orders.setValue(row, INSTRUMENT, getInstrument() | HAS_FILL_FLAG);

@@ -95,16 +95,16 @@ final class RiskQueries {
 
   private void encodeOrderOfToday() {
     OpenOrders orders = tables.orders;
-    long filledQuantity = tables.fills.getQuantity(key);
-    orderState.filledQuantity(filledQuantity).filledValue(tables.fills.getValue(key));
+    orderState
+        .filledQuantity(tables.fills.getQuantity(key, lookup.orderSequence()))
+        .filledValue(tables.fills.getValue(key, lookup.orderSequence()));
     if (!orders.selectOrder(
         key, lookup.orderSequence(), tables.accounts.findRow(key.getAccount()))) {
       orderState.status(tables.fills.getClosedStatus(key).code());
       return;
     }
     long instrument = orders.getInstrument();
-    boolean hasFill = instrument == 0 ? filledQuantity > 0 : orders.hasFill();
-    orderState.status((hasFill ? OrderStatus.PARTIALLY_FILLED : OrderStatus.OPEN).code());
+    orderState.status((orders.hasFill() ? OrderStatus.PARTIALLY_FILLED : OrderStatus.OPEN).code());
     if (instrument != 0) {
       orderState
           .side(Instruments.getSide(instrument))

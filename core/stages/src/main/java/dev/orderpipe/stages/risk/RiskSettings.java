@@ -21,7 +21,8 @@ final class RiskSettings {
     ORDER_SWEEP_ROW(7),
     MIGRATED_ORDER_SWEEP_ROW(8),
     /** 1 once a fill of the current day has found the table of totals full. */
-    FILL_TOTALS_INCOMPLETE(9);
+    FILL_TOTALS_INCOMPLETE(9),
+    SCRATCH_ACCOUNTS_REMOVED(10);
 
     private final int index;
 
@@ -66,10 +67,15 @@ final class RiskSettings {
   /** Returns whether {@code account}, from {@link AccountNumbers}, exists in this partition. */
   boolean hasAccount(int account) {
     return account < 0
-        || (account != AccountNumbers.NONE
+        ? hasScratchAccounts()
+        : (account != AccountNumbers.NONE
             && account <= getValue(Column.ACCOUNT_COUNT)
             && Partitions.getPartition(account, (int) getValue(Column.PARTITION_COUNT))
                 == getValue(Column.PARTITION));
+  }
+
+  boolean hasScratchAccounts() {
+    return getValue(Column.SCRATCH_ACCOUNTS_REMOVED) == 0;
   }
 
   /** Returns whether a table of accounts or of their controls may not grow any further. */

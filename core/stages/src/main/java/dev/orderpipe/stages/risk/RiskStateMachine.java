@@ -199,7 +199,9 @@ public final class RiskStateMachine implements StateMachine {
 
   private Reason decideFill(BatchReader input) {
     fill.wrap(input.getBuffer(), input.getBodyOffset(), NewFillDecoder.BLOCK_LENGTH, VERSION);
-    return hasAccount(input) ? ledger.decideFill(key.read(input), fill) : Reason.UNKNOWN_ACCOUNT;
+    return hasAccount(input)
+        ? ledger.decideFill(key.read(input), fill, input.getSequence())
+        : Reason.UNKNOWN_ACCOUNT;
   }
 
   private Reason decideRequest(AccountOperation operation, BatchReader input, long argument) {
@@ -245,6 +247,8 @@ public final class RiskStateMachine implements StateMachine {
         input.getBuffer(), input.getBodyOffset(), OpenOrderLimitDecoder.BLOCK_LENGTH, VERSION);
     settings.setValue(Column.MAX_OPEN_ORDERS, record.maxOpenOrders());
     settings.setValue(Column.MAX_ACCOUNT_ROWS, record.maxAccountRows());
+    // Version 0.1.0 lacked this record, so all its warm-up traffic has been replayed.
+    ledger.removeScratchAccounts();
     output.copyRecord(input);
   }
 

@@ -8,13 +8,19 @@ import static dev.orderpipe.stages.LoggedRecord.createEndOfDay;
 import static dev.orderpipe.stages.LoggedRecord.createFill;
 import static dev.orderpipe.stages.LoggedRecord.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageChain;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +67,96 @@ class RequestIdentityTest {
   }
 
   @Test
+  void symbolAndSideOfACancelAreEachComparedIfBothRequestsHaveThem() {
+    LoggedRecord cancel = createCancel(1, 1, "C", "A").withClient("");
+    assertDecision(cancel.withCondition("IBM", Side.BUY), "unknown_order");
+
+    assertDecision(cancel.withCondition("IBM", Side.NULL_VAL), "unknown_order, duplicate");
+    assertDecision(cancel.withCondition("", Side.BUY), "unknown_order, duplicate");
+    assertDecision(cancel.withCondition("IBM", Side.SELL), "id_conflict");
+    assertDecision(cancel.withCondition("", Side.SELL), "id_conflict");
+    assertDecision(cancel.withCondition("F", Side.NULL_VAL), "id_conflict");
+    assertDecision(createCancel(1, 1, "C", "B"), "id_conflict");
+  }
+
+  /** Tags of 16 bits would let four of each pass. */
+  @Test
+  void noneOfManyOtherClientsAndSymbolsPassesAsARetryOfACancel() throws IOException {
+    LoggedRecord cancel = createCancel(1, 1, "C", "A");
+    assertDecision(cancel.withClient("desk").withCondition("IBM", Side.BUY), "unknown_order");
+
+    for (int first = 0; first < 1 << 18; first += 64) {
+      List<LoggedRecord> conflicts = new ArrayList<>();
+      for (int i = first; i < first + 64; i++) {
+        conflicts.add(cancel.withClient("desk" + i).withCondition("IBM", Side.BUY));
+        conflicts.add(cancel.withClient("desk").withCondition("S" + i, Side.BUY));
+      }
+      BatchReader output = chain.getStage(Role.ORDER).applyRecords(conflicts);
+      while (output.next()) {
+        assertEquals(RecordType.DECISION, output.getRecordType());
+      }
+    }
+  }
+
+  @Test
+  void clientAndSymbolAreComparedWithAnEntryInARunFile() throws IOException {
+    LoggedRecord cancel = createCancel(1, 1, "C", "A");
+    assertDecision(cancel.withClient("desk-a").withCondition("IBM", Side.BUY), "unknown_order");
+    for (int i = 0; i < 20; i++) {
+      assertDecision(createDeposit(1, 1, "D" + i, 1), "ok");
+    }
+    chain.reloadFromSnapshots();
+
+    assertDecision(cancel.withClient("desk-b").withCondition("IBM", Side.BUY), "id_conflict");
+    assertDecision(cancel.withClient("desk-a").withCondition("F", Side.BUY), "id_conflict");
+    assertDecision(
+        cancel.withClient("desk-a").withCondition("IBM", Side.BUY), "unknown_order, duplicate");
+  }
+
+  @Test
+  void repeatedFillForAnOrderOfAnotherDayIsAConflict() {
+    assertDecision(createEndOfDay(1), "ok");
+    LoggedRecord fill = createFill(2, 1, "F", "A", 1, 5);
+    LoggedRecord oldFill = createFill(2, 1, "G", "A", 1, 5);
+    assertDecision(fill, "late_fill");
+    assertDecision(oldFill.withOrderDay(1), "late_fill");
+
+    assertDecision(fill.withOrderDay(2), "late_fill, duplicate");
+    assertDecision(fill.withOrderDay(1), "id_conflict");
+    assertDecision(oldFill, "id_conflict");
+    assertDecision(createEndOfDay(2), "ok");
+    assertDecision(fill.withoutDate(), "ambiguous_day");
+    assertDecision(oldFill.withOrderDay(1).withoutDate(), "ambiguous_day");
+  }
+
+  @Test
+  void conflictOfAnUndatedRequestNamesTheDayThatHasItsId() throws IOException {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createDeposit(2, 1, "E", 1), "ok");
+
+    BatchReader output =
+        chain.getStage(Role.ORDER).applyRecords(List.of(createDeposit(1, 1, "E", 2).withoutDate()));
+    output.next();
+
+    assertThat(output.getRecordType()).isEqualTo(RecordType.DATED_DECISION);
+    var decision =
+        new DatedDecisionDecoder()
+            .wrap(output.getBuffer(), output.getBodyOffset(), output.getBodyLength(), 0);
+    assertThat(decision.reason()).isEqualTo(Reason.ID_CONFLICT.code());
+    assertThat(decision.tradingDay()).isEqualTo(2);
+  }
+
+  @Test
+  void statusQueryFindsAnOrderThatMissedTheClose() {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createOrder(1, 1, "A", 1, 1), "day_closed");
+    assertDecision(createDeposit(1, 1, "E", 1), "day_closed");
+
+    assertDecision(createDecisionQuery(1, 1, "A").withType(RecordType.ORDER_STATUS_QUERY), "ok");
+    assertThat(chain.queryOrder(1, 1, "E")).isEqualTo("not_found");
+  }
+
+  @Test
   void anotherTypeWithEqualFieldsIsAConflict() {
     assertDecision(createDeposit(1, 1, "D", 100).withType(RecordType.WITHDRAWAL), "id_conflict");
     assertDecision(createDeposit(1, 1, "W", 1).withType(RecordType.WITHDRAWAL), "ok");
@@ -91,7 +187,9 @@ class RequestIdentityTest {
     assertDecision(createDeposit(1, 1, "E", 1), "day_closed, duplicate");
     assertDecision(createDeposit(2, 1, "E", 1).withoutDate(), "ok");
     assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "ok, duplicate");
-    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
+    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "day_closed");
+    assertDecision(createDeposit(1, 1, "D", 7), "id_conflict");
+    assertDecision(createDeposit(1, 1, "D", 100), "ok, duplicate");
     assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
   }
 

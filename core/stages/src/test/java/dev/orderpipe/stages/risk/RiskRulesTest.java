@@ -307,6 +307,18 @@ class RiskRulesTest {
   }
 
   @Test
+  void fillThatPrecedesAnOrderIsNotPartOfItsStatus() {
+    assertFill("A", 7, 1, "late_fill");
+    openOrder("A");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("open 10 0");
+
+    assertFill("A", 4, 10, "ok");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("partially_filled 6 4");
+    assertFill("A", 6, 10, "ok");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("filled 0 10");
+  }
+
+  @Test
   void clientKillSwitchAppliesOnEveryGateway() throws IOException {
     String client = "c".repeat(Limits.MAX_ID_LENGTH);
     openOrder("A");

@@ -69,7 +69,7 @@ final class DayIndex {
       index.runFiles.add(file);
       index.fullRunsHashSum += file.getHashSum();
     }
-    index.activeRun.load(new FileSeries(snapshot, index.names.getTailPrefix()), index.recent);
+    index.activeRun.load(snapshot, index.recent);
     new LocatorLoader(context, index.names, snapshot).load(runCount).forEach(index.locators::add);
     return index;
   }
@@ -117,9 +117,9 @@ final class DayIndex {
     return recent.findSince(lookup, lookup.getSearchedCount());
   }
 
-  void insert(Lookup key, long sequence, long fingerprint) {
+  void insert(Lookup key, long sequence, long fingerprint, long tags) {
     long entry = recent.add(key.getKeyHigh());
-    IndexEntry.write(entry, key, sequence, fingerprint);
+    IndexEntry.write(entry, key, sequence, fingerprint, tags);
     activeRun.countEntry(IndexEntry.hash(entry));
     if (activeRun.isFull()) {
       startFlush();

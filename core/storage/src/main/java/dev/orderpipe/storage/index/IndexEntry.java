@@ -8,7 +8,11 @@ final class IndexEntry {
   private static final int KEY_LOW_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 12;
   private static final int FINGERPRINT_OFFSET = 20;
-  static final int BYTES = 28;
+  private static final int TAGS_OFFSET = 28;
+  static final int BYTES = 36;
+
+  /** In a tail file of format 2, an entry ends before its tags. */
+  static final int FORMAT_2_BYTES = TAGS_OFFSET;
 
   private IndexEntry() {}
 
@@ -28,11 +32,16 @@ final class IndexEntry {
     return RawMemory.getLong(address + FINGERPRINT_OFFSET);
   }
 
-  static void write(long address, Lookup key, long sequence, long fingerprint) {
+  static long getTags(long address) {
+    return RawMemory.getLong(address + TAGS_OFFSET);
+  }
+
+  static void write(long address, Lookup key, long sequence, long fingerprint, long tags) {
     RawMemory.putLong(address + KEY_HIGH_OFFSET, key.getKeyHigh());
     RawMemory.putInt(address + KEY_LOW_OFFSET, key.getKeyLow());
     RawMemory.putLong(address + SEQUENCE_OFFSET, sequence);
     RawMemory.putLong(address + FINGERPRINT_OFFSET, fingerprint);
+    RawMemory.putLong(address + TAGS_OFFSET, tags);
   }
 
   /** Sets the entry of {@code lookup} if the entry at {@code address} has its key. */
@@ -40,13 +49,18 @@ final class IndexEntry {
     if (!lookup.hasKey(getKeyHigh(address), getKeyLow(address))) {
       return false;
     }
-    lookup.setEntry(getSequence(address), getFingerprint(address));
+    lookup.setEntry(getSequence(address), getFingerprint(address), getTags(address));
     return true;
   }
 
-  /** Returns the entry's term in the sum that forms the state hash. */
+  /**
+   * Returns the entry's term in the sum that forms the state hash. Tags of 0 leave it as in format
+   * 2.
+   */
   static long hash(long address) {
     return BatchDigest.HASHER.hashLongLongLongToLong(
-        getKeyHigh(address) + getKeyLow(address), getSequence(address), getFingerprint(address));
+        getKeyHigh(address) + getKeyLow(address),
+        getSequence(address) + Long.reverseBytes(getTags(address)),
+        getFingerprint(address));
   }
 }

@@ -25,6 +25,10 @@ record IndexFileNames(int day) {
   }
 
   String getTailPrefix() {
+    return getPrefix("tagged-tail");
+  }
+
+  String getFormat2TailPrefix() {
     return getPrefix("tail");
   }
 

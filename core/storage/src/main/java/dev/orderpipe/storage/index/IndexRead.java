@@ -53,7 +53,7 @@ final class IndexRead implements ReadPool.Read {
 
   @Override
   public void deliverResult() {
-    target.setEntry(result.getSequence(), result.getFingerprint());
+    target.setEntry(result.getSequence(), result.getFingerprint(), result.getTags());
   }
 
   private boolean searchSegments(ReadMode mode) throws IOException {

@@ -7,6 +7,7 @@ public final class Lookup {
   private int keyLow;
   private long sequence;
   private long fingerprint;
+  private long tags;
   private long searchedCount;
 
   Lookup() {}
@@ -18,6 +19,10 @@ public final class Lookup {
 
   public long getFingerprint() {
     return fingerprint;
+  }
+
+  public long getTags() {
+    return tags;
   }
 
   public int getDay() {
@@ -54,11 +59,12 @@ public final class Lookup {
     this.keyHigh = keyHigh;
     this.keyLow = keyLow;
     searchedCount = 0;
-    setEntry(0, 0);
+    setEntry(0, 0, 0);
   }
 
-  void setEntry(long sequence, long fingerprint) {
+  void setEntry(long sequence, long fingerprint, long tags) {
     this.sequence = sequence;
     this.fingerprint = fingerprint;
+    this.tags = tags;
   }
 }

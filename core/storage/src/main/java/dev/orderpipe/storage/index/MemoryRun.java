@@ -3,6 +3,7 @@ package dev.orderpipe.storage.index;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.block.FileScope;
 import dev.orderpipe.storage.block.FileSeries;
 import dev.orderpipe.storage.block.TailFiles;
 import java.io.Closeable;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * while the writer reads what was inserted before its job was submitted.
  */
 final class MemoryRun implements Closeable {
+  private final FileScope files;
   private final IndexFileNames names;
   private final int number;
   private final int capacity;
+  private final ByteBuffer entries;
   private final long address;
   private final TailFiles tailFiles;
   private int count;
@@ -31,9 +34,10 @@ final class MemoryRun implements Closeable {
     this.names = names;
     this.number = number;
     capacity = context.layout().getRunEntryCount();
-    ByteBuffer entries = ring.sliceEntries(context.layout().getFirstPosition(number), capacity);
+    files = context.runtime().getFiles();
+    entries = ring.sliceEntries(context.layout().getFirstPosition(number), capacity);
     address = RawMemory.getAddress(entries);
-    tailFiles = new TailFiles(context.runtime().getFiles(), names.getTailPrefix(), number, entries);
+    tailFiles = new TailFiles(files, names.getTailPrefix(), number, entries);
   }
 
   int getNumber() {
@@ -54,9 +58,13 @@ final class MemoryRun implements Closeable {
   }
 
   /** Fills the empty run from a snapshot, and adds its entries to {@code recent}. Blocking. */
-  void load(FileSeries tail, RecentEntries recent) throws IOException {
-    long endAddress = address + tailFiles.load(tail);
-    for (long entry = address; entry < endAddress; entry += IndexEntry.BYTES) {
+  void load(List<StoredFile> snapshot, RecentEntries recent) throws IOException {
+    FileSeries format2Tail = new FileSeries(snapshot, names.getFormat2TailPrefix());
+    int length =
+        format2Tail.getNumbers().isEmpty()
+            ? tailFiles.load(new FileSeries(snapshot, names.getTailPrefix()))
+            : loadFormat2Tail(format2Tail);
+    for (long entry = address; entry < address + length; entry += IndexEntry.BYTES) {
       countEntry(IndexEntry.hash(recent.add(IndexEntry.getKeyHigh(entry))));
     }
   }
@@ -85,6 +93,21 @@ final class MemoryRun implements Closeable {
   @Override
   public void close() throws IOException {
     tailFiles.close();
+  }
+
+  /** Widens the entries in place, from the last one, and returns their new length in bytes. */
+  private int loadFormat2Tail(FileSeries tail) throws IOException {
+    ByteBuffer narrowEntries = entries.slice(0, capacity * IndexEntry.FORMAT_2_BYTES);
+    try (TailFiles chunks =
+        new TailFiles(files, names.getFormat2TailPrefix(), number, narrowEntries)) {
+      int entryCount = chunks.load(tail) / IndexEntry.FORMAT_2_BYTES;
+      byte[] entry = new byte[IndexEntry.BYTES];
+      for (int i = entryCount - 1; i >= 0; i--) {
+        narrowEntries.get(i * IndexEntry.FORMAT_2_BYTES, entry, 0, IndexEntry.FORMAT_2_BYTES);
+        entries.put(i * IndexEntry.BYTES, entry);
+      }
+      return entryCount * IndexEntry.BYTES;
+    }
   }
 
   private List<StoredFile> listFlushedFiles() throws IOException {

@@ -16,9 +16,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps a trading day and a 96-bit key to a sequence number and a fingerprint. Entries are never
- * changed, and are removed a day at a time. After the load, only the polling thread uses the index,
- * and no method waits for the disk.
+ * Maps a trading day and a 96-bit key to a sequence number, a fingerprint and 64 bits of tags,
+ * which take no space in a run file if they are 0. Entries are never changed, and are removed a day
+ * at a time. After the load, only the polling thread uses the index, and no method waits for the
+ * disk.
  *
  * <p>For each batch of records, fill a {@link LookupBatch} and call {@link #resolve} until it
  * returns true. Then apply the records with {@link #find}, {@link #insert} and {@link
@@ -106,14 +107,14 @@ public final class RequestIndex implements AutoCloseable {
   public boolean find(Lookup lookup) {
     DayIndex day = getDay(lookup.getDay());
     if (day == null) {
-      lookup.setEntry(0, 0);
+      lookup.setEntry(0, 0, 0);
       return false;
     }
     return lookup.isFound() || day.findNewEntry(lookup);
   }
 
   /** Adds the key that {@link #find} has just reported absent. Its day must not be dropped. */
-  public void insert(Lookup lookup, long sequence, long fingerprint) {
+  public void insert(Lookup lookup, long sequence, long fingerprint, long tags) {
     Invariants.check(
         !lookup.isFound() && sequence > lastSequence, "new keys get ascending sequence numbers");
     lastSequence = sequence;
@@ -125,7 +126,7 @@ public final class RequestIndex implements AutoCloseable {
       days.addFirst(day);
     }
     stateHash -= day.getStateHash();
-    day.insert(lookup, sequence, fingerprint);
+    day.insert(lookup, sequence, fingerprint, tags);
     stateHash += day.getStateHash();
   }
 

@@ -74,10 +74,11 @@ final class CheckedIndex {
       Long expected = model.putIfAbsent(keys.get(i), lastSequence);
       assertEquals(expected != null, index.find(lookup));
       if (expected == null) {
-        index.insert(lookup, lastSequence, ~lastSequence);
+        index.insert(lookup, lastSequence, ~lastSequence, computeTags(keys.get(i)));
       } else {
         assertEquals(expected, lookup.getSequence());
         assertEquals(~expected, lookup.getFingerprint());
+        assertEquals(computeTags(keys.get(i)), lookup.getTags());
       }
     }
   }
@@ -85,5 +86,10 @@ final class CheckedIndex {
   void dropDaysBefore(int day) {
     index.dropDaysBefore(day);
     model.keySet().removeIf(key -> key.day() < day);
+  }
+
+  /** Half of the keys have none. */
+  private static long computeTags(DayKey key) {
+    return key.low() < 0 ? 0 : ~key.high();
   }
 }

@@ -30,7 +30,7 @@ class RecentEntriesTest {
     RecentEntries recent = new RecentEntries(LAYOUT, table, ring, firstPosition);
     long[] keys = random.longs(entryCount).map(key -> key & KEY_MASK).toArray();
     for (int i = 0; i < entryCount; i++) {
-      IndexEntry.write(recent.add(keys[i]), createBatch(keys[i]).get(0), i + 1L, 0);
+      IndexEntry.write(recent.add(keys[i]), createBatch(keys[i]).get(0), i + 1L, 0, 0);
 
       int index = Math.clamp(i - random.nextLong(-10, 250), 0, entryCount - 1);
       boolean isCached = index <= i && i - index < recent.getCachedCount();

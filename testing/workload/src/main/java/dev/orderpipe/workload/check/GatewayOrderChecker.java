@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
@@ -31,7 +32,10 @@ final class GatewayOrderChecker {
       // The sequence number belongs to another attempt than the one sent in this position.
       return;
     }
-    lastDays[partition][gatewayIndex] = answer.getTradingDay();
+    // An undated request's conflict can name a day that its gateway does not know yet.
+    if (answer.getReason() != Reason.ID_CONFLICT || !request.isUndated()) {
+      lastDays[partition][gatewayIndex] = answer.getTradingDay();
+    }
     long lastSequence = lastSequences[partition][gatewayIndex];
     if (answer.getSequence() < lastSequence) {
       throw new PromiseViolationException(

@@ -6,7 +6,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Numbers the identities of repeatable IDs densely. A dated ID has one, and an undated ID has one
- * for each trading day on which it was used.
+ * for each trading day on which it was used, and another for its altered requests of that day.
  */
 final class IdentityTable {
   static final int NONE = -1;
@@ -21,29 +21,31 @@ final class IdentityTable {
 
   /** Returns {@link #NONE} only if the request's ID is not repeatable. */
   int addIdentity(GeneratedRequest request, int day) {
-    int index = findIdentity(request, day);
+    int index = findIdentity(request, day, request.isAltered());
     if (index == NONE && request.isUndated() && request.getRepeatableIndex() != NONE) {
       index = repeatableCount + undatedIndexes.size();
-      undatedIndexes.put(toMapKey(request, day), index);
+      undatedIndexes.put(toMapKey(request, day, request.isAltered()), index);
       lastDay = Math.max(lastDay, day);
     }
     return index;
   }
 
-  int findIdentity(GeneratedRequest request, int day) {
+  int findIdentity(GeneratedRequest request, int day, boolean altered) {
     return request.isUndated()
-        ? (int) undatedIndexes.get(toMapKey(request, day))
+        ? (int) undatedIndexes.get(toMapKey(request, day, altered))
         : request.getRepeatableIndex();
   }
 
-  /** Returns the request's identities on {@code firstDay} and later. */
-  IntStream findIdentities(GeneratedRequest request, int firstDay) {
-    return IntStream.rangeClosed(firstDay, Math.max(firstDay, lastDay))
-        .map(day -> findIdentity(request, day))
+  IntStream findIdentities(GeneratedRequest request, int day) {
+    return IntStream.of(findIdentity(request, day, false), findIdentity(request, day, true))
         .filter(index -> index != NONE);
   }
 
-  private static long toMapKey(GeneratedRequest request, int day) {
-    return ((long) request.getRepeatableIndex() << Integer.SIZE) + day;
+  IntStream findIdentitiesOfAllDays(GeneratedRequest request) {
+    return IntStream.rangeClosed(0, lastDay).flatMap(day -> findIdentities(request, day));
+  }
+
+  private static long toMapKey(GeneratedRequest request, int day, boolean altered) {
+    return ((long) request.getRepeatableIndex() << Integer.SIZE) + 2L * day + (altered ? 1 : 0);
   }
 }

@@ -51,6 +51,11 @@ final class RetryChecker {
       }
       return true;
     }
+    if (mayBeUnrecorded(request, answer)
+        && reasonCodes[index] == Reason.DAY_CLOSED.code()
+        && sequences[index] != answer.getSequence()) {
+      return true;
+    }
     if (!answer.isDuplicate()) {
       if (answeredAsNew.get(index)) {
         throw createViolation(request, answer, "its ID was already answered as new");
@@ -71,45 +76,28 @@ final class RetryChecker {
   void checkEarlierUses(GeneratedRequest request, Answer answer) {
     int day = answer.getTradingDay();
     if (answer.getReason() == Reason.ID_CONFLICT) {
-      // The gateway's day may be behind the one in which an undated request found its ID.
-      if (answer.isDuplicate()
-          || identities
-              .findIdentities(request, day)
-              .noneMatch(index -> mayPrecede(index, !request.isAltered(), answer))) {
+      if (answer.isDuplicate() || !mayPrecede(request, day, !request.isAltered(), answer)) {
         throw createViolation(request, answer, "no earlier request used its ID with other fields");
       }
     } else if (answer.getReason() == Reason.AMBIGUOUS_DAY) {
-      int index = identities.findIdentity(request, day);
       if (!request.isUndated()
-          || index < 0
-          || !mayPrecede(index, request.isAltered(), answer)
-          || reasonCodes[index] == Reason.DAY_CLOSED.code()) {
+          || !mayPrecede(request, day, request.isAltered(), answer)
+          || hasMissedClose(request, day)) {
         throw createViolation(request, answer, "it was not executed on the previous day");
       }
-    } else if (request.isUndated()
-        && !answer.isResubmitted()
-        && !answer.isDuplicate()
-        && answer.getReason() != Reason.DAY_CLOSED) {
-      int index = identities.findIdentity(request, day - 1);
-      if (index >= 0
-          && sequences[index] != 0
-          && mayPrecede(index, request.isAltered(), answer)
-          && reasonCodes[index] != Reason.DAY_CLOSED.code()) {
-        throw createViolation(
-            request, answer, "it is undated, and was executed on the previous day");
-      }
+    } else if (request.isUndated() && request.getRepeatableIndex() >= 0) {
+      checkUndatedDecision(request, answer);
     }
   }
 
   boolean hasDecision(GeneratedRequest request, int day) {
-    int index = identities.findIdentity(request, day);
-    return index >= 0 && sequences[index] != 0;
+    return identities.findIdentities(request, day).anyMatch(index -> sequences[index] != 0);
   }
 
   /** Returns whether a transmitted request with this ID was, or may have been, decided. */
   boolean mayBeApplied(GeneratedRequest request) {
     return identities
-        .findIdentities(request, 0)
+        .findIdentitiesOfAllDays(request)
         .anyMatch(index -> sequences[index] != 0 || possiblyApplied.get(index));
   }
 
@@ -133,10 +121,51 @@ final class RetryChecker {
     return index;
   }
 
-  private boolean mayPrecede(int index, boolean altered, Answer answer) {
-    return sequences[index] == 0
+  private void checkUndatedDecision(GeneratedRequest request, Answer answer) {
+    int day = answer.getTradingDay();
+    boolean altered = request.isAltered();
+    if (mayBeUnrecorded(request, answer)) {
+      if (sequences[identities.findIdentity(request, day, altered)] != answer.getSequence()
+          && !mayPrecede(request, day, !altered, answer)) {
+        throw createViolation(request, answer, "its ID was already answered as new");
+      }
+    } else if (isDecidedBefore(request, day, !altered, answer)) {
+      throw createViolation(request, answer, "its ID was also decided with other fields");
+    } else if (!answer.isResubmitted()
+        && !answer.isDuplicate()
+        && isDecidedBefore(request, day - 1, altered, answer)
+        && !hasMissedClose(request, day - 1)) {
+      throw createViolation(request, answer, "it is undated, and was executed on the previous day");
+    }
+  }
+
+  /** An undated request's DAY_CLOSED is not recorded if that day has its ID with other fields. */
+  private static boolean mayBeUnrecorded(GeneratedRequest request, Answer answer) {
+    return answer.getReason() == Reason.DAY_CLOSED
+        && request.isUndated()
+        && !answer.isResubmitted()
+        && !answer.isDuplicate();
+  }
+
+  private boolean hasMissedClose(GeneratedRequest request, int day) {
+    return reasonCodes[identities.findIdentity(request, day, request.isAltered())]
+        == Reason.DAY_CLOSED.code();
+  }
+
+  private boolean mayPrecede(GeneratedRequest request, int day, boolean altered, Answer answer) {
+    int index = identities.findIdentity(request, day, altered);
+    return (index >= 0 && sequences[index] == 0)
         ? possiblyApplied.get(index)
-        : sequences[index] < answer.getSequence() && decidedAsAltered.get(index) == altered;
+        : isDecidedBefore(request, day, altered, answer);
+  }
+
+  private boolean isDecidedBefore(
+      GeneratedRequest request, int day, boolean altered, Answer answer) {
+    int index = identities.findIdentity(request, day, altered);
+    return index >= 0
+        && sequences[index] != 0
+        && sequences[index] < answer.getSequence()
+        && decidedAsAltered.get(index) == altered;
   }
 
   private void checkRepetition(int index, GeneratedRequest request, Answer answer) {

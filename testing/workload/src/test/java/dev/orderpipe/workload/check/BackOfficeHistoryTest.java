@@ -11,6 +11,7 @@ import dev.orderpipe.workload.generator.RequestMix;
 import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.history.Answer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,18 @@ class BackOfficeHistoryTest {
     assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
   }
 
+  @Test
+  void acceptsDayClosedForAnUndatedIdThatTheClosedDayHasWithOtherFields() {
+    recordAnswers(run.cluster::submitConflictAcrossClose);
+
+    assertThat(IntStream.range(0, RecordedRun.REQUEST_COUNT))
+        .anyMatch(
+            number ->
+                run.getRequest(number).isUndated()
+                    && run.answers[number].getReason() == Reason.DAY_CLOSED);
+    assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "FILL, OK, LATE_FILL",
@@ -41,6 +54,7 @@ class BackOfficeHistoryTest {
     "SETTLEMENT, OK, EXCESS_SETTLEMENT",
     "MASS_CANCEL, OK, UNKNOWN_ORDER",
     "CANCEL, ID_CONFLICT, UNKNOWN_ORDER",
+    "ORDER, AMBIGUOUS_DAY, DAY_CLOSED",
     "DEPOSIT, OK, AMBIGUOUS_DAY"
   })
   void findsOneWrongReason(RequestType type, Reason correctReason, Reason wrongReason) {
@@ -74,6 +88,19 @@ class BackOfficeHistoryTest {
         });
 
     assertThatThrownBy(run::checkHistory).hasMessageContaining("got a closed day's");
+  }
+
+  @Test
+  void findsAnUndatedIdThatIsDecidedWithDifferentFieldsOnOneDay() {
+    recordAnswers(
+        request -> {
+          Answer answer = run.cluster.submitUndated(request);
+          return answer.getReason() == Reason.ID_CONFLICT
+              ? answer.setResult(Reason.OK, answer.getSequence(), false, false)
+              : answer;
+        });
+
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("also decided with other fields");
   }
 
   private void recordAnswers(Function<GeneratedRequest, Answer> undatedGateway) {

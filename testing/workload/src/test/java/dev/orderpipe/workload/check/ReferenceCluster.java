@@ -82,6 +82,21 @@ final class ReferenceCluster {
         .setResult(Reason.AMBIGUOUS_DAY, takeSequence(request), false, false);
   }
 
+  /**
+   * Lets an undated request cross the close if only the closed day has its ID, with other fields.
+   */
+  Answer submitConflictAcrossClose(GeneratedRequest request) {
+    Decision previous = findDecision(request, tradingDay - 1);
+    if (findDecision(request, tradingDay) != null
+        || previous == null
+        || previous.matches(request)) {
+      return submitUndated(request);
+    }
+    return new Answer()
+        .setTimes(tradingDay - 1, 0)
+        .setResult(Reason.DAY_CLOSED, takeSequence(request), false, false);
+  }
+
   Answer submit(GeneratedRequest request, int day, boolean resubmitted) {
     long sequence = takeSequence(request);
     Answer answer = new Answer().setTimes(day, 0);

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
@@ -97,6 +98,16 @@ public final class StageChain implements AutoCloseable {
             .formatted(
                 OrderStatus.fromCode(state.status()), state.openQuantity(), state.filledQuantity())
         : reason;
+  }
+
+  /** Returns the filled quantity and value that the acceptance of {@code cancel} has, if any. */
+  public List<Long> cancelOrder(LoggedRecord cancel) {
+    assertThat(decideRecord(cancel)).isEqualTo("ok");
+    return riskOutput.getBodyLength() == RecordType.DECISION.getBlockLength()
+        ? List.of()
+        : List.of(
+            CancelDecisions.getFilledQuantity(riskOutput.getBuffer(), riskOutput.getBodyOffset()),
+            CancelDecisions.getFilledValue(riskOutput.getBuffer(), riskOutput.getBodyOffset()));
   }
 
   /** Returns scope, target or client, switch and maximum quantity of each control. */

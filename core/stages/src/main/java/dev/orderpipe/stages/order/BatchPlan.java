@@ -88,7 +88,7 @@ final class BatchPlan {
             ? addLookup(record, day, record.orderKeyHigh, record.orderKeyLow)
             : NO_LOOKUP;
     record.previousDayLookupIndex = NO_LOOKUP;
-    if (request.isUndated() && day > 1) {
+    if (request.searchesPreviousDay(state.tradingDay()) && day > 1) {
       undatedRequests.add(record);
     }
   }

@@ -208,13 +208,17 @@ public final class ReplyStateMachine implements StateMachine {
   }
 
   private void addReply(ClientSession session, BatchReader input, byte reason) {
-    RecordType type = input.getRecordType();
-    switch (type) {
+    switch (input.getRecordType()) {
       case RETRY -> run.addDuplicate(reason, input.getBuffer(), input.getBodyOffset());
-      case DATED_DECISION, ACCOUNT_STATE, CONTROL_STATE ->
-          run.addDetail(
-              reason, type, input.getBuffer(), input.getBodyOffset(), input.getBodyLength());
+      case DATED_DECISION, ACCOUNT_STATE, CONTROL_STATE -> addRecordAsDetail(input, reason);
       case ORDER_STATE -> addOrderState(input, reason);
+      case DECISION -> {
+        if (input.getBodyLength() > DecisionDecoder.BLOCK_LENGTH) {
+          addRecordAsDetail(input, reason);
+        } else {
+          run.addDecision(reason);
+        }
+      }
       default -> run.addDecision(reason);
     }
     if (input.isLastInRun() || run.isFull()) {
@@ -223,6 +227,15 @@ public final class ReplyStateMachine implements StateMachine {
       Buffer finished = run.finishRun(input.getRequestNumber(), input.getSequence(), digest);
       sessions.appendRun(session, finished, input.getOldestUnanswered());
     }
+  }
+
+  private void addRecordAsDetail(BatchReader input, byte reason) {
+    run.addDetail(
+        reason,
+        input.getRecordType(),
+        input.getBuffer(),
+        input.getBodyOffset(),
+        input.getBodyLength());
   }
 
   private void addOrderState(BatchReader input, byte reason) {

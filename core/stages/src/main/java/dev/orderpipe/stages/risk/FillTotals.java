@@ -4,11 +4,13 @@ import static dev.orderpipe.stages.risk.RiskSettings.Column.FILL_TOTALS_INCOMPLE
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 
 import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.stages.table.LongTable;
 
 /**
- * The sums of the current day's fills, by order. Only status queries read them, so a full table
- * omits further orders and affects no decision.
+ * The sums of the current day's fills, by order. They are only reported, so a full table omits
+ * further orders and affects no decision.
  */
 final class FillTotals {
   private static final int QUANTITY = 1;
@@ -65,6 +67,15 @@ final class FillTotals {
 
   long getValue(OrderKey key, long orderSequence) {
     return getTotal(key, orderSequence, VALUE);
+  }
+
+  /** Requires an order that has had a fill. */
+  void appendCancelAcceptance(OrderKey key, BatchWriter output) {
+    int row = key.findRow(table);
+    CancelDecisions.appendAcceptance(
+        row == LongTable.ABSENT ? CancelDecisions.NOT_STORED : table.getValue(row, QUANTITY),
+        table.getValue(row, VALUE),
+        output);
   }
 
   /** Returns the status of an order that was accepted on the current day, and is not open. */

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.ScratchAccounts;
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.OrderFields;
@@ -49,17 +50,24 @@ final class Ledger {
     return Reason.OK;
   }
 
-  Reason decideCancel(OrderKey key, OrderFields cancel) {
+  /** Appends the decision. An acceptance has the order's fill totals. */
+  void applyCancel(OrderKey key, OrderFields cancel, BatchWriter output) {
     int row = accounts.findRow(key.getAccount());
     if (!orders.selectOrder(key, cancel.getOrderSequence(), row)) {
-      return Reason.UNKNOWN_ORDER;
+      output.appendDecision(Reason.UNKNOWN_ORDER);
+      return;
     }
     if (cancel.getInstrument() != 0 && !matchesSelectedOrder(cancel)) {
-      return Reason.ORDER_MISMATCH;
+      output.appendDecision(Reason.ORDER_MISMATCH);
+      return;
+    }
+    if (orders.hasFill()) {
+      fills.appendCancelAcceptance(key, output);
+    } else {
+      output.appendDecision(Reason.OK);
     }
     accounts.addToOpenOrders(row, -1, -orders.getOpenValue());
     orders.removeOrder();
-    return Reason.OK;
   }
 
   Reason decideMassCancel(int account, long sequence) {

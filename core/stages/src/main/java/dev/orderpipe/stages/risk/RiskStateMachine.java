@@ -99,7 +99,7 @@ public final class RiskStateMachine implements StateMachine {
     // With a case for null the compiler requires one for every type.
     switch (input.getRecordType()) {
       case NEW_ORDER -> output.appendOrderDecision(decideOrder(input));
-      case NEW_CANCEL -> output.appendDecision(decideCancel(input));
+      case NEW_CANCEL -> applyCancel(input, output);
       case NEW_FILL -> output.appendDecision(decideFill(input));
       case NEW_DEPOSIT ->
           output.appendDecision(decideRequest(Ledger::decideDeposit, input, readAmount(input)));
@@ -190,11 +190,13 @@ public final class RiskStateMachine implements StateMachine {
         : Reason.UNKNOWN_ACCOUNT;
   }
 
-  private Reason decideCancel(BatchReader input) {
+  private void applyCancel(BatchReader input, BatchWriter output) {
     fields.readCancel(input);
-    return hasAccount(input)
-        ? ledger.decideCancel(key.read(input), fields)
-        : Reason.UNKNOWN_ACCOUNT;
+    if (hasAccount(input)) {
+      ledger.applyCancel(key.read(input), fields, output);
+    } else {
+      output.appendDecision(Reason.UNKNOWN_ACCOUNT);
+    }
   }
 
   private Reason decideFill(BatchReader input) {

@@ -194,6 +194,16 @@ class RequestIdentityTest {
   }
 
   @Test
+  void retryWithAnAssumedDayIsUndatedUntilThatDayCloses() {
+    assertDecision(createEndOfDay(1), "ok");
+
+    assertDecision(createDeposit(-2, 1, "D", 100), "ambiguous_day");
+    assertDecision(createDeposit(-1, 1, "D", 100), "ok, duplicate");
+    assertDecision(createEndOfDay(2), "ok");
+    assertDecision(createDeposit(-2, 1, "D", 100), "day_closed");
+  }
+
+  @Test
   void undatedQuerySearchesBothDaysWhateverDayItsGatewayAssumes() {
     assertDecision(createEndOfDay(1), "ok");
     assertDecision(createOrder(2, 1, "A", 1, 101), "insufficient_funds");

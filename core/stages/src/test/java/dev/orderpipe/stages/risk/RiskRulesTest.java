@@ -307,6 +307,18 @@ class RiskRulesTest {
   }
 
   @Test
+  void acceptedCancelHasTheFillTotalsOfItsOrder() {
+    assertFill("A", 7, 1, "late_fill");
+    assertFill("B", 7, 1, "late_fill");
+    openOrder("A");
+    openOrder("B");
+    assertFill("A", 4, 9, "ok");
+
+    assertThat(chain.cancelOrder(createCancel(1, 1, "CA", "A"))).containsExactly(4L, 36L);
+    assertThat(chain.cancelOrder(createCancel(1, 1, "CB", "B"))).isEmpty();
+  }
+
+  @Test
   void fillThatPrecedesAnOrderIsNotPartOfItsStatus() {
     assertFill("A", 7, 1, "late_fill");
     openOrder("A");

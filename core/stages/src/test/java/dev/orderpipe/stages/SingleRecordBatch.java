@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.replica.stage.StateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,7 @@ public record SingleRecordBatch(
 
   public BatchReader applyTo(StateMachine machine, long streamDigest) {
     BatchWriter input = createWriter();
-    input.appendRecord(type, body, 0, body.capacity());
+    input.appendRecord(type, body, 0, RecordType.fromCode(type).getBlockLength());
     try {
       assertThat(machine.prepareBatch(createReader(input))).isTrue();
     } catch (IOException e) {

@@ -145,7 +145,40 @@ public enum RecordType {
           DECISION_QUERY,
           ORDER_STATUS_QUERY ->
           1;
-      default -> 0;
+      case ACCOUNT_QUERY,
+          END_OF_DAY,
+          KILL_SWITCH,
+          ORDER_LIMIT,
+          CONTROL_QUERY,
+          RESIZE,
+          CONFIGURE,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED,
+          NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          0;
     };
   }
 
@@ -157,7 +190,43 @@ public enum RecordType {
       case ACCOUNT_QUERY -> AccountStateEncoder.BLOCK_LENGTH;
       case ORDER_STATUS_QUERY -> OrderStateEncoder.BLOCK_LENGTH;
       case CONTROL_QUERY -> ControlStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_ID_LENGTH;
-      default -> RetryEncoder.BLOCK_LENGTH;
+      case DEPOSIT,
+          WITHDRAWAL,
+          SETTLEMENT,
+          MASS_CANCEL,
+          DECISION_QUERY,
+          END_OF_DAY,
+          KILL_SWITCH,
+          ORDER_LIMIT,
+          RESIZE,
+          CONFIGURE,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED,
+          NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          RetryEncoder.BLOCK_LENGTH;
     };
   }
 }

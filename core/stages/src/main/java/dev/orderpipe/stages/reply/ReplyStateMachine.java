@@ -208,18 +208,17 @@ public final class ReplyStateMachine implements StateMachine {
   }
 
   private void addReply(ClientSession session, BatchReader input, byte reason) {
-    switch (input.getRecordType()) {
-      case RETRY -> run.addDuplicate(reason, input.getBuffer(), input.getBodyOffset());
-      case DATED_DECISION, ACCOUNT_STATE, CONTROL_STATE -> addRecordAsDetail(input, reason);
+    switch (ReplyForm.selectForm(input)) {
+      case REASON_ONLY -> run.addDecision(reason);
+      case DUPLICATE -> run.addDuplicate(reason, input.getBuffer(), input.getBodyOffset());
+      case INPUT_RECORD ->
+          run.addDetail(
+              reason,
+              input.getRecordType(),
+              input.getBuffer(),
+              input.getBodyOffset(),
+              input.getBodyLength());
       case ORDER_STATE -> addOrderState(input, reason);
-      case DECISION -> {
-        if (input.getBodyLength() > DecisionDecoder.BLOCK_LENGTH) {
-          addRecordAsDetail(input, reason);
-        } else {
-          run.addDecision(reason);
-        }
-      }
-      default -> run.addDecision(reason);
     }
     if (input.isLastInRun() || run.isFull()) {
       // Equal runs must prove equal digests in the earlier stages too.
@@ -227,15 +226,6 @@ public final class ReplyStateMachine implements StateMachine {
       Buffer finished = run.finishRun(input.getRequestNumber(), input.getSequence(), digest);
       sessions.appendRun(session, finished, input.getOldestUnanswered());
     }
-  }
-
-  private void addRecordAsDetail(BatchReader input, byte reason) {
-    run.addDetail(
-        reason,
-        input.getRecordType(),
-        input.getBuffer(),
-        input.getBodyOffset(),
-        input.getBodyLength());
   }
 
   private void addOrderState(BatchReader input, byte reason) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
@@ -246,6 +247,7 @@ final class FakePartition {
     Outbox outbox =
         transports.get(node.index()).getClientOutbox(client.getPrincipal(), client.getAddress());
     int offset = outbox.claim(MessageType.SESSION_STATUS, SessionStatusEncoder.BLOCK_LENGTH);
+    InetSocketAddress holder = sessionAddress == null ? new InetSocketAddress(0) : sessionAddress;
     return new SessionStatusEncoder()
         .wrap(outbox.getBuffer(), offset)
         .view(view)
@@ -259,6 +261,8 @@ final class FakePartition {
         .sessionNumber(sessionNumber)
         .nonce(sessionNonce)
         .holderMessageCount(holderMessageCount)
+        .putHolderHost(Addresses.encode(holder), 0, Addresses.LENGTH)
+        .holderPort(holder.getPort())
         .testCluster(Flags.encode(testCluster))
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
         .committedRequestNumber(getNextRequestNumber())

@@ -62,8 +62,49 @@ class OpenGuardTest {
     assertThat(tool.isAvailable()).isTrue();
   }
 
-  private Gateway startTool(GatewaySettings settings) throws IOException {
+  @Test
+  void leavesAPausedGatewayOnThisMachineConnected() throws IOException {
+    holder.process.pause();
+    Gateway tool = startTool(NO_TAKE_OVER);
+    simulation.runFor(ofSeconds(60));
+    holder.process.resume();
+
+    assertRefused(tool, Kind.GATEWAY_IN_USE);
+  }
+
+  @Test
+  void leavesAGatewayOnAnotherMachineConnectedThatPausesFor25Seconds() throws IOException {
+    holder.process.pause();
+    Gateway tool = startRemoteTool();
+    simulation.runFor(ofSeconds(25));
+    holder.process.resume();
+
+    assertRefused(tool, Kind.GATEWAY_IN_USE);
+  }
+
+  @Test
+  void replacesTheSessionOfAKilledProcessOnAnotherMachineAfter30Seconds() throws IOException {
+    holder.process.crash();
+    Gateway tool = startRemoteTool();
+
+    simulation.runFor(ofSeconds(29));
+    assertThat(tool.finishConnect()).isFalse();
+    simulation.runFor(ofSeconds(2));
+    assertThat(tool.isAvailable()).isTrue();
+  }
+
+  private Gateway startRemoteTool() throws IOException {
     SimulatedProcess process = simulation.createProcess("tool");
+    Gateway tool = startTool(process, NO_TAKE_OVER);
+    process.treatAddressesAsRemote();
+    return tool;
+  }
+
+  private Gateway startTool(GatewaySettings settings) throws IOException {
+    return startTool(simulation.createProcess("tool"), settings);
+  }
+
+  private Gateway startTool(SimulatedProcess process, GatewaySettings settings) throws IOException {
     Gateway tool = new Gateway(process, access, settings, (_, _) -> {});
     process.start(tool);
     simulation.runFor(ofMillis(50));

@@ -35,3 +35,13 @@ On commit 9d9e354, from an empty corpus, `stages` passed 55,316 inputs, `datagra
 
 On commit 6043f82, with 100 s of one shared core each, `stages` passed 4,209 inputs under Jazzer, `datagrams` 1,215,
 `files` 180 and `messages` 97. `manifests` passed 6,032,570 in 30 s.
+
+## The front ends
+
+`fix` and `http` alter bytes. That tests the parsers, but leaves no oracle for what a message means, and their seeded
+inputs missed [five planted bugs](planted-bugs.md#the-front-ends). `fix-requests` and `http-requests` alter a list of
+fields before it is encoded. A second reading of that list, with `BigDecimal`, gives the one record that may be submitted.
+
+All four run in process against a fake cluster. They do not cover sockets, TLS, the JDK's HTTP parser or the dispatcher.
+The oracle encodes with the library's `Request`, does not check a FIX request's trading day, and permits the rejection of
+a valid request.

@@ -1,0 +1,75 @@
+package dev.orderpipe.gateway.fix;
+
+import static dev.orderpipe.gateway.FieldList.checkCondition;
+import static dev.orderpipe.gateway.FieldList.encodeRecord;
+
+import dev.orderpipe.client.Request;
+import dev.orderpipe.gateway.FieldList;
+import dev.orderpipe.protocol.record.Side;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** An independent reading of an application message of desk-a. */
+record ExpectedFixRequest(char type, FieldList body) {
+  /** Returns the record that the message describes, or empty if it is invalid or not permitted. */
+  Optional<String> encodeContent() {
+    return encodeRecord(() -> readContent().setClient("desk-a"));
+  }
+
+  /** Returns the content, and the queries that its report may need. */
+  List<String> listPermittedRecords() {
+    String orderIdTag = type == 'F' ? "41" : "11";
+    return Stream.of(
+            encodeContent(),
+            encodeRecord(() -> new Request().setDecisionQuery(getAccount(), body.getText("11"))),
+            encodeRecord(
+                () -> new Request().setOrderStatusQuery(getAccount(), body.getText(orderIdTag))))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Request readContent() {
+    String id = body.getText("11");
+    return switch (type) {
+      case 'D' -> readOrder(id);
+      case 'F' ->
+          new Request()
+              .setCancel(getAccount(), id, body.getText("41"), body.getText("55"), getSide());
+      case 'q' -> {
+        checkCondition(
+            body.getText("530").equals("7") && body.listValues("55").isEmpty(), "all orders");
+        yield new Request().setMassCancel(getAccount(), id);
+      }
+      case 'H' -> new Request().setOrderStatusQuery(getAccount(), id);
+      default -> throw new IllegalArgumentException("unsupported MsgType " + type);
+    };
+  }
+
+  private Request readOrder(String id) {
+    checkCondition(body.getLong("40") == 2 && body.listValues("99").isEmpty(), "a limit order");
+    checkCondition(body.getLongOrDefault("59", 0) == 0, "a day order");
+    checkCondition(body.getLongOrDefault("231", 1) == 1, "a multiplier of 1");
+    checkCondition(!body.listValues("15").contains("USD"), "the cluster's currency");
+    return new Request()
+        .setOrder(
+            getAccount(),
+            id,
+            body.getText("55"),
+            getSide(),
+            body.getLong("38"),
+            body.getMoney("44"));
+  }
+
+  private long getAccount() {
+    return body.getPermittedAccount("1");
+  }
+
+  private Side getSide() {
+    return switch (body.getText("54")) {
+      case "1" -> Side.BUY;
+      case "2" -> Side.SELL;
+      default -> throw new IllegalArgumentException("Side(54) must be 1 or 2");
+    };
+  }
+}

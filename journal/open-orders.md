@@ -48,7 +48,12 @@ Its effect on the latency was not measured.
 ## Fills
 
 Telling an expired order from one that never existed needs the index, and fails after two days
-anyway. So every fill of an order that is not open is a `late_fill`.
+anyway. So every fill of an order that is not open is a `late_fill`. Two stricter rules were not built:
+
+| Rule | Why not |
+|---|---|
+| Reject a fill whose order certainly never existed | The trade took place, so the exposure would be too low, and later orders would pass without funds. Without `order_day` it is certain only on a cluster's first two days. Every fill would search the index |
+| `ambiguous_day` if both days have the order's ID | It rejects every ordinary fill of a client whose IDs start again each day |
 
 A migrated order has only a value. At first a fill closed it when the value was used up, but 9 of 10
 shares at a better price do that too, and the last share could not be cancelled. Now only a fill of

@@ -79,9 +79,13 @@ final class FillTotals {
   }
 
   /** Returns the status of an order that was accepted on the current day, and is not open. */
-  OrderStatus getClosedStatus(OrderKey key) {
+  OrderStatus getClosedStatus(OrderKey key, long orderSequence) {
     int row = key.findRow(table);
-    if (row == LongTable.ABSENT && settings.getValue(FILL_TOTALS_INCOMPLETE) != 0) {
+    boolean hasTotals =
+        row == LongTable.ABSENT
+            ? settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
+            : startsAfter(row, orderSequence);
+    if (!hasTotals) {
       return OrderStatus.CLOSED;
     }
     return (table.getValue(row, FIRST_SEQUENCE) & COMPLETE_FLAG) != 0

@@ -100,7 +100,7 @@ final class RiskQueries {
         .filledValue(tables.fills.getValue(key, lookup.orderSequence()));
     if (!orders.selectOrder(
         key, lookup.orderSequence(), tables.accounts.findRow(key.getAccount()))) {
-      orderState.status(tables.fills.getClosedStatus(key).code());
+      orderState.status(tables.fills.getClosedStatus(key, lookup.orderSequence()).code());
       return;
     }
     long instrument = orders.getInstrument();

@@ -319,6 +319,16 @@ class RiskRulesTest {
   }
 
   @Test
+  void statusIsClosedIfLateFillsCannotBeSeparatedFromThoseBeforeTheOrder() {
+    assertFill("A", 7, 1, "late_fill");
+    openOrder("A");
+    assertCancel(1, "A", "ok");
+    assertFill("A", 2, 10, "late_fill");
+
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
+  }
+
+  @Test
   void fillThatPrecedesAnOrderIsNotPartOfItsStatus() {
     assertFill("A", 7, 1, "late_fill");
     openOrder("A");

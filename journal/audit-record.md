@@ -99,5 +99,27 @@ shares four cores with four pinned polling threads. [The backup's entry](backup.
 ## A replay across the upgrade
 
 `audit` failed on a default directory of `4346c72`: its replay from entry 1 contradicted the record. The cluster
-had continued from a migrated snapshot, which knows only an order's value. The replay now continues from every
-snapshot too. Without those snapshots it stops at the first difference, and the record counts.
+had continued from a migrated snapshot, which knows only an order's value. The first fix continued from every local
+snapshot, and without them stopped at the first difference from the record. That was wrong where the record had no row to
+differ from: after a fill of its whole quantity a migrated order can still be cancelled, and the replay rejected that cancel.
+
+The replay now first collects the log's stable checkpoints. It passes one only with the logged digests, computed or loaded.
+The exception is the entries that the earlier release logged, whose decisions do not depend on the migration. The price is
+a second read of the log.
+
+## Scrubbing and the size limit
+
+A sequencer verifies 256 KiB every 250 ms, on the thread that refills. Damage becomes an ordinary gap, so there is no
+second repair path. The damaged end of a file is cut off only after the refill, because `audit` can still read its intact
+blocks. The effect on latency was not measured.
+
+A failing archive used to keep its files beyond the limit, until the full disk refused orders.
+
+| At the limit | Verdict |
+|---|---|
+| Refuse orders | An optional second disk would stop trading |
+| Stop recording | Loses the newest rows, which the feed and `rebuild` need |
+| **Discard the oldest file, and report it** | Chosen. It is what a cluster without an archive does |
+
+The default limit was computed at the start, so three sequencers that reached one spare in turn got 1/2, 1/4 and 1/6 of its
+disk. Reserving for `max_nodes_per_spare` would waste most of the disk, so each recounts from the machine's slot tables.

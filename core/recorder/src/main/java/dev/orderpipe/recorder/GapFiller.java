@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class GapFiller {
   private static final Logger LOG = LoggerFactory.getLogger(GapFiller.class);
   private static final long MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MAX_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
+  private static final long MAX_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final BulkMessage entries = new BulkMessage();
   private final List<NodeId> donors;
@@ -107,6 +107,9 @@ public final class GapFiller {
     }
     if (entries.getLength() > 0) {
       appender.appendBlock(entries);
+    }
+    if (store.findFile(gap.lastSequence()) != null) {
+      appender.completeFile();
     }
   }
 }

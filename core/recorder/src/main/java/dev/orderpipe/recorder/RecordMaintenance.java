@@ -1,5 +1,7 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.recorder.store.RecordScrubber;
+import java.util.function.Supplier;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the retention and the gap filler on a background thread: periodically, or while busy. */
+/** Runs the retention, the gap filler and the scrubber in steps on a background thread. */
 final class RecordMaintenance implements Agent, Worker.Job {
   private static final Logger LOG = LoggerFactory.getLogger(RecordMaintenance.class);
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -22,7 +24,11 @@ final class RecordMaintenance implements Agent, Worker.Job {
   /** Limits a refill to about 13 MB/s of compressed blocks, and spaces deletions. */
   private static final long BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final RecordStore store;
+  private static final long LIMITS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Supplier<RecordLimits> limits;
+  private final RecordWriter writer;
+  private final RecordScrubber scrubber;
   private final RecordRetention retention;
   private final GapFiller filler;
   private final TradingDayIndex days;
@@ -33,19 +39,24 @@ final class RecordMaintenance implements Agent, Worker.Job {
 
   // While a job runs, only it uses these fields.
   private long startNs;
+  private long nextLimitsNs;
   private int tradingDay;
+  private boolean isWriterFailing;
   private boolean hasProgressed;
 
   RecordMaintenance(
-      Environment environment,
+      RecorderContext context,
       RecordStore store,
-      RecordLimits limits,
+      RecordWriter writer,
       GapFiller filler,
       TradingDayIndex days) {
-    this.store = store;
+    this.writer = writer;
     this.filler = filler;
     this.days = days;
-    retention = new RecordRetention(store, limits, environment.getMetrics());
+    Environment environment = context.environment();
+    limits = context.currentLimits();
+    retention = new RecordRetention(store, context.limits(), environment.getMetrics());
+    scrubber = new RecordScrubber(store, environment.getMetrics());
     worker = environment.createWorker("audit-maintenance", Environment.Priority.BACKGROUND);
     failureCount = environment.getMetrics().register(Recorder.FAILURE_METRIC);
   }
@@ -58,6 +69,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
     deadlineNs = Long.MAX_VALUE;
     startNs = nowNs;
     tradingDay = days.getCurrentDay();
+    isWriterFailing = writer.isFailing();
     worker.submit(this);
     return 1;
   }
@@ -70,14 +82,17 @@ final class RecordMaintenance implements Agent, Worker.Job {
   @Override
   public void run() throws IOException {
     hasProgressed = false;
-    retention.publishCoverage(tradingDay);
-    boolean needsOlderEntries = retention.needsOlderEntries(tradingDay);
-    List<RecordStore.Gap> gaps =
-        store.listGaps().stream()
-            .filter(gap -> gap.firstSequence() > 1 || needsOlderEntries)
-            .toList();
+    if (startNs >= nextLimitsNs) {
+      nextLimitsNs = startNs + LIMITS_INTERVAL_NS;
+      retention.setLimits(limits.get());
+    }
+    retention.publishCoverage(tradingDay, isWriterFailing);
     try {
-      hasProgressed = filler.fillGaps(gaps, startNs);
+      hasProgressed = filler.fillGaps(retention.listRequiredGaps(tradingDay), startNs);
+      if (!hasProgressed) {
+        scrubber.truncateRepairedFiles();
+        scrubber.verifyNextBlocks(startNs);
+      }
     } finally {
       hasProgressed |= retention.discardOldestFile(tradingDay);
     }
@@ -88,7 +103,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
     if (failure != null) {
       if (!isFailing) {
         LOG.warn(
-            "Cannot refill, archive or discard an audit file; retrying: {}", failure.toString());
+            "Cannot refill, verify, archive or discard an audit file; retrying: {}", failure.toString());
       }
       failureCount.incrementAndGet();
     }

@@ -127,9 +127,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
             context.limits(),
             client,
             context.transport().getSlotChannel());
-    return new OpenRecord(
-        new RecordWriter(environment, writerThread, ring, store, context.limits()),
-        new RecordMaintenance(environment, store, context.limits(), filler, days));
+    RecordWriter writer = new RecordWriter(environment, writerThread, ring, store, context.limits());
+    return new OpenRecord(writer, new RecordMaintenance(context, store, writer, filler, days));
   }
 
   private void updateGate(RecordWriter writer, long nowNs) {

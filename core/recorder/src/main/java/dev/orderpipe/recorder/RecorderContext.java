@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder;
 
+import java.util.function.Supplier;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
@@ -8,7 +9,12 @@ import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.recorder.store.RecordLimits;
 
-/** What the recorder of the sequencer {@code self} works with. */
+/**
+ * What the recorder of the sequencer {@code self} works with.
+ *
+ * @param currentLimits recomputes {@code limits}, which change when a sequencer moves to or from
+ *     this machine. It may block.
+ */
 public record RecorderContext(
     NodeId self,
     Environment environment,
@@ -16,4 +22,4 @@ public record RecorderContext(
     TransportSettings transportSettings,
     Key feedKey,
     Disk disk,
-    RecordLimits limits) {}
+    RecordLimits limits, Supplier<RecordLimits> currentLimits) {}

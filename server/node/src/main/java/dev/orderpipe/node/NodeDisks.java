@@ -6,14 +6,29 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 
 /**
  * The disks of one node.
  *
  * @param proof a memory-backed directory that outlives the process but not a reboot. With it a
  *     sequencer proves that {@code data} is not an old copy. Other roles do not use it.
+ * @param storedSlotTables applies to a configuration the slot tables that any node of this machine
+ *     has stored. It may block.
  */
-public record NodeDisks(Disk data, Disk proof) {
+public record NodeDisks(Disk data, Disk proof, UnaryOperator<ClusterConfig> storedSlotTables) {
+  public NodeDisks(Disk data, Disk proof) {
+    this(data, proof, UnaryOperator.identity());
+  }
+
+  public NodeDisks withData(Disk data) {
+    return new NodeDisks(data, proof, storedSlotTables);
+  }
+
+  public NodeDisks withStoredSlotTables(UnaryOperator<ClusterConfig> storedSlotTables) {
+    return new NodeDisks(data, proof, storedSlotTables);
+  }
+
   /** Prepares the disks of a new cluster. Without this, a sequencer recovers from its peers. */
   public void format(Role role) throws IOException {
     if (role == Role.SEQUENCER) {

@@ -66,14 +66,7 @@ record ServiceFactory(
   private RecorderContext createRecorderContext() throws IOException {
     ClusterConfig cluster = identity.cluster();
     NodeConfig node = identity.node();
-    long localSequencerCount =
-        cluster.getNodes().stream()
-            .filter(
-                other ->
-                    other.id().role() == Role.SEQUENCER && other.isOn(node.address().getAddress()))
-            .count();
-    long configuredBytes = cluster.limits().auditRecordMib() << 20;
-    long defaultBytes = disks.data().getTotalBytes() / 2 / Math.max(1, localSequencerCount);
+    AuditBudget budget = new AuditBudget(node.address().getAddress(), disks.data().getTotalBytes());
     return new RecorderContext(
         self,
         environment,
@@ -81,9 +74,8 @@ record ServiceFactory(
         cluster.getTransportSettings(node.partition()),
         identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey(),
         disks.data(),
-        new RecordLimits(
-            cluster.limits().logRetentionMib() << 20,
-            configuredBytes == 0 ? defaultBytes : configuredBytes));
+budget.computeLimits(cluster),
+ () -> budget.computeLimits(disks.storedSlotTables().apply(cluster)));
   }
 
   private NodeService createReplica() throws IOException {

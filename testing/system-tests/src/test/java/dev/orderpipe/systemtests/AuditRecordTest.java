@@ -1,5 +1,11 @@
 package dev.orderpipe.systemtests;
 
+import dev.orderpipe.feed.format.RecordBlocks;
+import java.util.regex.Pattern;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import dev.orderpipe.node.status.ClusterStatus;
+import java.util.regex.Matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.node.status.NodeReport;
@@ -20,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The audit record and the feed, with a log that is trimmed as early as possible. */
 class AuditRecordTest {
+  private static final String FIRST_FILE = "audit-000000000000001.record";
+
   private ClusterFixture fixture;
   private Path clusterPath;
 
@@ -52,8 +60,11 @@ class AuditRecordTest {
     FileTrees.deleteTree(clusterPath.resolve("data/sequencer-2"));
     runCommand("up --no-restart --warm-up 0", 0);
     NodeConfig refilled = fixture.openCluster().selectNode("sequencer-2");
-    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> hasCompleteRecord(refilled)))
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> getMetric(refilled, "audit_complete") == 1))
         .isTrue();
+
+    assertThat(getMetric(refilled, "audit_max_bytes"))
+        .isEqualTo(Files.getFileStore(clusterPath).getTotalSpace() / 2 / NodeId.GROUP_SIZE);
 
     Path export = Files.createFile(clusterPath.resolve("export.csv"));
     Files.setPosixFilePermissions(export, PosixFilePermissions.fromString("rw-r--r--"));
@@ -72,7 +83,7 @@ class AuditRecordTest {
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
     for (int number = 1; number <= NodeId.GROUP_SIZE; number++) {
-      runLoadWhileExists("data/sequencer-" + number + "/audit-000000000000001.record");
+      runLoadWhileExists("data/sequencer-" + number + "/" + FIRST_FILE);
     }
     assertThat(runCommand("follow --from 1", 1).errorOutput()).contains("no longer retained");
     runCommand("end-of-day", 0);
@@ -96,10 +107,62 @@ class AuditRecordTest {
     assertThat(runCommand("audit --trading-day 2", 0).output()).hasLineCount(2).contains(",LAST,");
   }
 
-  private boolean hasCompleteRecord(NodeConfig node) throws IOException {
+  @Test
+  void reportsThePeriodAndMissingCopiesAndRepairsSilentDamage() throws Exception {
+    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
+    runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
+    Matcher start = Pattern.compile(", from (\\S+) to ").matcher(runCommand("audit", 0).errorOutput());
+    assertThat(start.find()).isTrue();
+    String expectedStart = Instant.parse(start.group(1)).truncatedTo(ChronoUnit.SECONDS).toString();
+    fixture.awaitStatus(status -> !hasWarning(status, "audit"));
+    assertThat(runCommand("status", 0).output()).contains("covers the period since " + expectedStart);
+    assertThat(fixture.readJson("status", "--json").findValuesAsText("audit_start"))
+        .containsExactly(expectedStart);
+
+    NodeConfig damaged = fixture.openCluster().selectNode("sequencer-2");
+    fixture.killNodes(List.of(damaged));
+    fixture.awaitStatus(status -> hasWarning(status, "complete on only 2 of 3 sequencers"));
+    Path file = clusterPath.resolve("data/sequencer-2/" + FIRST_FILE);
+    runCommand("up --no-restart --warm-up 0", 0); // Adds the footer, which hides damage from a start.
+    fixture.awaitStatus(status -> !hasWarning(status, "audit"));
+    fixture.killNodes(List.of(damaged));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - RecordBlocks.HEADER_BYTES - 1] ^= 1;
+    Files.write(file, bytes);
+    runCommand("up --no-restart --warm-up 0", 0);
+
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> Files.size(file) < bytes.length)).isTrue();
+    CommandProcess.Result repaired = runCommand("audit --sequencer sequencer-2", 0);
+    assertThat(repaired.output()).containsSubsequence(",FIRST,", ",LAST,");
+    assertThat(repaired.errorOutput()).doesNotContain("cannot read");
+  }
+
+  @Test
+  void keepsTheLimitAndReportsTheLossIfTheArchiveFails() throws Exception {
+    setLimit("audit_record_mib", 1);
+    Files.createSymbolicLink(clusterPath.resolve("archive"), clusterPath.resolve("unmounted/archive"));
+    runCommand("up --no-restart --warm-up 0", 0);
+    runLoadWhileExists("data/sequencer-1/" + FIRST_FILE);
+
+    assertThat(runCommand("status", 0).output())
+        .contains("cannot archive its audit files", "discarded without being archived");
+    assertThat(runCommand("audit --sequencer sequencer-1 --id NONE", 1).errorOutput())
+        .contains("lacks sequence numbers 1 to");
+    List<Path> files = FileTrees.listFiles(clusterPath.resolve("data/sequencer-1"), "audit-*");
+    Polling.Condition isWithinLimit =
+        () -> files.stream().mapToLong(file -> file.toFile().length()).sum() <= 1 << 20;
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, isWithinLimit)).isTrue();
+  }
+
+  private static boolean hasWarning(ClusterStatus status, String text) {
+    return status.listWarnings().stream().anyMatch(warning -> warning.contains(text));
+  }
+
+  private long getMetric(NodeConfig node, String name) throws IOException {
     NodeReport report =
         fixture.openCluster().queryStatus(List.of(node), true).getSummary(node).report();
-    return report != null && report.metrics().getOrDefault("audit_complete", 0L) == 1;
+    return report == null ? 0 : report.getMetric(name);
   }
 
   private void runLoadWhileExists(String file) throws Exception {

@@ -76,6 +76,15 @@ public final class RecordFileReader implements Closeable {
     return position;
   }
 
+  void setPosition(long blockPosition) {
+    position = blockPosition;
+  }
+
+  /** Removes the blocks before the current position from the page cache. */
+  void evictReadBlocks() {
+    file.evictFromCache(position);
+  }
+
   /** Returns the header of the next block, without moving. */
   public RecordBlockHeaderDecoder peekHeader() throws IOException {
     return readHeader(position);

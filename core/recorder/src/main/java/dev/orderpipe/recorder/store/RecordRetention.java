@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.orderpipe.io.Metrics;
 import java.io.IOException;
 import java.util.List;
@@ -13,8 +14,10 @@ public final class RecordRetention {
   private static final double WARNING_FRACTION = 0.8;
 
   private final RecordStore store;
-  private final RecordLimits limits;
   private final Metrics metrics;
+  private final AtomicLong archiveFailing;
+  private final AtomicLong unarchivedFileCount;
+  private RecordLimits limits;
   private long discardedSequence;
   private boolean isNearLimit;
 
@@ -22,7 +25,12 @@ public final class RecordRetention {
     this.store = store;
     this.limits = limits;
     this.metrics = metrics;
-    metrics.register("audit_max_bytes").set(limits.maxBytes());
+    archiveFailing = metrics.register("audit_archive_failing");
+    unarchivedFileCount = metrics.register("audit_unarchived_files_total");
+  }
+
+  public void setLimits(RecordLimits limits) {
+    this.limits = limits;
   }
 
   /** Discards the oldest file if the limits demand that, and returns whether it did. */
@@ -38,7 +46,7 @@ public final class RecordRetention {
     if (!isFull && !(isExpired && usedBytes > limits.retentionBytes())) {
       return false;
     }
-    store.deleteFile(files.getFirst());
+    deleteFile(files.getFirst(), usedBytes);
     discardedSequence = files.getFirst().lastSequence();
     if (!isExpired) {
       LOG.warn(
@@ -49,18 +57,26 @@ public final class RecordRetention {
     return true;
   }
 
-  /** Returns whether entries before the oldest file are required, and would not be discarded. */
-  public boolean needsOlderEntries(int tradingDay) {
-    List<RecordFile> files = store.listFiles();
-    return discardedSequence == 0
-        && !files.isEmpty()
-        && !precedesRequiredDays(files.getFirst(), tradingDay)
-        && sumLengths(files) < WARNING_FRACTION * limits.maxBytes();
+  /** Returns the gaps to fill, newest first. They exclude what this retention has discarded. */
+  public List<RecordStore.Gap> listRequiredGaps(int tradingDay) {
+    List<RecordStore.Gap> gaps = store.listGaps();
+    if (!gaps.isEmpty() && gaps.getLast().firstSequence() == 1) {
+      long lastSequence = gaps.removeLast().lastSequence();
+      if (lastSequence > discardedSequence && needsOlderEntries(tradingDay)) {
+        gaps.add(new RecordStore.Gap(discardedSequence + 1, lastSequence));
+      }
+    }
+    return gaps;
   }
 
-  public void publishCoverage(int tradingDay) {
+  /** While {@code isWriterFailing}, the record lacks its newest entries. */
+  public void publishCoverage(int tradingDay, boolean isWriterFailing) {
+    long lastSequence = store.getLastSequence();
     List<RecordFile> files = store.listFiles();
+    metrics.register("audit_max_bytes").set(limits.maxBytes());
+    AtomicLong complete = metrics.register("audit_complete");
     if (files.isEmpty()) {
+      complete.set(0);
       return;
     }
     int gapless = files.size() - 1;
@@ -69,10 +85,11 @@ public final class RecordRetention {
       gapless--;
     }
     RecordFile first = files.get(gapless);
-    boolean isComplete = first.firstSequence() == 1 || precedesRequiredDays(first, tradingDay);
+    boolean hasEnd = !isWriterFailing && files.getLast().lastSequence() >= lastSequence;
+ boolean hasStart = first.firstSequence() == 1 || precedesRequiredDays(first, tradingDay);
     metrics.register("audit_first_sequence").set(first.firstSequence());
     metrics.register("audit_last_sequence").set(files.getLast().lastSequence());
-    metrics.register("audit_complete").set(isComplete ? 1 : 0);
+    complete.set(hasStart && hasEnd ? 1 : 0);
     metrics
         .register("audit_start_timestamp_seconds")
         .set(TimeUnit.MICROSECONDS.toSeconds(first.startMicros()));
@@ -82,6 +99,31 @@ public final class RecordRetention {
       required--;
     }
     publishRequiredBytes(sumLengths(files.subList(required, files.size())));
+  }
+
+  /** A failing archive may use up half of the margin. Beyond that, the size limit prevails. */
+  private void deleteFile(RecordFile file, long usedBytes) throws IOException {
+    try {
+      store.deleteFile(file);
+      archiveFailing.set(0);
+    } catch (IOException e) {
+      archiveFailing.set(1);
+      if (usedBytes + limits.getFileBytes() / 2 <= limits.maxBytes()) {
+        throw e;
+      }
+      store.deleteWithoutArchiving(file);
+      unarchivedFileCount.incrementAndGet();
+      LOG.error(
+          "Discarded sequence numbers {} to {} at the audit record's limit without archiving them: {}",
+          file.firstSequence(), file.lastSequence(), e.toString());
+    }
+  }
+
+  /** Returns whether entries before the oldest file are required, and the limit has room. */
+  private boolean needsOlderEntries(int tradingDay) {
+    List<RecordFile> files = store.listFiles();
+    return (files.isEmpty() || !precedesRequiredDays(files.getFirst(), tradingDay))
+        && sumLengths(files) < WARNING_FRACTION * limits.maxBytes();
   }
 
   private void publishRequiredBytes(long requiredBytes) {

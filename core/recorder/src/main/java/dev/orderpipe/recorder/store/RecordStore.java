@@ -26,6 +26,8 @@ public final class RecordStore {
   /** They span the newest 2 GiB, where a subscriber continues that has fallen behind. */
   private static final int MAX_SEEK_POINTS = 4096;
 
+  private static final String DISCARDED_NAME = RecordFile.PREFIX + "discarded.tmp";
+
   /** Sequence numbers that the record lacks; both bounds are inclusive. */
   public record Gap(long firstSequence, long lastSequence) {}
 
@@ -110,16 +112,22 @@ public final class RecordStore {
 
   /** Turns the part of {@code file} from its first corrupt block on into a gap. */
   public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {
-    seekPoints.clear();
     try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
-      RecordFile intactPart = reader.scanBlocks(file.lastIndex());
-      if (intactPart != null) {
-        filesBySequence.replace(file.firstSequence(), file, intactPart);
-      } else if (filesBySequence.remove(file.firstSequence(), file)) {
-        quarantineFile(file.name());
-      }
+      keepIntactPart(file, reader.scanBlocks(file.lastIndex()));
     } catch (NoSuchFileException _) {
-      filesBySequence.remove(file.firstSequence(), file);
+      keepIntactPart(file, null);
+    }
+  }
+
+  /** Turns the rest of {@code file} into a gap, unless the file has changed meanwhile. */
+  synchronized void keepIntactPart(RecordFile file, @Nullable RecordFile intactPart)
+      throws IOException {
+    seekPoints.clear();
+    if (intactPart != null) {
+      filesBySequence.replace(file.firstSequence(), file, intactPart);
+    } else if (filesBySequence.remove(file.firstSequence(), file)
+        && disk.listFiles(file.name()).contains(file.name())) {
+      quarantineFile(file.name());
     }
   }
 
@@ -142,6 +150,20 @@ public final class RecordStore {
   void deleteFile(RecordFile file) throws IOException {
     disk.delete(file.name());
     filesBySequence.remove(file.firstSequence());
+  }
+
+  /** A disk with an archive copies only files that have the name of a record file. */
+  void deleteWithoutArchiving(RecordFile file) throws IOException {
+    disk.rename(file.name(), DISCARDED_NAME);
+    filesBySequence.remove(file.firstSequence());
+    disk.delete(DISCARDED_NAME);
+  }
+
+  /** Makes {@code part} the whole content of its file. */
+  void truncateFile(RecordFile part) throws IOException {
+    try (DiskFile file = disk.open(part.name(), Disk.Mode.WRITE)) {
+      completeFile(part, file);
+    }
   }
 
   /** Syncs the blocks before it writes the footer, which declares them durable. */
@@ -167,9 +189,7 @@ public final class RecordStore {
         quarantineFile(name);
         return;
       }
-      try (DiskFile file = disk.open(name, Disk.Mode.WRITE)) {
-        completeFile(intactPart, file);
-      }
+      truncateFile(intactPart);
       putFile(intactPart);
     }
   }

@@ -112,7 +112,30 @@ class RecordStoreTest {
     assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
     assertThat(metrics.getValues().get("audit_required_bytes"))
         .isBetween(maxBytes * 4 / 5, maxBytes);
-    assertThat(retention.needsOlderEntries(4)).isFalse();
+    assertThat(retention.listRequiredGaps(4)).isEmpty();
+  }
+
+  @Test
+  void requiresALostFirstFileButNotTheDiscardedOnes() throws IOException {
+    RecordStore store = createFourDays();
+    RecordRetention retention = applyRetention(store, new RecordLimits(0, UNLIMITED));
+
+    store.keepIntactPart(store.listFiles().getFirst(), null);
+
+    assertThat(retention.listRequiredGaps(4)).containsExactly(new RecordStore.Gap(40, 40));
+  }
+
+  @Test
+  void isIncompleteWithoutItsNewestEntries() throws IOException {
+    RecordStore store = createFourDays();
+    RecordRetention retention = applyRetention(store, new RecordLimits(0, UNLIMITED));
+
+    retention.publishCoverage(4, /* isWriterFailing= */ true);
+    assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
+
+    store.keepIntactPart(store.listFiles().getLast(), null);
+    retention.publishCoverage(4, /* isWriterFailing= */ false);
+    assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
   }
 
   /** Each day has 20 files of one entry. */
@@ -129,13 +152,13 @@ class RecordStoreTest {
       throws IOException {
     RecordRetention retention = new RecordRetention(store, limits, metrics);
     do {
-      retention.publishCoverage(4);
+      retention.publishCoverage(4, /* isWriterFailing= */ false);
     } while (retention.discardOldestFile(4));
     return retention;
   }
 
   /** Appends one block per entry, whose index is also its only sequence number. */
-  private static void appendEntries(
+  static void appendEntries(
       RecordAppender appender, long firstIndex, long lastIndex, int tradingDay) throws IOException {
     for (long index = firstIndex; index <= lastIndex; index++) {
       Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + BatchLayout.HEADER_BYTES);

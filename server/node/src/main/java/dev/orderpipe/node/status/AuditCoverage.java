@@ -1,41 +1,60 @@
 package dev.orderpipe.node.status;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.orderpipe.protocol.NodeId;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The gapless period, up to now, that a sequencer's audit record covers.
+ * What the audit records of a partition's sequencers cover.
  *
- * @param complete whether it includes the current and the previous trading day
- * @param requiredPercent the size of those two days, relative to the record's disk budget
+ * @param start the start of the longest gapless period that reaches the present
  */
-public record AuditCoverage(Instant start, boolean complete, long requiredPercent) {
+public record AuditCoverage(Instant start, List<String> warnings) {
   private static final int WARNING_PERCENT = 80;
 
-  /** Returns the longest coverage among {@code reports}, if any. */
-  static Optional<AuditCoverage> findLongest(Stream<NodeReport> reports) {
-    return reports
-        .filter(report -> report.getMetric(SummaryMetrics.AUDIT_START_SECONDS) != 0)
-        .map(AuditCoverage::of)
-        .min(Comparator.comparing(AuditCoverage::start));
+  /** Returns nothing unless one of the sequencers' {@code reports} describes a record. */
+  static Optional<AuditCoverage> combineReports(List<NodeReport> reports) {
+    return reports.stream()
+        .map(report -> report.getMetric(SummaryMetrics.AUDIT_START_SECONDS))
+        .filter(seconds -> seconds != 0)
+        .min(Comparator.naturalOrder())
+        .map(seconds -> new AuditCoverage(Instant.ofEpochSecond(seconds), listWarnings(reports)));
   }
 
-  private static AuditCoverage of(NodeReport report) {
-    long maxBytes = Math.max(1, report.getMetric(SummaryMetrics.AUDIT_MAX_BYTES));
-    return new AuditCoverage(
-        Instant.ofEpochSecond(report.getMetric(SummaryMetrics.AUDIT_START_SECONDS)),
-        report.getMetric(SummaryMetrics.AUDIT_COMPLETE) != 0,
-        100 * report.getMetric(SummaryMetrics.AUDIT_REQUIRED_BYTES) / maxBytes);
-  }
-
-  Optional<String> findWarning() {
-    if (!complete) {
-      return Optional.of("the audit record lacks part of the current or the previous trading day");
+  private static List<String> listWarnings(List<NodeReport> reports) {
+    List<String> warnings = new ArrayList<>();
+    long copyCount = sumMetric(reports, SummaryMetrics.AUDIT_COMPLETE);
+    if (copyCount == 0) {
+      warnings.add("the audit record lacks part of the current or the previous trading day");
+    } else if (copyCount < NodeId.GROUP_SIZE) {
+      warnings.add(
+          "the audit record is complete on only %d of %d sequencers"
+              .formatted(copyCount, NodeId.GROUP_SIZE));
     }
-    return requiredPercent < WARNING_PERCENT
-        ? Optional.empty()
-        : Optional.of("the audit record needs " + requiredPercent + "% of its disk budget");
+    long percent = reports.stream().mapToLong(AuditCoverage::getRequiredPercent).max().orElse(0);
+    if (percent >= WARNING_PERCENT) {
+      warnings.add("the audit record needs " + percent + "% of its disk budget");
+    }
+    if (sumMetric(reports, SummaryMetrics.AUDIT_ARCHIVE_FAILING) > 0) {
+      warnings.add("a sequencer cannot archive its audit files");
+    }
+    long unarchivedCount = sumMetric(reports, SummaryMetrics.AUDIT_UNARCHIVED_FILES);
+    if (unarchivedCount > 0) {
+      warnings.add("audit files discarded without being archived: " + unarchivedCount);
+    }
+    return warnings;
+  }
+
+  private static long getRequiredPercent(NodeReport report) {
+    long maxBytes = Math.max(1, report.getMetric(SummaryMetrics.AUDIT_MAX_BYTES));
+    return 100 * report.getMetric(SummaryMetrics.AUDIT_REQUIRED_BYTES) / maxBytes;
+  }
+
+  private static long sumMetric(List<NodeReport> reports, String name) {
+    return reports.stream().mapToLong(report -> report.getMetric(name)).sum();
   }
 }

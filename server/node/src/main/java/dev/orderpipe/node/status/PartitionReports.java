@@ -1,5 +1,6 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.protocol.config.ResourceLimits;
 import static java.util.stream.Collectors.joining;
 
 import dev.orderpipe.protocol.NodeId;
@@ -114,12 +115,12 @@ final class PartitionReports {
     if (!assessment.warning().isEmpty()) {
       warnings.add(assessment.warning());
     }
-    findAuditCoverage().flatMap(AuditCoverage::findWarning).ifPresent(warnings::add);
+    findAuditCoverage().map(AuditCoverage::warnings).ifPresent(warnings::addAll);
     return warnings;
   }
 
   private Optional<AuditCoverage> findAuditCoverage() {
-    return AuditCoverage.findLongest(streamAnswering(Role.SEQUENCER).map(this::getReport));
+    return AuditCoverage.combineReports(streamAnswering(Role.SEQUENCER).map(this::getReport).toList());
   }
 
   private String describeCause() {
@@ -128,6 +129,7 @@ final class PartitionReports {
       nodes.stream()
           .filter(reports::containsKey)
           .min(Comparator.comparingLong(this::getFreeDiskMib))
+.filter(node -> assessment.lowDisk() || getFreeDiskMib(node) < ResourceLimits.DEFAULT.minFreeDiskMib())
           .ifPresent(
               node ->
                   cause.add(

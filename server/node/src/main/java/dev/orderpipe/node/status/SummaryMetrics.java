@@ -15,6 +15,8 @@ public final class SummaryMetrics {
   public static final String AUDIT_COMPLETE = "audit_complete";
   public static final String AUDIT_REQUIRED_BYTES = "audit_required_bytes";
   public static final String AUDIT_MAX_BYTES = "audit_max_bytes";
+  public static final String AUDIT_ARCHIVE_FAILING = "audit_archive_failing";
+  public static final String AUDIT_UNARCHIVED_FILES = "audit_unarchived_files_total";
 
   static final List<String> NAMES =
       List.of(
@@ -27,7 +29,7 @@ public final class SummaryMetrics {
           AUDIT_START_SECONDS,
           AUDIT_COMPLETE,
           AUDIT_REQUIRED_BYTES,
-          AUDIT_MAX_BYTES,
+AUDIT_MAX_BYTES, AUDIT_ARCHIVE_FAILING, AUDIT_UNARCHIVED_FILES,
           getProfileMetric(TuningConfig.ProfileName.DEDICATED),
           getProfileMetric(TuningConfig.ProfileName.SHARED));
 

@@ -1,0 +1,17 @@
+package dev.orderpipe.node;
+
+import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.protocol.Role;
+import java.net.InetAddress;
+import dev.orderpipe.protocol.config.ClusterConfig;
+/** Divides half of a disk of {@code diskBytes} among the audit records on {@code host}. */
+record AuditBudget(InetAddress host, long diskBytes) {
+  RecordLimits computeLimits(ClusterConfig cluster) {
+    long sequencerCount =
+        cluster.getNodesOn(host).stream().filter(node -> node.id().role() == Role.SEQUENCER).count();
+    long configuredBytes = cluster.limits().auditRecordMib() << 20;
+    return new RecordLimits(
+        cluster.limits().logRetentionMib() << 20,
+        configuredBytes == 0 ? diskBytes / 2 / Math.max(1, sequencerCount) : configuredBytes);
+  }
+}

@@ -24,6 +24,12 @@ The first version trusted each sequencer's position. After a kill of all nodes, 
 had replayed so far: the backup ended at sequence number 41 and reported success, although deposit 43 was acknowledged.
 A sequencer now answers only once it has caught up.
 
+## Clients
+
+Client files live outside the log, and deleting one revokes it. Mirroring the directory therefore erased all saved clients
+when `backup` ran on a machine without gateways, while only adding files would restore revoked ones. A missing directory now
+changes nothing, and a missing file renames its copy.
+
 ## Cost
 
 With one subscriber, [three runs](../docs/backup.md#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target

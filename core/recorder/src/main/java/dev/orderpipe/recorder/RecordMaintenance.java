@@ -1,17 +1,16 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.recorder.store.RecordScrubber;
-import java.util.function.Supplier;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.recorder.store.RecordRetention;
+import dev.orderpipe.recorder.store.RecordScrubber;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,7 +102,8 @@ final class RecordMaintenance implements Agent, Worker.Job {
     if (failure != null) {
       if (!isFailing) {
         LOG.warn(
-            "Cannot refill, verify, archive or discard an audit file; retrying: {}", failure.toString());
+            "Cannot refill, verify, archive or discard an audit file; retrying: {}",
+            failure.toString());
       }
       failureCount.incrementAndGet();
     }

@@ -127,7 +127,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
             context.limits(),
             client,
             context.transport().getSlotChannel());
-    RecordWriter writer = new RecordWriter(environment, writerThread, ring, store, context.limits());
+    RecordWriter writer =
+        new RecordWriter(environment, writerThread, ring, store, context.limits());
     return new OpenRecord(writer, new RecordMaintenance(context, store, writer, filler, days));
   }
 

@@ -1,6 +1,5 @@
 package dev.orderpipe.recorder;
 
-import java.util.function.Supplier;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
@@ -8,6 +7,7 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.recorder.store.RecordLimits;
+import java.util.function.Supplier;
 
 /**
  * What the recorder of the sequencer {@code self} works with.
@@ -22,4 +22,5 @@ public record RecorderContext(
     TransportSettings transportSettings,
     Key feedKey,
     Disk disk,
-    RecordLimits limits, Supplier<RecordLimits> currentLimits) {}
+    RecordLimits limits,
+    Supplier<RecordLimits> currentLimits) {}

@@ -42,10 +42,9 @@ final class ClusterView {
     fallbackIndex = state.fallbackIndex();
 
     if (state.stableIndex() != stableCheckpoint.index()) {
-      long inputDigest =
-          stageIndex == 0 ? state.stableLogDigest() : state.stableDigests(stageIndex - 1);
       stableCheckpoint =
-          new CheckpointId(state.stableIndex(), inputDigest, state.stableDigests(stageIndex));
+          CheckpointId.ofStage(
+              stageIndex, state.stableIndex(), state.stableLogDigest(), state::stableDigests);
     }
     hasEjectedNode = false;
     for (int i = 0; i < NodeId.COUNT; i++) {

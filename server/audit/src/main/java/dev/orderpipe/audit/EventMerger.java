@@ -17,19 +17,11 @@ final class EventMerger implements LogReplay.RecordHandler {
   private final EventDecoder decoder;
   private final Coverage coverage;
   private final FeedHandler handler;
-  private final boolean spansUpgrade;
-  private boolean hasReplayDiverged;
   private @Nullable DecidedEntry recorded;
   private long comparedCount;
 
-  EventMerger(
-      RecordCursor cursor,
-      EventDecoder decoder,
-      Coverage coverage,
-      FeedHandler handler,
-      boolean spansUpgrade)
+  EventMerger(RecordCursor cursor, EventDecoder decoder, Coverage coverage, FeedHandler handler)
       throws IOException {
-    this.spansUpgrade = spansUpgrade;
     this.cursor = cursor;
     this.decoder = decoder;
     this.coverage = coverage;
@@ -45,18 +37,12 @@ final class EventMerger implements LogReplay.RecordHandler {
   @Override
   public void onRecord(BatchReader record, byte reasonCode, long originalSequence)
       throws IOException {
-    if (hasReplayDiverged) {
-      return;
-    }
     exportRecordedBefore(record.getSequence());
     if (recorded == null || recorded.getRecord().getSequence() != record.getSequence()) {
       exportRecord(record, Coverage.UNKNOWN_DAY, reasonCode, originalSequence);
     } else if (recorded.getReasonCode() == reasonCode
         && recorded.getOriginalSequence() == originalSequence) {
       comparedCount++;
-    } else if (spansUpgrade) {
-      // This machine lacks the snapshots that the cluster migrated, so only the record counts.
-      hasReplayDiverged = true;
     } else {
       throw new IOException(
           "the replay does not reproduce the recorded decision at sequence number "

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The files of one partition on this machine, with those of {@code sequencers} only. */
-record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
+public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
   private static final String RECORD_GLOB = RecordFile.PREFIX + "*" + RecordFile.SUFFIX;
   private static final String SEGMENT_GLOB = "*.segment";
 
@@ -28,7 +28,8 @@ record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
 
   boolean isEmpty() throws IOException {
     return listRecordFiles().isEmpty()
-        && listSegments().isEmpty()
+        && listPreUpgradeSegments().isEmpty()
+        && listCurrentSegments().isEmpty()
         && listRunningSequencers().isEmpty();
   }
 
@@ -53,26 +54,16 @@ record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
   }
 
   /**
-   * Returns, grouped by directory, the log segments of earlier releases and, if no sequencer runs,
-   * the current log that was written last.
+   * Returns at most one group: if no sequencer runs, the segments of the log that this release
+   * wrote last.
    */
-  List<List<Path>> listSegments() throws IOException {
-    List<List<Path>> segments = listOlderSegments();
-    if (listRunningSequencers().isEmpty()) {
-      listByDirectory(sequencers.stream().map(this::getDataDirectory).toList(), SEGMENT_GLOB)
-          .stream()
-          .max(Comparator.comparingLong(LocalFiles::getLastModifiedMs))
-          .ifPresent(segments::add);
-    }
-    return segments;
+  List<List<Path>> listCurrentSegments() throws IOException {
+    return listNewestLog(
+        directory -> java.nio.file.Files.exists(directory.resolve(".has-audit-record")));
   }
 
-  /** Returns whether this machine has log segments of an earlier release. */
-  boolean hasOlderLog() throws IOException {
-    return !listOlderSegments().isEmpty();
-  }
-
-  private List<List<Path>> listOlderSegments() throws IOException {
+  /** Returns the log segments of earlier releases, grouped by directory. */
+  List<List<Path>> listPreUpgradeSegments() throws IOException {
     List<Path> directories = new ArrayList<>();
     for (NodeConfig node : sequencers) {
       Path archive = AuditArchive.of(cluster.directory(), node).root();
@@ -80,14 +71,30 @@ record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
       directories.addAll(FileTrees.listFiles(archive, node.getFileName() + "{,-until-*}"));
       directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
     }
-    return listByDirectory(directories, SEGMENT_GLOB);
+    List<List<Path>> segments = listByDirectory(directories, SEGMENT_GLOB);
+    segments.addAll(
+        listNewestLog(
+            directory -> !java.nio.file.Files.exists(directory.resolve(".has-audit-record"))));
+    return segments;
+  }
+
+  private List<List<Path>> listNewestLog(Predicate<Path> filter) throws IOException {
+    if (!listRunningSequencers().isEmpty()) {
+      return List.of();
+    }
+    List<Path> directories =
+        sequencers.stream().map(this::getDataDirectory).filter(filter).toList();
+    return listByDirectory(directories, SEGMENT_GLOB).stream()
+        .max(Comparator.comparingLong(LocalFiles::getLastModifiedMs))
+        .stream()
+        .toList();
   }
 
   /**
    * Omits the files that a running node may delete. The others are named by their content, so those
    * of several replicas can be combined.
    */
-  List<Path> listSnapshotFiles(Role stage) throws IOException {
+  public List<Path> listSnapshotFiles(Role stage) throws IOException {
     List<Path> directories = new ArrayList<>();
     for (NodeConfig node : listNodes(stage)) {
       directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));

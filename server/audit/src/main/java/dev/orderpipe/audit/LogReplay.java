@@ -1,20 +1,19 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.consensus.store.Entry;
+import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ReplyDecoder;
-import dev.orderpipe.replica.snapshot.CheckpointId;
-import dev.orderpipe.replica.stage.BatchApplier;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Recomputes decisions by applying log entries to the three stages. It starts at the first entry
- * for which it has the preceding state, and after missing entries it resumes in the same way.
+ * Recomputes decisions by applying log entries to the three stages. At each stable checkpoint, its
+ * state must have the logged digests or is replaced by snapshots that have them. That also covers
+ * missing entries, and an upgrade: the cluster continued from migrated snapshots, which know less
+ * about their orders than a replay does.
  */
 final class LogReplay {
   /** Receives each record. {@code originalSequence} is 0 except for a retry. */
@@ -24,22 +23,37 @@ final class LogReplay {
 
   private final BatchReader requests = new BatchReader();
   private final ReplyDecoder reply = new ReplyDecoder();
-  private final List<OfflineStage> stages;
+  private final OfflinePipeline stages;
+  private final LoggedCheckpoints checkpoints;
+  private final long lastPreUpgradeIndex;
   private final RecordHandler handler;
-  private final boolean spansUpgrade;
   private long lastRequestSequence;
+
+  /** The sequence number of the last stable checkpoint if the state differed there, or else 0. */
+  private long divergedSequence;
+
+  private @Nullable String omissionCause;
 
   /**
    * Starts before the first entry.
    *
-   * @param spansUpgrade whether to continue from every snapshot, as the cluster did at its upgrade:
-   *     a migrated snapshot knows less about its orders than a replay of them does
+   * @param lastPreUpgradeIndex the last entry that an earlier release logged. Its digests are not
+   *     reproducible, but its decisions are.
    */
-  LogReplay(List<OfflineStage> stages, RecordHandler handler, boolean spansUpgrade) {
-    this.spansUpgrade = spansUpgrade;
+  LogReplay(
+      OfflinePipeline stages,
+      LoggedCheckpoints checkpoints,
+      long lastPreUpgradeIndex,
+      RecordHandler handler) {
     this.stages = stages;
+    this.checkpoints = checkpoints;
+    this.lastPreUpgradeIndex = lastPreUpgradeIndex;
     this.handler = handler;
-    tryLoadCheckpoint(0, _ -> true);
+  }
+
+  /** Returns why entries were not replayed although their predecessors were, if that happened. */
+  Optional<String> findOmissionCause() {
+    return Optional.ofNullable(omissionCause);
   }
 
   /** Returns the sequence number of the last record of a client, whether replayed or not. */
@@ -55,39 +69,42 @@ final class LogReplay {
         lastRequestSequence = batch.getSequence();
       }
     }
-    if (entry.getIndex() != getFirstApplier().getIndex() + 1
-        && !tryLoadCheckpoint(entry.getIndex() - 1, entry::isSuccessorOf)) {
-      return;
+    long lastSequence = batch.getSequence();
+    if (entry.getIndex() > stages.getPosition().index() + 1
+        && checkpoints.hasRewindTo(entry.getIndex() - 1)) {
+      // The log of a restored cluster starts after its checkpoint, and does not name the digests.
+      stages.listSnapshots().stream()
+          .filter(
+              base -> base.index() == entry.getIndex() - 1 && entry.isSuccessorOf(base.logDigest()))
+          .findFirst()
+          .ifPresent(stages::tryLoadSnapshots);
     }
-    if (!entry.isSuccessorOf(getFirstApplier().getInputDigest())) {
-      throw new IOException("the log's hash chain is broken at entry " + entry.getIndex());
+    if (entry.getIndex() == stages.getPosition().index() + 1) {
+      applyEntry(entry);
     }
-    long digest = entry.getDigest();
-    for (OfflineStage stage : stages) {
-      batch = stage.applyBatch(batch, digest);
-      digest = stage.getApplier().getOutputDigest();
-    }
-    visitRecords(batch);
-    if (spansUpgrade && getFirstApplier().isAtCheckpoint()) {
-      tryLoadCheckpoint(entry.getIndex(), logDigest -> logDigest == entry.getDigest());
+    Optional<StableCheckpoint> stable =
+        checkpoints.findCheckpoint(entry.getIndex(), entry.getDigest());
+    if (stable.isPresent()) {
+      divergedSequence =
+          stages.isAt(stable.get()) || stages.tryLoadSnapshots(stable.get()) ? 0 : lastSequence;
     }
   }
 
-  /** Loads a snapshot of each stage, if there are three that consumed each other's output. */
-  private boolean tryLoadCheckpoint(long index, LongPredicate isLogDigest) {
-    List<CheckpointId> chain = new ArrayList<>();
-    for (OfflineStage stage : stages) {
-      Optional<CheckpointId> checkpoint =
-          stage.findCheckpoint(
-              index,
-              chain.isEmpty() ? isLogDigest : digest -> digest == chain.getLast().outputDigest());
-      if (checkpoint.isEmpty()) {
-        return false;
-      }
-      chain.add(checkpoint.get());
+  private void applyEntry(Entry entry) throws IOException {
+    if (!entry.isSuccessorOf(stages.getPosition().inputDigest())) {
+      throw new IOException("the log's hash chain is broken at entry " + entry.getIndex());
     }
-    stages.forEach(stage -> stage.loadCheckpoint(chain.removeFirst()));
-    return true;
+    if (divergedSequence == 0 || entry.getIndex() <= lastPreUpgradeIndex) {
+      visitRecords(stages.applyEntry(requests, entry.getDigest()));
+    } else {
+      omissionCause =
+          "the replay stopped before sequence number "
+              + requests.getFirstSequence()
+              + ": its digests at "
+              + divergedSequence
+              + " differ from the logged ones, as after an upgrade,"
+              + " and this machine lacks the stages' snapshots there";
+    }
   }
 
   private void visitRecords(BatchReader replies) throws IOException {
@@ -100,9 +117,5 @@ final class LogReplay {
           ReplyDecoder.SCHEMA_VERSION);
       handler.onRecord(requests, reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence());
     }
-  }
-
-  private BatchApplier getFirstApplier() {
-    return stages.getFirst().getApplier();
   }
 }

@@ -1,5 +1,7 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.control.state.StableCheckpoint;
+import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
@@ -9,7 +11,8 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.replica.snapshot.CheckpointId;
-import dev.orderpipe.replica.snapshot.SnapshotCopies;
+import dev.orderpipe.replica.snapshot.Checkpointer;
+import dev.orderpipe.replica.snapshot.LoadedStage;
 import dev.orderpipe.replica.snapshot.SnapshotLoader;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.replica.stage.ApplyObserver;
@@ -26,9 +29,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One production state machine behind blocking calls, without a network or peers. */
@@ -39,7 +39,7 @@ public final class OfflineStage implements Agent, AutoCloseable {
   private final StorageSettings settings;
   private final SnapshotStore snapshots;
   private final List<CheckpointId> checkpoints;
-  private @Nullable StateMachine machine;
+  private @Nullable LoadedStage loadedStage;
   private @Nullable BatchApplier applier;
 
   public OfflineStage(Role role, Disk disk, StorageSettings settings) throws IOException {
@@ -49,12 +49,18 @@ public final class OfflineStage implements Agent, AutoCloseable {
     checkpoints = snapshots.listCheckpoints();
   }
 
-  Optional<CheckpointId> findCheckpoint(long index, LongPredicate isInputDigest) {
-    return index == 0
-        ? Optional.of(CheckpointId.INITIAL)
-        : checkpoints.stream()
-            .filter(id -> id.index() == index && isInputDigest.test(id.inputDigest()))
-            .findFirst();
+  /** Returns the part of {@code checkpoint} that belongs to the stage {@code role}. */
+  public static CheckpointId getCheckpointId(StableCheckpoint checkpoint, Role role) {
+    StageDigests digests = checkpoint.digests();
+    return CheckpointId.ofStage(
+        Role.STAGES.indexOf(role),
+        checkpoint.index(),
+        checkpoint.logDigest(),
+        List.of(digests.order(), digests.risk(), digests.reply())::get);
+  }
+
+  List<CheckpointId> listSnapshots() {
+    return checkpoints;
   }
 
   /** Replaces the state, after verifying the snapshot's files and its state hash. */
@@ -65,20 +71,20 @@ public final class OfflineStage implements Agent, AutoCloseable {
           .loadSnapshot(
               checkpoint,
               loaded -> {
-                machine = loaded.stage().machine();
-                applier = new BatchApplier(machine, loaded.position(), ApplyObserver.NONE);
+                loadedStage = loaded;
+                applier = new BatchApplier(getMachine(), loaded.position(), ApplyObserver.NONE);
               },
               failure -> {
                 throw new UncheckedIOException(failure);
               });
-      while (machine == null) {
+      while (loadedStage == null) {
         environment.runCycle(this);
       }
     }
   }
 
   /** Returns the output batch, which is valid until the next call. */
-  public BatchReader applyBatch(BatchReader input, long inputDigest) throws IOException {
+  BatchReader applyBatch(BatchReader input, long inputDigest) throws IOException {
     do {
       environment.runCycle(this);
     } while (!getApplier().tryApplyBatch(input, inputDigest));
@@ -86,33 +92,32 @@ public final class OfflineStage implements Agent, AutoCloseable {
     return output.wrap(batch.getBuffer(), 0, batch.getLength());
   }
 
-  /** Stores a snapshot of the current state. */
-  public void writeCheckpoint() throws IOException {
-    StateMachine current = getMachine();
-    AtomicReference<List<StoredFile>> files = new AtomicReference<>();
-    current.writeSnapshot(
-        files::set,
-        failure -> {
-          throw new UncheckedIOException(failure);
-        });
-    while (files.get() == null) {
-      environment.runCycle(this);
+  /** Stores a snapshot of the current state, which must be newer than the loaded one. */
+  void writeCheckpoint() throws IOException {
+    try (Worker worker = environment.createWorker("writer", Environment.Priority.BACKGROUND)) {
+      Checkpointer checkpointer =
+          new Checkpointer(snapshots, worker, Objects.requireNonNull(loadedStage), environment);
+      checkpointer.startCheckpoint(getApplier().getPosition());
+      while (checkpointer.getDurableCheckpoint().index() < getApplier().getIndex()) {
+        environment.runCycle(this);
+        if (checkpointer.getLastFailure() != null) {
+          throw checkpointer.getLastFailure();
+        }
+      }
     }
-    SnapshotCopies.writeManifest(
-        snapshots, getApplier().getPosition(), current.getStateHash(), files.get());
   }
 
   public StateMachine getMachine() {
-    return Objects.requireNonNull(machine);
+    return Objects.requireNonNull(loadedStage).stage().machine();
   }
 
-  public BatchApplier getApplier() {
+  BatchApplier getApplier() {
     return Objects.requireNonNull(applier);
   }
 
   @Override
   public int doWork(long nowNs) {
-    return machine == null ? 0 : machine.doWork(nowNs);
+    return loadedStage == null ? 0 : getMachine().doWork(nowNs);
   }
 
   /** The caller polls until its batch is applied, so a cycle never blocks. */
@@ -128,9 +133,9 @@ public final class OfflineStage implements Agent, AutoCloseable {
   }
 
   private void closeMachine() {
-    if (machine != null) {
-      machine.close();
-      machine = null;
+    if (loadedStage != null) {
+      getMachine().close();
+      loadedStage = null;
     }
   }
 

@@ -4,7 +4,7 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedHandler;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Exports the events of one partition from this machine's files. The audit record supplies them. A
@@ -44,7 +45,7 @@ final class PartitionAudit {
       long recordedIndex = cursor.getLastIndex();
       EventDecoder decoder =
           new EventDecoder(files.cluster().config().clusterId(), files.partition());
-      EventMerger merger = new EventMerger(cursor, decoder, coverage, handler, files.hasOlderLog());
+      EventMerger merger = new EventMerger(cursor, decoder, coverage, handler);
       ReplayEnd end = replayLog(work, merger);
       merger.exportRecordedBefore(Long.MAX_VALUE);
       coverage.skipThrough(Math.max(liveSequence, end.lastRequestSequence()));
@@ -76,25 +77,28 @@ final class PartitionAudit {
   private record ReplayEnd(LogAudit.Summary log, long lastRequestSequence) {}
 
   private ReplayEnd replayLog(WorkDirectory work, EventMerger merger) throws IOException {
-    List<Disk> segments = work.createDisks(files.listSegments());
-    if (segments.isEmpty()) {
+    List<Disk> olderDisks = work.createDisks(files.listPreUpgradeSegments());
+    List<Disk> currentDisks = work.createDisks(files.listCurrentSegments());
+    List<Disk> disks = Stream.concat(olderDisks.stream(), currentDisks.stream()).toList();
+    if (disks.isEmpty()) {
       return new ReplayEnd(new LogAudit.Summary(0, 0, 0, 0), 0);
     }
-    try (OfflineStage order = openStage(Role.ORDER, work);
-        OfflineStage risk = openStage(Role.RISK, work);
-        OfflineStage reply = openStage(Role.REPLY, work)) {
-      LogReplay replay = new LogReplay(List.of(order, risk, reply), merger, files.hasOlderLog());
-      LogAudit.Summary log = LogAudit.readEntries(segments, entry -> replayEntry(replay, entry));
+    LoggedCheckpoints checkpoints = new LoggedCheckpoints();
+    LogAudit.Summary olderLog = LogAudit.readEntries(olderDisks, checkpoints::addEntry);
+    LogAudit.Summary currentLog = LogAudit.readEntries(currentDisks, checkpoints::addEntry);
+    long missingCount = olderLog.missingCount() + currentLog.missingCount();
+    if (missingCount > 0) {
+      printLine(missingCount + " entries of the log are corrupt or missing");
+    }
+    try (OfflinePipeline stages = new OfflinePipeline(files.cluster().config())) {
+      for (Role role : Role.STAGES) {
+        stages.addStage(role, work.createDisk(files.listSnapshotFiles(role)), CheckpointId.INITIAL);
+      }
+      LogReplay replay = new LogReplay(stages, checkpoints, olderLog.lastIndex(), merger);
+      LogAudit.Summary log = LogAudit.readEntries(disks, entry -> replayEntry(replay, entry));
+      replay.findOmissionCause().ifPresent(this::printLine);
       return new ReplayEnd(log, replay.getLastRequestSequence());
     }
-  }
-
-  private OfflineStage openStage(Role role, WorkDirectory work) throws IOException {
-    long indexMemoryBytes = files.cluster().config().limits().indexMemoryMib() << 20;
-    return new OfflineStage(
-        role,
-        work.createDisk(files.listSnapshotFiles(role)),
-        StorageSettings.createDefault(indexMemoryBytes));
   }
 
   private void replayEntry(LogReplay replay, Entry entry) {

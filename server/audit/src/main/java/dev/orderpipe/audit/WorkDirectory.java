@@ -14,11 +14,11 @@ import java.util.List;
  * Temporary disks that start as symbolic links to a node's files. The state machines add and delete
  * files but never modify one, so an audit leaves the data directories unchanged and unlocked.
  */
-final class WorkDirectory implements Closeable {
+public final class WorkDirectory implements Closeable {
   private final Path root = Files.createTempDirectory("orderpipe-audit-");
   private final List<FileDisk> disks = new ArrayList<>();
 
-  WorkDirectory() throws IOException {}
+  public WorkDirectory() throws IOException {}
 
   List<Disk> createDisks(List<List<Path>> fileGroups) throws IOException {
     List<Disk> created = new ArrayList<>();
@@ -29,7 +29,7 @@ final class WorkDirectory implements Closeable {
   }
 
   /** Of several files with one name, the disk shows the first. */
-  Disk createDisk(List<Path> files) throws IOException {
+  public Disk createDisk(List<Path> files) throws IOException {
     Path directory = Files.createDirectory(root.resolve("disk-" + disks.size()));
     for (Path file : files) {
       Path link = directory.resolve(file.getFileName());

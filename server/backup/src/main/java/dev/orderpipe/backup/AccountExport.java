@@ -7,7 +7,6 @@ import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.stages.risk.AccountVisitor;
 import dev.orderpipe.stages.risk.RiskStateMachine;
@@ -77,13 +76,14 @@ public final class AccountExport {
       throws IOException {
     try (LivePartition source = new LivePartition(cluster, partition);
         FileDisk disk = new FileDisk(directory)) {
-      RestorePoint point = source.awaitCheckpoint(requiredSequence);
-      CheckpointId checkpoint = PartitionBackup.getCheckpointId(point, Role.RISK);
-      source.fetchSnapshot(Role.RISK, checkpoint, new SnapshotStore(disk));
+      SnapshotStore snapshots = new SnapshotStore(disk);
+      RestorePoint point =
+          source.copyCheckpoint(
+              requiredSequence, newest -> source.fetchSnapshot(Role.RISK, newest, snapshots));
       AccountStates states = new AccountStates();
       try (OfflineStage risk =
           new OfflineStage(Role.RISK, disk, StorageSettings.createDefault(0))) {
-        risk.loadCheckpoint(checkpoint);
+        risk.loadCheckpoint(OfflineStage.getCheckpointId(point.getCheckpoint(), Role.RISK));
         ((RiskStateMachine) risk.getMachine()).forEachAccount(states);
       }
       return new Summary(partition, point.getSequence(), writeRows(partition, point, states));

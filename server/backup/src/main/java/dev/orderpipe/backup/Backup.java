@@ -1,22 +1,18 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Brings a backup directory up to date from a running cluster. */
 public final class Backup {
-  private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
   private final LivePartition source;
   private final PartitionBackup target;
   private final int partition;
@@ -28,54 +24,40 @@ public final class Backup {
   }
 
   /** Saves every decision that precedes the call. A failure leaves the previous backup usable. */
-  public static void updateBackup(Cluster cluster, Path directory, Consumer<BackupSummary> listener)
+  public static void updateBackup(Cluster cluster, Path directory, Consumer<String> report)
       throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster);
-    ConfigurationCopy.copyConfiguration(cluster.directory().path(), directory);
+    ConfigurationCopy.copyConfiguration(cluster.directory().path(), directory, report);
     List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       try (LivePartition source = new LivePartition(cluster, partition);
           PartitionBackup target = new PartitionBackup(directory, partition)) {
-        listener.accept(
-            new Backup(source, target, partition).copyPartition(requiredSequences.get(partition)));
+        report.accept(
+            new Backup(source, target, partition)
+                .copyPartition(requiredSequences.get(partition))
+                .formatText());
       }
     }
   }
 
-  /** A large copy outlasts its checkpoint. The next one shares most files, so it is shorter. */
   private BackupSummary copyPartition(long requiredSequence) throws IOException {
     RecordStore record = target.openRecord();
-    long shortestAttemptNs = Long.MAX_VALUE;
-    int failureCount = 0;
-    while (true) {
-      RestorePoint point = source.awaitCheckpoint(requiredSequence);
-      long startNs = System.nanoTime();
-      try {
-        copyCheckpoint(point, record);
-        return BackupSummary.create(partition, point, record);
-      } catch (IOException e) {
-        long durationNs = System.nanoTime() - startNs;
-        failureCount = durationNs < shortestAttemptNs / 2 ? 0 : failureCount + 1;
-        shortestAttemptNs = failureCount == 0 ? durationNs : shortestAttemptNs;
-        if (failureCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
-          throw e;
-        }
-        Polling.sleep(RETRY_DELAY);
-      }
-    }
+    RestorePoint point =
+        source.copyCheckpoint(requiredSequence, newest -> copyCheckpoint(newest, record));
+    return BackupSummary.create(partition, point, record);
   }
 
   private void copyCheckpoint(RestorePoint point, RecordStore record) throws IOException {
-    for (Role role : PartitionBackup.STAGES) {
-      source.fetchSnapshot(
-          role, PartitionBackup.getCheckpointId(point, role), target.openSnapshots(role));
+    for (Role role : Role.STAGES) {
+      source.fetchSnapshot(role, point, target.openSnapshots(role));
     }
-    source.fetchRecord(record, point.getSequence());
+    source.fetchRecord(record, /* firstSequence= */ 1, point.getSequence());
     boolean isIntact = RecentRecord.verifyFiles(record, point);
-    for (Role role : PartitionBackup.STAGES) {
+    for (Role role : Role.STAGES) {
       isIntact &=
           SnapshotCopies.verifySnapshot(
-              target.openSnapshots(role), PartitionBackup.getCheckpointId(point, role));
+              target.openSnapshots(role),
+              OfflineStage.getCheckpointId(point.getCheckpoint(), role));
     }
     if (!isIntact) {
       throw new IOException(

@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
 
 /** The configuration in a backup directory: {@code cluster.toml} and the clients, but no key. */
 final class ConfigurationCopy {
   private static final String CLIENTS = "clients";
+  private static final String CLIENT_GLOB = "*.json";
 
   private ConfigurationCopy() {}
 
@@ -27,22 +29,42 @@ final class ConfigurationCopy {
     }
   }
 
-  /** Replaces each file atomically, and removes the clients that {@code source} no longer has. */
-  static void copyConfiguration(Path source, Path target) throws IOException {
-    Path clients = target.resolve(CLIENTS);
+  /**
+   * Replaces each file atomically. A {@code source} without a client directory knows nothing about
+   * the clients, so it leaves those of {@code target} unchanged.
+   */
+  static void copyConfiguration(Path source, Path target, Consumer<String> report)
+      throws IOException {
     Directories.createDurably(target);
     replaceFile(new ClusterDirectory(source).getConfigFile(), target);
-    Directories.createDurably(clients);
-    for (Path file : FileTrees.listFiles(source.resolve(CLIENTS), "*.json")) {
-      replaceFile(file, clients);
+    if (Files.isDirectory(source.resolve(CLIENTS))) {
+      copyClients(source.resolve(CLIENTS), target.resolve(CLIENTS), report);
+    } else if (Files.exists(target.resolve(CLIENTS))) {
+      report.accept(
+          source.resolve(CLIENTS) + " does not exist, so the backup keeps its earlier clients.");
     }
-    for (Path file : FileTrees.listFiles(clients, "*.json")) {
-      if (!Files.exists(source.resolve(CLIENTS).resolve(file.getFileName()))) {
-        Files.delete(file);
+    Directories.syncPath(target);
+  }
+
+  /** Deleting its file revokes a client. Its copy gets a name that a restore ignores. */
+  private static void copyClients(Path source, Path target, Consumer<String> report)
+      throws IOException {
+    for (Path file : FileTrees.listFiles(source, CLIENT_GLOB)) {
+      // Only with a file: in a restored cluster, an empty directory would revoke all later clients.
+      Directories.createDurably(target);
+      replaceFile(file, target);
+    }
+    for (Path file : FileTrees.listFiles(target, CLIENT_GLOB)) {
+      if (Files.notExists(source.resolve(file.getFileName()))) {
+        Path revokedFile = target.resolve(file.getFileName() + ".revoked");
+        Files.move(file, revokedFile, StandardCopyOption.ATOMIC_MOVE);
+        report.accept(
+            source + " lacks " + file.getFileName() + ", so a restore omits that client.");
       }
     }
-    Directories.syncPath(clients);
-    Directories.syncPath(target);
+    if (Files.exists(target)) {
+      Directories.syncPath(target);
+    }
   }
 
   private static void replaceFile(Path file, Path directory) throws IOException {

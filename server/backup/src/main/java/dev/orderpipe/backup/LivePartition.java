@@ -1,5 +1,6 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.io.system.PollingSettings;
@@ -33,6 +34,14 @@ final class LivePartition implements AutoCloseable {
 
   /** Several checkpoint intervals. */
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int MAX_ATTEMPTS_WITHOUT_PROGRESS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Copies what belongs to a checkpoint. It is repeated, with the newest one, after a failure. */
+  interface CheckpointCopier {
+    void copyCheckpoint(RestorePoint point) throws IOException;
+  }
 
   private final SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE);
   private final Transport transport;
@@ -116,8 +125,34 @@ final class LivePartition implements AutoCloseable {
                         .formatted(partition, CHECKPOINT_TIMEOUT.toSeconds())));
   }
 
+  /**
+   * Returns the checkpoint for which {@code copier} succeeded. A large copy outlasts its
+   * checkpoint. The next one shares most files, so copying it is faster.
+   */
+  RestorePoint copyCheckpoint(long requiredSequence, CheckpointCopier copier) throws IOException {
+    long shortestAttemptNs = Long.MAX_VALUE;
+    int failureCount = 0;
+    while (true) {
+      RestorePoint point = awaitCheckpoint(requiredSequence);
+      long startNs = System.nanoTime();
+      try {
+        copier.copyCheckpoint(point);
+        return point;
+      } catch (IOException e) {
+        long durationNs = System.nanoTime() - startNs;
+        failureCount = durationNs < shortestAttemptNs / 2 ? 0 : failureCount + 1;
+        shortestAttemptNs = failureCount == 0 ? durationNs : shortestAttemptNs;
+        if (failureCount == MAX_ATTEMPTS_WITHOUT_PROGRESS) {
+          throw e;
+        }
+        Polling.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
   /** Tries each replica of the stage, and reports the last one's failure. */
-  void fetchSnapshot(Role role, CheckpointId checkpoint, SnapshotStore target) throws IOException {
+  void fetchSnapshot(Role role, RestorePoint point, SnapshotStore target) throws IOException {
+    CheckpointId checkpoint = OfflineStage.getCheckpointId(point.getCheckpoint(), role);
     for (int slot = 0; ; slot++) {
       try {
         SnapshotCopies.fetchSnapshot(
@@ -132,10 +167,8 @@ final class LivePartition implements AutoCloseable {
     }
   }
 
-  /**
-   * Copies what {@code record} lacks through {@code lastSequence}, as far as a sequencer has it.
-   */
-  void fetchRecord(RecordStore record, long lastSequence) throws IOException {
+  /** Copies what {@code record} lacks of the given range, as far as a sequencer has it. */
+  void fetchRecord(RecordStore record, long firstSequence, long lastSequence) throws IOException {
     GapFiller filler =
         new GapFiller(
             SEQUENCERS,
@@ -149,6 +182,11 @@ final class LivePartition implements AutoCloseable {
       if (record.getLastSequence() < lastSequence) {
         gaps.addFirst(new RecordStore.Gap(record.getLastSequence() + 1, lastSequence));
       }
+      gaps.removeIf(gap -> gap.lastSequence() < firstSequence);
+      gaps.replaceAll(
+          gap ->
+              new RecordStore.Gap(
+                  Math.max(firstSequence, gap.firstSequence()), gap.lastSequence()));
     } while (filler.fillGaps(gaps, environment.getClock().getMonotonicNs()));
     filler.completeFile();
   }

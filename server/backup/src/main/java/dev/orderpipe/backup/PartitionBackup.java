@@ -1,14 +1,12 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.control.state.StableCheckpoint;
-import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.supervisor.PreUpgradeFiles;
@@ -18,13 +16,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 
 /** One partition's part of a backup directory, locked while it is open. See docs/backup.md. */
 final class PartitionBackup implements Closeable {
-  static final List<Role> STAGES = List.of(Role.ORDER, Role.RISK, Role.REPLY);
-
   private static final String POINT_NAME = "restore-point";
   private static final int MAX_POINT_BYTES = 2 << 20;
 
@@ -33,17 +28,6 @@ final class PartitionBackup implements Closeable {
 
   PartitionBackup(Path backupDirectory, int partition) {
     directory = backupDirectory.resolve("partition-" + partition);
-  }
-
-  static CheckpointId getCheckpointId(RestorePoint point, Role role) {
-    StableCheckpoint stable = point.getCheckpoint();
-    StageDigests digests = stable.digests();
-    return switch (role) {
-      case ORDER -> new CheckpointId(stable.index(), stable.logDigest(), digests.order());
-      case RISK -> new CheckpointId(stable.index(), digests.order(), digests.risk());
-      case REPLY -> new CheckpointId(stable.index(), digests.risk(), digests.reply());
-      case SEQUENCER -> throw new IllegalArgumentException(role + " is not a stage");
-    };
   }
 
   Path getDirectory(Role role) {
@@ -87,17 +71,20 @@ final class PartitionBackup implements Closeable {
     bytes.put(state).putInt(Checksums.computeCrc32c(state, state.length));
     getDisk(Role.SEQUENCER).replaceFile(POINT_NAME, POINT_NAME + ".tmp", bytes.array());
     long index = readRestorePoint().getCheckpoint().index();
-    for (Role role : STAGES) {
+    for (Role role : Role.STAGES) {
       SnapshotCopies.deleteSnapshotsBefore(openSnapshots(role), index);
     }
   }
 
   /** Copies a stage's snapshot into the data directory of a stopped replica. */
-  void installSnapshot(RestorePoint point, Role role, Path dataDirectory) throws IOException {
+  static void installSnapshot(Disk source, RestorePoint point, Role role, Path dataDirectory)
+      throws IOException {
     try (FileDisk disk = new FileDisk(dataDirectory)) {
       PreUpgradeFiles.preserveFiles(dataDirectory);
       SnapshotCopies.copySnapshot(
-          openSnapshots(role), getCheckpointId(point, role), new SnapshotStore(disk));
+          new SnapshotStore(source),
+          OfflineStage.getCheckpointId(point.getCheckpoint(), role),
+          new SnapshotStore(disk));
     }
   }
 

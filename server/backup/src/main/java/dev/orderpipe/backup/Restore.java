@@ -42,7 +42,7 @@ public final class Restore {
     Directories.createDurably(parent);
     Path staging = Files.createTempDirectory(parent, directory.getFileName() + ".incomplete-");
     try {
-      ConfigurationCopy.copyConfiguration(backup, staging);
+      ConfigurationCopy.copyConfiguration(backup, staging, _ -> {});
       Cluster cluster = createIdentity(new ClusterDirectory(staging), original);
       List<BackupSummary> summaries = new ArrayList<>();
       for (int partition = 0; partition < original.getPartitionCount(); partition++) {
@@ -83,7 +83,7 @@ public final class Restore {
       if (id.role() == Role.SEQUENCER) {
         restoreSequencer(source, point, record, dataDirectory);
       } else {
-        source.installSnapshot(point, id.role(), dataDirectory);
+        PartitionBackup.installSnapshot(source.getDisk(id.role()), point, id.role(), dataDirectory);
       }
     }
     return BackupSummary.create(partition, point, record);

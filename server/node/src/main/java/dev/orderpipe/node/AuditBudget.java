@@ -1,14 +1,17 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.protocol.Role;
-import java.net.InetAddress;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.recorder.store.RecordLimits;
+import java.net.InetAddress;
+
 /** Divides half of a disk of {@code diskBytes} among the audit records on {@code host}. */
 record AuditBudget(InetAddress host, long diskBytes) {
   RecordLimits computeLimits(ClusterConfig cluster) {
     long sequencerCount =
-        cluster.getNodesOn(host).stream().filter(node -> node.id().role() == Role.SEQUENCER).count();
+        cluster.getNodesOn(host).stream()
+            .filter(node -> node.id().role() == Role.SEQUENCER)
+            .count();
     long configuredBytes = cluster.limits().auditRecordMib() << 20;
     return new RecordLimits(
         cluster.limits().logRetentionMib() << 20,

@@ -12,7 +12,6 @@ import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.recorder.Recorder;
 import dev.orderpipe.recorder.RecorderContext;
-import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.replica.ReplicaContext;
 import dev.orderpipe.replica.ReplicaService;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
@@ -74,8 +73,8 @@ record ServiceFactory(
         cluster.getTransportSettings(node.partition()),
         identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey(),
         disks.data(),
-budget.computeLimits(cluster),
- () -> budget.computeLimits(disks.storedSlotTables().apply(cluster)));
+        budget.computeLimits(cluster),
+        () -> budget.computeLimits(disks.storedSlotTables().apply(cluster)));
   }
 
   private NodeService createReplica() throws IOException {

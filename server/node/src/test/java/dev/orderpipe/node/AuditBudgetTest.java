@@ -1,15 +1,17 @@
 package dev.orderpipe.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.slot.SlotTable;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.orderpipe.protocol.config.ClusterConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+
 class AuditBudgetTest {
   @Test
   void dividesHalfOfTheDiskAmongTheSequencersThatMovedToASpare() {
@@ -21,7 +23,8 @@ class AuditBudgetTest {
     for (int partition = 0; partition < 2; partition++) {
       NodeId sequencer = NodeId.of(Role.SEQUENCER, 0);
       InetSocketAddress address = cluster.refill().getSlotAddress(spare, partition, sequencer);
-      cluster = cluster.withSlotTable(partition, SlotTable.INITIAL.withReplacement(sequencer, address));
+      cluster =
+          cluster.withSlotTable(partition, SlotTable.INITIAL.withReplacement(sequencer, address));
 
       assertThat(budget.computeLimits(cluster).maxBytes()).isEqualTo(500 / (partition + 1));
     }

@@ -1,13 +1,9 @@
 package dev.orderpipe.systemtests;
 
-import dev.orderpipe.feed.format.RecordBlocks;
-import java.util.regex.Pattern;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import dev.orderpipe.node.status.ClusterStatus;
-import java.util.regex.Matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -17,8 +13,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,9 @@ class AuditRecordTest {
     FileTrees.deleteTree(clusterPath.resolve("data/sequencer-2"));
     runCommand("up --no-restart --warm-up 0", 0);
     NodeConfig refilled = fixture.openCluster().selectNode("sequencer-2");
-    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> getMetric(refilled, "audit_complete") == 1))
+    assertThat(
+            Polling.waitUntil(
+                CommandProcess.TIMEOUT, () -> getMetric(refilled, "audit_complete") == 1))
         .isTrue();
 
     assertThat(getMetric(refilled, "audit_max_bytes"))
@@ -112,11 +114,13 @@ class AuditRecordTest {
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
-    Matcher start = Pattern.compile(", from (\\S+) to ").matcher(runCommand("audit", 0).errorOutput());
+    Matcher start =
+        Pattern.compile(", from (\\S+) to ").matcher(runCommand("audit", 0).errorOutput());
     assertThat(start.find()).isTrue();
     String expectedStart = Instant.parse(start.group(1)).truncatedTo(ChronoUnit.SECONDS).toString();
     fixture.awaitStatus(status -> !hasWarning(status, "audit"));
-    assertThat(runCommand("status", 0).output()).contains("covers the period since " + expectedStart);
+    assertThat(runCommand("status", 0).output())
+        .contains("covers the period since " + expectedStart);
     assertThat(fixture.readJson("status", "--json").findValuesAsText("audit_start"))
         .containsExactly(expectedStart);
 
@@ -124,7 +128,8 @@ class AuditRecordTest {
     fixture.killNodes(List.of(damaged));
     fixture.awaitStatus(status -> hasWarning(status, "complete on only 2 of 3 sequencers"));
     Path file = clusterPath.resolve("data/sequencer-2/" + FIRST_FILE);
-    runCommand("up --no-restart --warm-up 0", 0); // Adds the footer, which hides damage from a start.
+    runCommand(
+        "up --no-restart --warm-up 0", 0); // Adds the footer, which hides damage from a start.
     fixture.awaitStatus(status -> !hasWarning(status, "audit"));
     fixture.killNodes(List.of(damaged));
     byte[] bytes = Files.readAllBytes(file);
@@ -132,7 +137,8 @@ class AuditRecordTest {
     Files.write(file, bytes);
     runCommand("up --no-restart --warm-up 0", 0);
 
-    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> Files.size(file) < bytes.length)).isTrue();
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> Files.size(file) < bytes.length))
+        .isTrue();
     CommandProcess.Result repaired = runCommand("audit --sequencer sequencer-2", 0);
     assertThat(repaired.output()).containsSubsequence(",FIRST,", ",LAST,");
     assertThat(repaired.errorOutput()).doesNotContain("cannot read");
@@ -141,7 +147,8 @@ class AuditRecordTest {
   @Test
   void keepsTheLimitAndReportsTheLossIfTheArchiveFails() throws Exception {
     setLimit("audit_record_mib", 1);
-    Files.createSymbolicLink(clusterPath.resolve("archive"), clusterPath.resolve("unmounted/archive"));
+    Files.createSymbolicLink(
+        clusterPath.resolve("archive"), clusterPath.resolve("unmounted/archive"));
     runCommand("up --no-restart --warm-up 0", 0);
     runLoadWhileExists("data/sequencer-1/" + FIRST_FILE);
 

@@ -33,6 +33,14 @@ class BackupTest {
     fixture.runCommand("backup", directory.toString()).assertExitCode(2);
     submitDeposit("D-1");
     updateBackup(0);
+    Path data = fixture.openCluster().directory().getDataRoot();
+    Path copy = directory.resolve("copy");
+    fixture.runCommand("down").assertExitCode(0);
+    Path copiedData = Files.createDirectories(copy.resolve("data"));
+    for (Path replica : FileTrees.listFiles(data, "{order,risk}-*")) {
+      FileTrees.copyTree(replica, copiedData.resolve(replica.getFileName()));
+    }
+    startCluster();
     submitDeposit("D-2");
     // The second backup ends only when a later checkpoint is stable.
     fixture.runCommand("backup", directory.resolve("second").toString()).assertExitCode(0);
@@ -44,13 +52,16 @@ class BackupTest {
         CommandProcess _ = fixture.startCommand("node", "sequencer-2")) {
       assertThat(updateBackup(1)).contains("two sequencers of partition 0 must be running");
     }
-    Path data = fixture.openCluster().directory().getDataRoot();
-    for (Path replica : FileTrees.listFiles(data, "risk-*")) {
-      FileTrees.deleteTree(replica);
-    }
-    fixture.runCommand("up", "--no-restart", "--host=127.0.0.1").assertExitCode(0);
-    fixture.runCommand("rebuild", "risk-2", backup.toString()).assertExitCode(0);
-    startCluster();
+    rebuildRiskStage("risk-2", backup.toString());
+    assertBalance("300.0000");
+    assertThat(
+            fixture
+                .runCommand("rebuild", "reply-1", copy.toString(), "--from-copy")
+                .assertExitCode(2)
+                .errorOutput())
+        .contains("has no checkpoint");
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+    rebuildRiskStage("risk-1", copy.toString(), "--from-copy");
     assertBalance("300.0000");
 
     corruptFiles("sequencer", "*.record");
@@ -74,6 +85,16 @@ class BackupTest {
     Path failed = directory.resolve("failed");
     assertThat(restoreCluster(failed, 1, "--accept-data-loss").errorOutput()).contains("corrupt");
     assertThat(failed).doesNotExist();
+  }
+
+  private void rebuildRiskStage(String... arguments) throws Exception {
+    for (Path replica :
+        FileTrees.listFiles(fixture.openCluster().directory().getDataRoot(), "risk-*")) {
+      FileTrees.deleteTree(replica);
+    }
+    fixture.runCommand("up", "--no-restart", "--host=127.0.0.1").assertExitCode(0);
+    fixture.runCommand("rebuild", arguments).assertExitCode(0);
+    startCluster();
   }
 
   private void startCluster() throws Exception {

@@ -96,10 +96,13 @@ class OperatorCommandsTest {
         .contains("\"order_id\":\"=A3\"");
     assertThat(runCommand("audit --account 6", 0).output()).hasLineCount(1);
 
+    String intactRows = runCommand("audit --sequencer sequencer-1", 0).output();
     Path segment = listFiles("data/sequencer-1", "*.segment").getFirst();
     Files.writeString(
         segment, Files.readString(segment, ISO_8859_1).replace("alice", "carol"), ISO_8859_1);
-    assertThat(runCommand("audit --sequencer sequencer-1", 0).output()).contains("alice");
+    CommandProcess.Result recorded = runCommand("audit --sequencer sequencer-1", 0);
+    assertThat(recorded.errorOutput()).contains("corrupt or missing");
+    assertThat(recorded.output()).isEqualTo(intactRows);
     for (Path file : listFiles("data/sequencer-1", "*.record")) {
       byte[] bytes = Files.readAllBytes(file);
       bytes[0]++;
@@ -107,7 +110,7 @@ class OperatorCommandsTest {
     }
     CommandProcess.Result damaged = runCommand("audit --sequencer sequencer-1", 1);
     assertThat(damaged.errorOutput())
-        .contains("the export is incomplete")
+        .contains("corrupt or missing", "the export is incomplete")
         .doesNotContain("chain is intact");
     assertThat(damaged.output()).doesNotContain("carol");
     assertThat(runCommand("audit", 0).output()).contains("alice");

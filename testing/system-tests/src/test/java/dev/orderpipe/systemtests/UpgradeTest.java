@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.PortReservations;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -87,6 +88,53 @@ class UpgradeTest {
         .isEqualTo(expected);
   }
 
+  @Test
+  void auditsALogWithWarmUpTrafficAsTheReleaseDid() throws Exception {
+    unpackRelease("4346c72-warm-up");
+    Path audit = directory.resolve("new-audit.csv");
+    fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);
+
+    assertThat(readRows(audit))
+        .hasSize(4)
+        .zipSatisfy(
+            readRows(directory.resolve("audit.csv")),
+            (row, expected) -> assertThat(row.toMap()).containsAllEntriesOf(expected.toMap()));
+  }
+
+  /** A fill closes the order in a replay from the first entry, but not in the migrated state. */
+  @Test
+  void auditsAMigratedOrderCorrectlyOrFails() throws Exception {
+    unpackRelease("4346c72");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    submitRequest("fill --account=5 --id=F-1 --order-id=B44 --quantity=6 --price=1");
+    assertThat(submitRequest("cancel --account=5 --id=X-1 --order-id=B44")).contains("accepted");
+    fixture.runCommand("account", "5").assertExitCode(0); // Makes the log record the commit.
+    fixture.runCommand("down").assertExitCode(0);
+
+    deleteDataFiles("audit-.*");
+    assertThat(fixture.runCommand("audit", "--id=X-1").assertExitCode(0).output())
+        .contains(",accepted,");
+
+    for (String pattern : List.of("risk-.*", "pre-upgrade")) {
+      deleteDataFiles(pattern);
+      CommandProcess.Result result = fixture.runCommand("audit", "--id=X-1").assertExitCode(1);
+      assertThat(result.output()).doesNotContain("X-1");
+      assertThat(result.errorOutput()).contains("lacks the stages' snapshots");
+    }
+  }
+
+  private void deleteDataFiles(String namePattern) throws IOException {
+    for (Path path : FileTrees.listTree(directory.resolve("cluster/data"))) {
+      if (path.getFileName().toString().matches(namePattern)) {
+        FileTrees.deleteTree(path);
+      }
+    }
+  }
+
+  private String submitRequest(String options) throws Exception {
+    return fixture.runCommand("submit", options.split(" ")).output();
+  }
+
   private void unpackRelease(String release) throws Exception {
     Path archive = Path.of(getClass().getResource("/releases/" + release + ".tar.gz").toURI());
     ProcessBuilder tar = new ProcessBuilder("tar", "-xzf", archive.toString());
@@ -152,6 +200,6 @@ class UpgradeTest {
     String options =
         "order --account=%d --quantity=%d --id=N%<d --symbol=X --side=buy --price=1"
             .formatted(account, quantity);
-    return fixture.runCommand("submit", options.split(" ")).output();
+    return submitRequest(options);
   }
 }

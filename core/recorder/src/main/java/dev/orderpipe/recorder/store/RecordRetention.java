@@ -1,10 +1,10 @@
 package dev.orderpipe.recorder.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.orderpipe.io.Metrics;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +86,7 @@ public final class RecordRetention {
     }
     RecordFile first = files.get(gapless);
     boolean hasEnd = !isWriterFailing && files.getLast().lastSequence() >= lastSequence;
- boolean hasStart = first.firstSequence() == 1 || precedesRequiredDays(first, tradingDay);
+    boolean hasStart = first.firstSequence() == 1 || precedesRequiredDays(first, tradingDay);
     metrics.register("audit_first_sequence").set(first.firstSequence());
     metrics.register("audit_last_sequence").set(files.getLast().lastSequence());
     complete.set(hasStart && hasEnd ? 1 : 0);
@@ -114,8 +114,11 @@ public final class RecordRetention {
       store.deleteWithoutArchiving(file);
       unarchivedFileCount.incrementAndGet();
       LOG.error(
-          "Discarded sequence numbers {} to {} at the audit record's limit without archiving them: {}",
-          file.firstSequence(), file.lastSequence(), e.toString());
+          "Discarded sequence numbers {} to {} at the audit record's limit without archiving them:"
+              + " {}",
+          file.firstSequence(),
+          file.lastSequence(),
+          e.toString());
     }
   }
 

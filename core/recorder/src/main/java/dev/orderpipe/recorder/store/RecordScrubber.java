@@ -2,17 +2,18 @@ package dev.orderpipe.recorder.store;
 
 import dev.orderpipe.feed.format.CorruptBlockException;
 import dev.orderpipe.io.BulkMessage;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.nio.file.NoSuchFileException;
-import org.slf4j.LoggerFactory;
-import java.util.Set;
 import dev.orderpipe.io.Metrics;
-import java.util.LinkedHashSet;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Verifies every block of a record in small steps. It turns damage into a gap, which the peers
  * fill, and then removes the damaged part from its file. Blocking.

@@ -1,16 +1,18 @@
 package dev.orderpipe.recorder.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.feed.format.CorruptBlockException;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.io.IOException;
-import dev.orderpipe.feed.format.CorruptBlockException;
-import dev.orderpipe.simulatedio.SimulatedDisk;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.NoSuchFileException;
-import dev.orderpipe.simulatedio.Simulation;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.orderpipe.io.Metrics;
 import org.junit.jupiter.api.Test;
+
 class RecordScrubberTest {
   private final SimulatedDisk disk = new Simulation(1).createDisk();
   private final Metrics metrics = new Metrics();
@@ -30,7 +32,8 @@ class RecordScrubberTest {
 
     scrubber.verifyNextBlocks(0);
     assertThat(store.listGaps()).isEmpty();
-    assertThatThrownBy(() -> scrubber.verifyNextBlocks(0)).isInstanceOf(CorruptBlockException.class);
+    assertThatThrownBy(() -> scrubber.verifyNextBlocks(0))
+        .isInstanceOf(CorruptBlockException.class);
     scrubber.truncateRepairedFiles();
     assertThat(store.listGaps()).containsExactly(new RecordStore.Gap(3000, 3000));
     assertThat(RecordStore.open(disk, Long.MAX_VALUE).listFiles()).contains(file);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ public final class Checkpointer {
   private List<StoredFile> durableFiles;
   private boolean writing;
   private boolean stateCorrupt;
+  private @Nullable IOException lastFailure;
   private long startNs;
 
   public Checkpointer(
@@ -84,6 +86,11 @@ public final class Checkpointer {
     return stateCorrupt;
   }
 
+  /** Returns why the last failed checkpoint failed, or null if none has. */
+  public @Nullable IOException getLastFailure() {
+    return lastFailure;
+  }
+
   private void writeManifest(Manifest manifest) {
     worker.submit(
         () -> store.commitSnapshot(manifest),
@@ -102,6 +109,7 @@ public final class Checkpointer {
 
   private void onFailure(StreamPosition position, IOException failure) {
     writing = false;
+    lastFailure = failure;
     stateCorrupt |= failure instanceof CorruptFileException;
     failedCheckpoints.incrementAndGet();
     LOG.warn("Cannot write checkpoint {}: {}", position.index(), failure.toString());

@@ -3,12 +3,10 @@ package dev.orderpipe.replica.snapshot;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.BulkTransport;
-import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
-import java.util.List;
 
 /** Blocking copies of whole snapshots, for tools that use their stores alone. */
 public final class SnapshotCopies {
@@ -48,13 +46,6 @@ public final class SnapshotCopies {
       }
     }
     target.writeManifest(manifest);
-  }
-
-  /** Completes a snapshot whose {@code files} a state machine has written to {@code store}. */
-  public static void writeManifest(
-      SnapshotStore store, StreamPosition position, long stateHash, List<StoredFile> files)
-      throws IOException {
-    store.commitSnapshot(new Manifest(position, stateHash, files));
   }
 
   /** Reads every file, deletes the corrupt ones, and returns whether the snapshot is complete. */

@@ -28,9 +28,7 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter output = spec.commandLine().getOut();
     Backup.updateBackup(
-        Cluster.open(directory.getDirectory()),
-        target.toAbsolutePath(),
-        summary -> output.println(summary.formatText()));
+        Cluster.open(directory.getDirectory()), target.toAbsolutePath(), output::println);
     output.println("The backup in " + target + " is complete and verified.");
     return 0;
   }

@@ -1,12 +1,11 @@
 package dev.orderpipe.node.status;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.orderpipe.protocol.NodeId;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What the audit records of a partition's sequencers cover.

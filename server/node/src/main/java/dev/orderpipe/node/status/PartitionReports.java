@@ -1,12 +1,12 @@
 package dev.orderpipe.node.status;
 
-import dev.orderpipe.protocol.config.ResourceLimits;
 import static java.util.stream.Collectors.joining;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.config.ResourceLimits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -120,7 +120,8 @@ final class PartitionReports {
   }
 
   private Optional<AuditCoverage> findAuditCoverage() {
-    return AuditCoverage.combineReports(streamAnswering(Role.SEQUENCER).map(this::getReport).toList());
+    return AuditCoverage.combineReports(
+        streamAnswering(Role.SEQUENCER).map(this::getReport).toList());
   }
 
   private String describeCause() {
@@ -129,7 +130,10 @@ final class PartitionReports {
       nodes.stream()
           .filter(reports::containsKey)
           .min(Comparator.comparingLong(this::getFreeDiskMib))
-.filter(node -> assessment.lowDisk() || getFreeDiskMib(node) < ResourceLimits.DEFAULT.minFreeDiskMib())
+          .filter(
+              node ->
+                  assessment.lowDisk()
+                      || getFreeDiskMib(node) < ResourceLimits.DEFAULT.minFreeDiskMib())
           .ifPresent(
               node ->
                   cause.add(

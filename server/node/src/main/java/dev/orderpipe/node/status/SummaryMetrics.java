@@ -29,7 +29,9 @@ public final class SummaryMetrics {
           AUDIT_START_SECONDS,
           AUDIT_COMPLETE,
           AUDIT_REQUIRED_BYTES,
-AUDIT_MAX_BYTES, AUDIT_ARCHIVE_FAILING, AUDIT_UNARCHIVED_FILES,
+          AUDIT_MAX_BYTES,
+          AUDIT_ARCHIVE_FAILING,
+          AUDIT_UNARCHIVED_FILES,
           getProfileMetric(TuningConfig.ProfileName.DEDICATED),
           getProfileMetric(TuningConfig.ProfileName.SHARED));
 

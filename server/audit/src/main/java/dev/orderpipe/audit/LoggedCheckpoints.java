@@ -1,0 +1,62 @@
+package dev.orderpipe.audit;
+
+import dev.orderpipe.consensus.store.Entry;
+import dev.orderpipe.control.state.StableCheckpoint;
+import dev.orderpipe.control.state.StageDigests;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.CheckpointStableDecoder;
+import dev.orderpipe.protocol.record.RewindDecoder;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Collects the stable checkpoints that a log names: at most one element per checkpoint entry. */
+final class LoggedCheckpoints {
+  private final BatchReader records = new BatchReader();
+  private final NavigableMap<Long, StageDigests> digestsByIndex = new TreeMap<>();
+
+  /** The stages did not continue from these, because they rewound to an earlier checkpoint. */
+  private final Set<Long> abandonedIndexes = new HashSet<>();
+
+  private final Set<Long> rewindIndexes = new HashSet<>();
+
+  void addEntry(Entry entry) {
+    records.wrap(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+    while (records.next()) {
+      if (records.getSessionId() == Sessions.SEQUENCER) {
+        addRecord(records.getBuffer(), records.getBodyOffset(), records.getBodyLength());
+      }
+    }
+  }
+
+  Optional<StableCheckpoint> findCheckpoint(long index, long logDigest) {
+    return Optional.ofNullable(digestsByIndex.get(index))
+        .filter(_ -> !abandonedIndexes.contains(index))
+        .map(digests -> new StableCheckpoint(index, logDigest, digests));
+  }
+
+  boolean hasRewindTo(long index) {
+    return rewindIndexes.contains(index);
+  }
+
+  private void addRecord(Buffer buffer, int offset, int length) {
+    if (records.getType() == CheckpointStableDecoder.TEMPLATE_ID) {
+      CheckpointStableDecoder stable = new CheckpointStableDecoder();
+      stable.wrap(buffer, offset, length, CheckpointStableDecoder.SCHEMA_VERSION);
+      digestsByIndex.put(
+          stable.checkpointIndex(),
+          new StageDigests(stable.digests(0), stable.digests(1), stable.digests(2)));
+    } else if (records.getType() == RewindDecoder.TEMPLATE_ID) {
+      RewindDecoder rewind = new RewindDecoder();
+      long index =
+          rewind.wrap(buffer, offset, length, RewindDecoder.SCHEMA_VERSION).checkpointIndex();
+      abandonedIndexes.addAll(digestsByIndex.tailMap(index).keySet());
+      abandonedIndexes.remove(index);
+      rewindIndexes.add(index);
+    }
+  }
+}

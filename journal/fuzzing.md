@@ -45,3 +45,10 @@ fields before it is encoded. A second reading of that list, with `BigDecimal`, g
 All four run in process against a fake cluster. They do not cover sockets, TLS, the JDK's HTTP parser or the dispatcher.
 The oracle encodes with the library's `Request`, does not check a FIX request's trading day, and permits the rejection of
 a valid request.
+
+Each ran twice for 180 s under Jazzer, from one random input, on a busy 8-core VM. No input failed. An input has up to 4,096 bytes, and many requests.
+
+| Product commit | `fix` | `http` | `fix-requests` | `http-requests` |
+|---|--:|--:|--:|--:|
+| 552cfc17 | 28,271 | 69,011 | 6,099 | 31,129 |
+| 83baf2e4 | 23,004 | 60,998 | 5,144 | 29,682 |

@@ -5,7 +5,7 @@ over commit 552cfc17, and never committed. Earlier plants are in [the data path]
 [the slow leader](slow-leader.md#a-planted-bug).
 
 The cells count failed seeds: of `scripts/simulate 1 30`, or of seeds 1 to 10 of a named scenario or a test. Without a
-plant, those 30 seeds passed, and so did 10 seeds of each method of `UnexpectedRepairTest`.
+plant, those 30 seeds passed. So did 10 seeds of each method of `UnexpectedRepairTest`, and 40 on commit 83baf2e4.
 
 | Mechanism | Bug | General seeds | Named scenario | New: `UnexpectedRepairTest` |
 |---|---|---|---|---|
@@ -14,11 +14,11 @@ plant, those 30 seeds passed, and so did 10 seeds of each method of `UnexpectedR
 | | The chain drops its oldest required file | 9: `ProgressChecker` in 6, a node's exit in 3 | | 10 |
 | | The chain loads newest first | 10: `ProgressChecker` | | 10 |
 | Leader handover | If all three members respond, the successor keeps its own log and merges no tail | 2: `LogChecker`, and an invariant of `ViewStart` | **0** of `LOSSY_HANDOVER` | 10 |
-| | A slow leader never hands over | Not run | 4 of `SLOW_MACHINE`: its own check in 2, `DelayChecker` in 2 | |
+| | A slow leader never hands over | 0 | 4 of `SLOW_MACHINE`: its own check in 2, `DelayChecker` in 2 | |
 | Confirmation at the gateway | One reply suffices | 30: `ConfirmationChecker` | | |
 | | Two replies are not compared | 2: a wrong decision in the load's check | | |
 | Deferred copies | A deferred copy has marks but no batches | **0** | **0** of `BROKEN_CHAINS` | 10 |
-| | Copies and their heartbeats are deferred by 200 ms | Not run | 9 of `BROKEN_CHAINS`: `DelayChecker` | |
+| | Copies and their heartbeats are deferred by 200 ms | 0 | 9 of `BROKEN_CHAINS`: `DelayChecker` | |
 
 ## Repairs hide bugs
 
@@ -35,7 +35,8 @@ repair's counter stays unchanged. The general seeds cannot require that, because
 A wrong guess: that the simulator's tables are too small for chains of several files, so that the chain bugs would need
 long-lived orders. The usual load and such a load both caught them in 10 of 10 seeds, and the test keeps the usual one.
 
-The weakest detection left is that of uncompared replies.
+The simulator detects uncompared replies only rarely. `GatewayDeliveryTest.needsEqualRepliesFromTwoReplicas` fails on
+that bug directly.
 
 ## The front ends
 

@@ -36,6 +36,7 @@ import quickfix.fix44.Logout;
 import quickfix.fix44.MessageFactory;
 import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.OrderCancelRequest;
+import quickfix.fix44.OrderStatusRequest;
 
 /** An unmodified QuickFIX/J initiator. A report that fails dictionary validation never arrives. */
 final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
@@ -134,6 +135,13 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
   Message requestReport(Message request) throws Exception {
     sendRequest(request);
     return awaitReport();
+  }
+
+  Message requestStatus(int account, String orderId) throws Exception {
+    Message request = new OrderStatusRequest(new ClOrdID(orderId), new Side(Side.BUY));
+    request.setInt(Account.FIELD, account);
+    request.setString(Symbol.FIELD, "BRK.B");
+    return requestReport(request);
   }
 
   List<Message> getUnreadReports() {

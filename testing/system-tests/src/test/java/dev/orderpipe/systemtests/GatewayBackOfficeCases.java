@@ -13,11 +13,8 @@ import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.MassCancelRequestType;
-import quickfix.field.Side;
-import quickfix.field.Symbol;
 import quickfix.field.TransactTime;
 import quickfix.fix44.OrderMassCancelRequest;
-import quickfix.fix44.OrderStatusRequest;
 
 /** Fills, settlements, withdrawals, mass cancels and order status. */
 abstract class GatewayBackOfficeCases extends GatewayCases {
@@ -65,22 +62,34 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
   @Test
   void reportsAndRejectionsCarryTheOrdersStatus() throws Exception {
     treasury.postDeposit(24, "D", 100);
-    assertFields(requestStatus(24, "A"), "150=I", "39=8", "103=5");
+    assertFields(trader.requestStatus(24, "A"), "150=I", "39=8", "103=5");
     trader.requestReport(createOrder(24, "A", 10));
-    assertFields(requestStatus(24, "A"), "150=I", "39=0", "151=10", "44=1.0000");
-    assertFields(trader.requestReport(createOrder(24, "A", 11)), "150=8", "39=0", "151=10");
+    assertFields(trader.requestStatus(24, "A"), "150=I", "39=0", "151=10", "44=1.0000");
+    assertFields(trader.requestReport(createOrder(24, "A", 11)), "150=8", "39=0", "38=10", "151=10");
 
     assertReason("fills", "{'account':24,'id':'F','order_id':'A','quantity':4,'price':0.5}", "ok");
-    assertFields(requestStatus(24, "A"), "39=1", "38=10", "151=6", "14=4", "6=0.5");
+    assertFields(trader.requestStatus(24, "A"), "39=1", "38=10", "151=6", "14=4", "6=0.5");
     JsonNode order = treasury.getJson("/v1/accounts/24/orders/A", 200);
     assertThat(order.get("status").asText()).isEqualTo("partially_filled");
     assertThat(order.get("open_quantity").asLong()).isEqualTo(6);
 
     assertReason("fills", "{'account':24,'id':'G','order_id':'A','quantity':6,'price':1}", "ok");
-    assertFields(requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8");
+    assertFields(trader.requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8", "55=[N/A]", "54=7");
     assertFields(trader.requestReport(createCancel(24, "C", "A")), "35=9", "39=2");
     trader.requestReport(createOrder(24, "B", 1000));
-    assertFields(requestStatus(24, "B"), "39=8", "58=insufficient_funds");
+    assertFields(trader.requestStatus(24, "B"), "39=8", "58=insufficient_funds");
+  }
+
+  @Test
+  void aCancelAndItsResendReportTheOrdersFills() throws Exception {
+    treasury.postDeposit(26, "D", 100);
+    trader.requestReport(createOrder(26, "A", 10));
+    assertReason("fills", "{'account':26,'id':'F','order_id':'A','quantity':4,'price':0.5}", "ok");
+    Message cancel = createCancel(26, "C", "A");
+
+    Message original = trader.requestReport(cancel);
+    assertFields(original, "150=4", "151=0", "14=4", "6=0.5");
+    FixTestClient.assertSameDecision(trader.requestReport(cancel), original);
   }
 
   @Test
@@ -95,20 +104,13 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
     assertFields(trader.requestReport(massCancel), "35=r", "531=0");
     massCancel.setInt(Account.FIELD, 25);
     assertFields(trader.requestReport(massCancel), "35=r", "11=M", "531=7");
-    assertFields(requestStatus(25, "A"), "39=4");
+    assertFields(trader.requestStatus(25, "A"), "39=4");
 
     trader.requestReport(createOrder(25, "B", 1));
     assertFields(trader.requestReport(massCancel), "531=7", "97=Y");
     assertThat(treasury.getAccountField(25, "open_orders")).isEqualTo("1");
     assertReason("mass-cancels", "{'account':25,'id':'N'}", "ok");
     assertThat(treasury.getAccountField(25, "exposure")).isEqualTo("0.0000");
-  }
-
-  private Message requestStatus(int account, String orderId) throws Exception {
-    Message request = new OrderStatusRequest(new ClOrdID(orderId), new Side(Side.BUY));
-    request.setInt(Account.FIELD, account);
-    request.setString(Symbol.FIELD, "BRK.B");
-    return trader.requestReport(request);
   }
 
   private void assertReason(String operation, String body, String expected) throws Exception {

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A running cluster with two clients and a TLS key, for which a test starts gateways. */
+/** A cluster with two clients and a TLS key, for which a test starts gateways. */
 final class GatewayFixture {
   static final String KEY_STORE_PASSWORD = "test-password";
 
@@ -40,6 +40,9 @@ final class GatewayFixture {
             "--allow-fills",
             "--allow-settlements");
     trader = addClient("trader", "--accounts=1-50");
+  }
+
+  void startCluster() throws Exception {
     cluster.runCommand("up", "--no-restart").assertExitCode(0);
   }
 

@@ -9,13 +9,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.supervisor.support.Signals;
 import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -25,16 +32,22 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
 import quickfix.field.ExecType;
+import quickfix.field.Text;
 import quickfix.field.TransactTime;
 
 /** Resends after the loss of a gateway, an outage, or the end of a trading day. */
 @Timeout(120)
 abstract class GatewayResendCases extends GatewayCases {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final String AMBIGUOUS_DAY_TEXT =
+      "unknown: ambiguous_day: the previous day has an equal request. For its decision, resend with"
+          + " its TransactTime(60) and PossResend(97)=Y; to execute this one, with the current time"
+          + " and without that flag";
 
   GatewayResendCases(
       GatewayFixture fixture,
@@ -82,12 +95,27 @@ abstract class GatewayResendCases extends GatewayCases {
     Message withLaterTime = markAsResend(createOrder(12, "A", 1));
     assertSameDecision(trader.requestReport(withLaterTime), original);
     withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusMinutes(10)));
-    assertThat(trader.requestReport(withLaterTime).toString())
-        .contains("150=A", "58=unknown: ambiguous_day");
+    assertFields(trader.requestReport(withLaterTime), "150=A", "58=" + AMBIGUOUS_DAY_TEXT);
+    withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusHours(1)));
+    Message report = trader.requestReport(withLaterTime);
+    assertFields(report, "150=A", "39=A");
+    assertThat(report.getString(Text.FIELD))
+        .startsWith(AMBIGUOUS_DAY_TEXT + ". TransactTime(60) is 60 minutes ahead of the cluster's");
     assertThat(treasury.getAccountField(12, "open_orders")).isEqualTo("0");
 
     closeTradingDay();
     assertFields(trader.requestReport(markAsResend(order)), "150=A", "58=unknown: day_expired");
+  }
+
+  @Test
+  void theStatusOfYesterdaysOrderStatesNoFillTotals() throws Exception {
+    treasury.postDeposit(20, "D", 100);
+    trader.requestReport(createOrder(20, "A", 1));
+    closeTradingDay();
+
+    assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).has("filled_quantity")).isFalse();
+    assertFields(
+        trader.requestStatus(20, "A"), "39=3", "55=[N/A]", "58=not stored: CumQty(14) AvgPx(6)");
   }
 
   @Test
@@ -131,6 +159,46 @@ abstract class GatewayResendCases extends GatewayCases {
   }
 
   @Test
+  void aRetryWithAnUndecidedResultsDayCreditsNothingTwice(@TempDir Path directory) throws Exception {
+    treasury.postDeposit(18, "D", 100);
+    closeTradingDay();
+    Request deposit = new Request().setDeposit(18, "D", Money.parse("100"));
+    int assumedDay = submitToClosedClient(deposit).getTradingDay();
+
+    assertThat(submitThroughLibrary(deposit.setTradingDay(assumedDay)).getReason())
+        .isEqualTo(Reason.AMBIGUOUS_DAY);
+    String arguments = "deposit --account 18 --id D --amount 100 --trading-day " + assumedDay;
+    assertThat(fixture.getCluster().runCommand("submit", arguments.split(" ")).output())
+        .contains("reason=ambiguous_day");
+    Path requests =
+        Files.writeString(
+            directory.resolve("requests.csv"),
+            "time_us,gateway,type,account,id,symbol,side,quantity,price,amount,order_id,trading_day\n"
+                + "0,7,deposit,18,D,,,,,100,," + assumedDay);
+    Path results = directory.resolve("results.csv");
+    fixture.getCluster().runCommand("replay", requests.toString(), "--output=" + results).assertExitCode(0);
+    assertThat(results).content().contains("rejected,ambiguous_day");
+    assertThat(treasury.getAccountField(18, "balance")).isEqualTo("100.0000");
+  }
+
+  @Test
+  void aRetryWithAnAssumedDayGetsItsDecisionAfterTheClose() throws Exception {
+    Request deposit = new Request().setDeposit(19, "D", Money.parse("100"));
+    int assumedDay = submitToClosedClient(deposit).getTradingDay();
+    Result original = submitThroughLibrary(deposit.setTradingDay(assumedDay));
+    closeTradingDay();
+
+    assertThat(submitThroughLibrary(deposit))
+        .extracting(Result::getReason, Result::getSequence, Result::getTradingDay)
+        .containsExactly(Reason.OK, original.getSequence(), -assumedDay);
+    Request lostDeposit = new Request().setDeposit(19, "E", 1).setTradingDay(assumedDay);
+    assertThat(submitThroughLibrary(lostDeposit).getReason()).isEqualTo(Reason.DAY_CLOSED);
+    closeTradingDay();
+    assertThat(submitThroughLibrary(deposit).getReason()).isEqualTo(Reason.DAY_EXPIRED);
+    assertThat(treasury.getAccountField(19, "balance")).isEqualTo("100.0000");
+  }
+
+  @Test
   void anUndatedHttpRequestIsNeverAcceptedWithoutAnEffect() throws Exception {
     treasury.postDeposit(16, "D", 100);
     String order = "{'account':16,'id':'A','symbol':'X','side':'buy','quantity':1,'price':%d}";
@@ -151,8 +219,11 @@ abstract class GatewayResendCases extends GatewayCases {
     treasury.postDeposit(17, "D" + offsetHours, 100);
     Message order = createOrder(17, "A" + offsetHours, 1);
     order.setField(new TransactTime(LocalDateTime.now(ZoneOffset.ofHours(offsetHours))));
-    assertThat(trader.requestReport(order).toString())
-        .contains("150=8", "TransactTime(60) is", "the cluster's clock");
+    Message report = trader.requestReport(order);
+    assertFields(report, "150=8", "39=8");
+    assertThat(report.getString(Text.FIELD))
+        .startsWith("TransactTime(60) is " + 60 * Math.abs(offsetHours) + " minutes")
+        .contains("the cluster's clock");
     assertThat(treasury.getAccountField(17, "open_orders")).isEqualTo("0");
   }
 
@@ -211,6 +282,22 @@ abstract class GatewayResendCases extends GatewayCases {
         Polling.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  private Result submitThroughLibrary(Request request) throws IOException {
+    try (GatewayClient client = connectLibrary()) {
+      return client.submit(request).join();
+    }
+  }
+
+  private Result submitToClosedClient(Request request) throws IOException {
+    GatewayClient client = connectLibrary();
+    client.close();
+    return client.submit(request).join();
+  }
+
+  private GatewayClient connectLibrary() throws IOException {
+    return GatewayClient.connect(fixture.getCluster().openCluster().directory().path(), 6);
   }
 
   private long[] findNodePids() throws IOException {

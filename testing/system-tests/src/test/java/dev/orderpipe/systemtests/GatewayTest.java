@@ -20,6 +20,7 @@ class GatewayTest {
   static void startProcesses(@TempDir Path directory) throws Exception {
     cluster = new ClusterFixture(directory);
     sharedFixture = new GatewayFixture(cluster, directory);
+    sharedFixture.startCluster();
     process = sharedFixture.startGateway(1);
     httpClient = new HttpTestClient(process, sharedFixture.getTreasury());
     fixClient = new FixTestClient(process, sharedFixture.getTrader());

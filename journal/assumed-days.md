@@ -28,5 +28,9 @@ fields, every Canceled report had CumQty 0, and a clock error rejected an order 
 | A status query behind each cancel | Not built: it doubles their number, and reads a file for an old order |
 | **The acceptance carries the fill totals** | 16 bytes more, only if the order has fills. Only a resend needs the query |
 
+A marked resend got the previous day's decision if its TransactTime was up to 2 minutes into the new day, the
+largest permitted clock error. So a lost order that reused yesterday's ID and values was reported as New. The
+gateway now corrects TransactTime by the error that SendingTime shows. A lag under 2 s may be transit time, and is not corrected.
+
 Keeping the fields of closed orders would take memory for every order of two days. The reports use FIX's
 values for "no symbol" and "undisclosed" instead.

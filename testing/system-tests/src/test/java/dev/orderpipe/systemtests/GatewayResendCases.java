@@ -93,7 +93,7 @@ abstract class GatewayResendCases extends GatewayCases {
     assertSameDecision(trader.requestReport(markAsResend(order)), original);
     assertFields(trader.requestReport(markAsResend(lostOrder)), "150=8", "58=day_closed");
     Message withLaterTime = markAsResend(createOrder(12, "A", 1));
-    assertSameDecision(trader.requestReport(withLaterTime), original);
+    assertFields(trader.requestReport(withLaterTime), "150=A", "58=" + AMBIGUOUS_DAY_TEXT);
     withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusMinutes(10)));
     assertFields(trader.requestReport(withLaterTime), "150=A", "58=" + AMBIGUOUS_DAY_TEXT);
     withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusHours(1)));

@@ -13,6 +13,8 @@ import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FixTradingDayTest {
   private static final int UNDATED = Request.CURRENT_TRADING_DAY;
@@ -51,6 +53,30 @@ class FixTradingDayTest {
     connection.sendFields(TestConnection.addHeader('D', 2, ORDER).replaceFirst("-12:00", "-12:01"));
     pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12:00:00, 11:59:55", "12:01:00, 12:00:55"})
+  void aResendOfTodaysOrderDoesNotYieldYesterdaysAcceptance(String sendingTime, String transactTime) {
+    resendAfterTheClose(sendingTime, transactTime);
+    pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @Test
+  void aResendByAClockThatIsBehindDoesNotYieldYesterdaysAcceptance() {
+    resendAfterTheClose("11:59:00", "11:58:55");
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    pipeline.answerCall(2, Reason.NOT_FOUND, 2, false);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @Test
+  void aResendByAClockThatIsAheadGetsYesterdaysDecision() {
+    resendAfterTheClose("12:01:00", "12:00:45");
+    pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    connection.expectMessage("150=0", "97=Y", "37=1-1-A");
   }
 
   @Test
@@ -104,5 +130,13 @@ class FixTradingDayTest {
     pipeline.answerCall(UNDATED, Reason.OK, 2, true);
     connection.expectMessage("11=A");
     connection.expectMessage("11=B");
+  }
+
+  /** The day closed at 11:59:50, and the gateway's time is 12:00:00. */
+  private void resendAfterTheClose(String sendingTime, String transactTime) {
+    fixture.setDayAge(Duration.ofSeconds(10));
+    connection.sendFields(
+        TestConnection.addHeader('D', 2, "97=Y|" + ORDER.replace("12:00:00", transactTime))
+            .replaceFirst("12:00:00", sendingTime));
   }
 }

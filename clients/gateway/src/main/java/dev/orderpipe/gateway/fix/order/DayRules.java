@@ -2,7 +2,6 @@ package dev.orderpipe.gateway.fix.order;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.TradingCalendar;
-import dev.orderpipe.gateway.fix.session.SessionContext;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class DayRules {
   /** Below the offset of any time zone, and above any plausible queueing in a client. */
   private static final Duration MAX_TRANSACT_TIME_ERROR = Duration.ofMinutes(30);
+
+  /** A SendingTime(52) that is older on arrival indicates a clock that is behind. */
+  private static final Duration MAX_TRANSIT_TIME = Duration.ofSeconds(2);
 
   private DayRules() {}
 
@@ -58,9 +60,12 @@ final class DayRules {
   }
 
   /** Returns whether a request that equals one of {@code closedDay} is a resend of that one. */
-  static boolean isResendOf(int closedDay, FixRequest request, TradingCalendar calendar) {
+  static boolean isResendOf(
+      int closedDay, FixRequest request, TradingCalendar calendar, long arrivalMillis) {
     if (request.isMarkedAsResend) {
-      return findDay(calendar, request.transactMillis - SessionContext.MAX_CLOCK_SKEW.toMillis())
+      long leadMillis = request.sendingMillis - arrivalMillis;
+      boolean mayBeTransitTime = leadMillis < 0 && -leadMillis <= MAX_TRANSIT_TIME.toMillis();
+      return findDay(calendar, request.transactMillis - (mayBeTransitTime ? 0 : leadMillis))
           <= closedDay;
     }
     // By a clock that is behind, a new request is both created and sent on the closed day.

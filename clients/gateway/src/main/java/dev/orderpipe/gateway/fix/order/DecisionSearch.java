@@ -31,6 +31,7 @@ final class DecisionSearch {
   private final FixAnswer answer;
   private final Runnable completionListener;
   private int submittedDay;
+  private long arrivalMillis;
 
   DecisionSearch(
       Pipeline pipeline, FixRequest request, FixAnswer answer, Runnable completionListener) {
@@ -41,6 +42,7 @@ final class DecisionSearch {
   }
 
   void startSearch(long nowMillis) {
+    arrivalMillis = nowMillis;
     TradingCalendar calendar = findCalendar();
     if (calendar == null) {
       finishUndecided(Reason.UNAVAILABLE);
@@ -132,7 +134,7 @@ final class DecisionSearch {
   }
 
   private boolean isResendOf(int closedDay) {
-    return DayRules.isResendOf(closedDay, request, Objects.requireNonNull(findCalendar()));
+    return DayRules.isResendOf(closedDay, request, Objects.requireNonNull(findCalendar()), arrivalMillis);
   }
 
   private @Nullable TradingCalendar findCalendar() {

@@ -20,6 +20,11 @@ class GatewaySettingsTest {
     assertThat(settings)
         .isEqualTo(
             new GatewaySettings(
-                ofMillis(1), 2, ofMillis(3), ofMillis(4), /* takeOver= */ false, /* testClusterOnly= */ true));
+                ofMillis(1),
+                2,
+                ofMillis(3),
+                ofMillis(4),
+                /* takeOver= */ false,
+                /* testClusterOnly= */ true));
   }
 }

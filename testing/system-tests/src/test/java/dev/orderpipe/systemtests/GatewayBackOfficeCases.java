@@ -65,7 +65,8 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
     assertFields(trader.requestStatus(24, "A"), "150=I", "39=8", "103=5");
     trader.requestReport(createOrder(24, "A", 10));
     assertFields(trader.requestStatus(24, "A"), "150=I", "39=0", "151=10", "44=1.0000");
-    assertFields(trader.requestReport(createOrder(24, "A", 11)), "150=8", "39=0", "38=10", "151=10");
+    assertFields(
+        trader.requestReport(createOrder(24, "A", 11)), "150=8", "39=0", "38=10", "151=10");
 
     assertReason("fills", "{'account':24,'id':'F','order_id':'A','quantity':4,'price':0.5}", "ok");
     assertFields(trader.requestStatus(24, "A"), "39=1", "38=10", "151=6", "14=4", "6=0.5");
@@ -74,7 +75,8 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
     assertThat(order.get("open_quantity").asLong()).isEqualTo(6);
 
     assertReason("fills", "{'account':24,'id':'G','order_id':'A','quantity':6,'price':1}", "ok");
-    assertFields(trader.requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8", "55=[N/A]", "54=7");
+    assertFields(
+        trader.requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8", "55=[N/A]", "54=7");
     assertFields(trader.requestReport(createCancel(24, "C", "A")), "35=9", "39=2");
     trader.requestReport(createOrder(24, "B", 1000));
     assertFields(trader.requestStatus(24, "B"), "39=8", "58=insufficient_funds");

@@ -159,7 +159,8 @@ abstract class GatewayResendCases extends GatewayCases {
   }
 
   @Test
-  void aRetryWithAnUndecidedResultsDayCreditsNothingTwice(@TempDir Path directory) throws Exception {
+  void aRetryWithAnUndecidedResultsDayCreditsNothingTwice(@TempDir Path directory)
+      throws Exception {
     treasury.postDeposit(18, "D", 100);
     closeTradingDay();
     Request deposit = new Request().setDeposit(18, "D", Money.parse("100"));
@@ -174,9 +175,13 @@ abstract class GatewayResendCases extends GatewayCases {
         Files.writeString(
             directory.resolve("requests.csv"),
             "time_us,gateway,type,account,id,symbol,side,quantity,price,amount,order_id,trading_day\n"
-                + "0,7,deposit,18,D,,,,,100,," + assumedDay);
+                + "0,7,deposit,18,D,,,,,100,,"
+                + assumedDay);
     Path results = directory.resolve("results.csv");
-    fixture.getCluster().runCommand("replay", requests.toString(), "--output=" + results).assertExitCode(0);
+    fixture
+        .getCluster()
+        .runCommand("replay", requests.toString(), "--output=" + results)
+        .assertExitCode(0);
     assertThat(results).content().contains("rejected,ambiguous_day");
     assertThat(treasury.getAccountField(18, "balance")).isEqualTo("100.0000");
   }

@@ -28,6 +28,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
 
   private final Environment environment;
   private final Gateway gateway;
+  private final long clusterId;
   private long nextTag;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
@@ -35,6 +36,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   public Dispatcher(Environment environment, ClusterAccess access, GatewaySettings settings)
       throws IOException {
     this.environment = environment;
+    clusterId = access.config().clusterId();
     gateway =
         new Gateway(
             environment,
@@ -81,6 +83,11 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   @Override
   public @Nullable Reason findRefusalReason() {
     return refusalReason;
+  }
+
+  @Override
+  public long getClusterId() {
+    return clusterId;
   }
 
   @Override

@@ -17,6 +17,8 @@ public interface Pipeline {
   /** Returns null if {@code listener} will get a result, and otherwise the reason of a refusal. */
   @Nullable Reason submitRequest(Request request, Listener listener);
 
+  long getClusterId();
+
   int getPartitionCount();
 
   int getPartition(long account);

@@ -45,6 +45,11 @@ final class FakePipeline implements Pipeline {
   }
 
   @Override
+  public long getClusterId() {
+    return 0xab;
+  }
+
+  @Override
   public int getPartitionCount() {
     return partitionCount;
   }

@@ -45,7 +45,8 @@ class FixRequestTest {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER + "|" + fields);
     pipeline.answerCall(2, Reason.OK, 2, false);
-    connection.expectMessage("150=0", "39=0", "37=2-1-A", "17=0-7", "151=10", "44=2.5");
+    connection.expectMessage(
+        "150=0", "39=0", "37=2-1-A", "17=0-7-00000000000000ab", "151=10", "44=2.5");
   }
 
   @ParameterizedTest

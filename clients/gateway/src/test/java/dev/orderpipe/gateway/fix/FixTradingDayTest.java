@@ -57,7 +57,8 @@ class FixTradingDayTest {
 
   @ParameterizedTest
   @CsvSource({"12:00:00, 11:59:55", "12:01:00, 12:00:55"})
-  void aResendOfTodaysOrderDoesNotYieldYesterdaysAcceptance(String sendingTime, String transactTime) {
+  void aResendOfTodaysOrderDoesNotYieldYesterdaysAcceptance(
+      String sendingTime, String transactTime) {
     resendAfterTheClose(sendingTime, transactTime);
     pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");

@@ -134,7 +134,8 @@ final class DecisionSearch {
   }
 
   private boolean isResendOf(int closedDay) {
-    return DayRules.isResendOf(closedDay, request, Objects.requireNonNull(findCalendar()), arrivalMillis);
+    return DayRules.isResendOf(
+        closedDay, request, Objects.requireNonNull(findCalendar()), arrivalMillis);
   }
 
   private @Nullable TradingCalendar findCalendar() {

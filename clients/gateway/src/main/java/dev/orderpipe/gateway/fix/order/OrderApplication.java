@@ -35,7 +35,7 @@ public final class OrderApplication implements Application {
     this.policy = policy;
     this.clock = clock;
     this.output = output;
-    reports = new ReportWriter(output);
+    reports = new ReportWriter(output, pipeline.getClusterId());
     unansweredCounts = new int[pipeline.getPartitionCount()];
     searchesByPartition =
         Stream.<Queue<Exchange>>generate(ArrayDeque::new).limit(unansweredCounts.length).toList();

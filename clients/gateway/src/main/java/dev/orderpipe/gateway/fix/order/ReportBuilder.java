@@ -24,10 +24,15 @@ final class ReportBuilder {
 
   private final StringBuilder scratchText = new StringBuilder();
   private final SessionOutput output;
+
+  /** A restored cluster reuses sequence numbers, but has a new ID. */
+  private final String execIdSuffix;
+
   private @Nullable FIXMessage message;
 
-  ReportBuilder(SessionOutput output) {
+  ReportBuilder(SessionOutput output, long clusterId) {
     this.output = output;
+    execIdSuffix = "-%016x".formatted(clusterId);
   }
 
   void beginReport(char type, boolean isRepeated) {
@@ -70,7 +75,11 @@ final class ReportBuilder {
     addText(
         FIX44Tags.ExecID,
         isDecision
-            ? scratchText.append(answer.partition).append('-').append(answer.sequence)
+            ? scratchText
+                .append(answer.partition)
+                .append('-')
+                .append(answer.sequence)
+                .append(execIdSuffix)
             : UUID.randomUUID().toString());
   }
 

@@ -18,9 +18,9 @@ final class ReportWriter {
   private final SessionOutput output;
   private final ReportBuilder report;
 
-  ReportWriter(SessionOutput output) {
+  ReportWriter(SessionOutput output, long clusterId) {
     this.output = output;
-    report = new ReportBuilder(output);
+    report = new ReportBuilder(output, clusterId);
   }
 
   void sendUnsupportedType(InboundMessage message) {

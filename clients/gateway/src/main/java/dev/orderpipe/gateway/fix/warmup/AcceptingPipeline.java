@@ -43,6 +43,11 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
+  public long getClusterId() {
+    return 0;
+  }
+
+  @Override
   public int getPartitionCount() {
     return 1;
   }

@@ -58,8 +58,10 @@ final class OpenGuard {
       return;
     }
     if (testClusterOnly && status.testCluster() == 0) {
-      // An available partition has committed its first records.
-      refusal = status.available() != 0 ? Kind.NOT_A_TEST_CLUSTER : refusal;
+      // The first record marks a test cluster, and a new partition is available before it commits.
+      if (status.available() != 0 && status.committedSequence() > 0) {
+        refusal = Kind.NOT_A_TEST_CLUSTER;
+      }
     } else if (takeOver || status.nonce() == 0) {
       vacantSessionNumber = status.sessionNumber();
     } else {

@@ -43,6 +43,23 @@ class OpenGuardTest {
   }
 
   @Test
+  void waitsForTheFirstRecordOfANewCluster() throws IOException {
+    Simulation newSimulation = new Simulation(2);
+    FakePartition newPartition = GatewayFixture.startPartition(newSimulation, 0);
+    GatewayFixture tool =
+        new GatewayFixture(
+            newSimulation,
+            FakePartition.createAccess(1, newPartition),
+            GatewaySettings.DEFAULT.withTestClusterOnly(true));
+    assertThat(tool.gateway.finishConnect()).isFalse();
+
+    newPartition.testCluster = true;
+    newSimulation.runFor(ofSeconds(1));
+
+    assertThat(tool.gateway.isAvailable()).isTrue();
+  }
+
+  @Test
   void replacesAClosedSessionAtOnce() throws IOException {
     holder.gateway.close();
     simulation.runFor(ofMillis(10));

@@ -20,9 +20,19 @@ and each session status shows the logged value. The library checks it before it 
 | The leader reports the time since the holder's last message | Wrong after each leader change, and after a pause of the leader |
 | **The leader counts the holder's messages, and the newcomer watches the count** | Chosen. Needs no clock agreement and no log record |
 
-A growing count proves a running holder within one probe interval. Five silent intervals count as an exit, so a
-killed holder costs 2 s, and a closed session nothing. The open is a compare-and-set on the observed session.
-A holder that is stopped or cut off for those 2 s is indistinguishable from a dead one, and is fenced.
+A growing count proves a running holder within one probe interval. A closed session costs nothing. The open is a compare-and-set on the observed session.
+
+At first, 2 s of silence counted as an exit, which fenced a paused gateway. Now the status also has the holder's address,
+and after those 2 s the newcomer tries to bind it:
+
+| The port is | Conclusion |
+|---|---|
+| Free | The holder has exited |
+| Bound at four probes | It runs. If another socket has drawn the same port since, the tool refuses needlessly, which is safe |
+| On another machine | Unknown. The tool warns, and fences after 30 s of silence: a gateway whose machine is dead must be no obstacle |
+
+A lock file would cover only processes with the same cluster directory. A datagram to the holder's port would show an exit on another machine
+by its ICMP error, but a firewall that rejects it gives the same error for a running holder. Neither was built.
 
 ## Request files
 

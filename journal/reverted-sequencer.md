@@ -21,6 +21,19 @@ and first copies the leader's log. `RevertedSequencerScenario` has both cases.
 
 Only order replicas knew the log's digest. Every batch header now carries it.
 
+## Replicas that restart
+
+The evidence was only in memory, so restarting the replicas, as `down` and `up` do, erased it.
+
+| Where to keep it | Verdict |
+|---|---|
+| The newest snapshot | Up to 10 s old |
+| `/dev/shm`, before each batch is applied | Exact, but a system call per batch on the request path, and lost at a reboot |
+| The data directory, synced | Its flushes would compete with the log's writes |
+| **The data directory, unsynced, every 100 ms from a worker** | Chosen. Any one lost entry reveals the revert, so the file need not be current |
+
+`CRASHED_WITH_REPLICAS` is the scenario's case for it. Accepting a real loss now takes deleting the files, not only a restart.
+
 ## The gateway
 
 A status may be arbitrarily old, and the reverted cluster may have a lower view than the gateway has seen, so neither

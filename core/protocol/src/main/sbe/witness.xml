@@ -15,7 +15,7 @@
     <field name="nonce" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- The newest log entry from which the replica's process has received a batch, or 0. -->
+  <!-- The newest log entry from which the replica has received a batch, or 0. -->
   <sbe:message name="WitnessResponse" id="48">
     <field name="nonce" id="1" type="int64"/>
     <field name="logIndex" id="2" type="int64"/>

@@ -89,6 +89,10 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return merger.getConsumedLogDigest();
   }
 
+  public LogWitness getWitness() {
+    return witness;
+  }
+
   /** Returns the total length of all batches ever consumed. */
   public long getConsumedBytes() {
     return merger.getConsumedBytes();

@@ -9,11 +9,11 @@ import dev.orderpipe.protocol.witness.WitnessRequestDecoder;
 import dev.orderpipe.protocol.witness.WitnessResponseEncoder;
 
 /**
- * Tells a sequencer the newest log entry from which this process has received a batch. It keeps
+ * Tells a sequencer the newest log entry from which this replica has received a batch. It keeps
  * that across recoveries and epochs, because the entry is committed whatever becomes of the stage's
  * state.
  */
-final class LogWitness {
+public final class LogWitness {
   private final ReceivedBatch batch = new ReceivedBatch();
   private final WitnessRequestDecoder request = new WitnessRequestDecoder();
   private final WitnessResponseEncoder response = new WitnessResponseEncoder();
@@ -25,12 +25,25 @@ final class LogWitness {
     this.transport = transport;
   }
 
+  public long getLogIndex() {
+    return logIndex;
+  }
+
+  public long getLogDigest() {
+    return logDigest;
+  }
+
+  /** Ignores an entry that is not newer than the recorded one. */
+  public void recordEntry(long index, long digest) {
+    if (index > logIndex) {
+      logIndex = index;
+      logDigest = digest;
+    }
+  }
+
   void recordBatch(Buffer buffer, int offset, int length) {
     batch.wrap(buffer, offset, length);
-    if (batch.getIndex() > logIndex) {
-      logIndex = batch.getIndex();
-      logDigest = batch.getLogDigest();
-    }
+    recordEntry(batch.getIndex(), batch.getLogDigest());
   }
 
   void answerRequest(NodeId sequencer, Buffer buffer, int offset) {

@@ -40,6 +40,7 @@ public final class ReplicaService implements NodeService {
   private final ReplicaContext context;
   private final ClusterView view;
   private final LinkReceiver link;
+  private final WitnessFile witnessFile;
   private final Worker snapshotWorker;
   private final RecoveryThrottle throttle;
   private final Recovery recovery;
@@ -63,6 +64,7 @@ public final class ReplicaService implements NodeService {
     link =
         new LinkReceiver(
             environment, context.transport(), role.getUpstream(), context.settings().link());
+    witnessFile = new WitnessFile(context.snapshots().getDisk(), link.getWitness(), environment);
     // Requests wait for the load during a rewind, and a starved rejoin never catches up.
     snapshotWorker = environment.createWorker("snapshot", Environment.Priority.LATENCY_CRITICAL);
     throttle = new RecoveryThrottle(context.settings().transfer());
@@ -120,6 +122,7 @@ public final class ReplicaService implements NodeService {
     link.expectIndex(view.getCommitIndex(), nowNs);
     workCount += nowNs < throttle.getPauseEndNs() ? 0 : link.doWork(nowNs);
     updateState();
+    witnessFile.writeIfDue(nowNs);
     return workCount + reporter.sendReportIfDue(nowNs);
   }
 

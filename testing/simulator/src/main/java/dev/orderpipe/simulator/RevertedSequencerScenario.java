@@ -29,10 +29,14 @@ record RevertedSequencerScenario(Absence absence) implements Scenario {
     /**
      * It still leads the view that the reverted member remembers, and extends the log of that view.
      */
-    PAUSED_LEADER
+    PAUSED_LEADER,
+
+    /** Like {@link #CRASHED}, and every stage replica restarts too. */
+    CRASHED_WITH_REPLICAS
   }
 
   private static final Duration SERVICE_DURATION = Duration.ofMillis(600);
+  private static final Duration RESTART_DURATION = Duration.ofMillis(100);
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(2);
 
   @Override
@@ -49,17 +53,17 @@ record RevertedSequencerScenario(Absence absence) implements Scenario {
     List<SimulatedNode> members = new ArrayList<>(cluster.getGroup(0, Role.SEQUENCER));
     Collections.shuffle(members, simulation.createRandom());
     SimulatedNode absent =
-        absence == Absence.CRASHED ? members.getFirst() : cluster.findLeader(0).orElseThrow();
+        absence == Absence.PAUSED_LEADER ? cluster.findLeader(0).orElseThrow() : members.getFirst();
     members.remove(absent);
     SimulatedNode reverted = members.getFirst();
     SimulatedNode holder = members.getLast();
 
     SimulatedDisk dataCopy = reverted.getDataDisk().createCopy();
     SimulatedDisk proofCopy = reverted.getProofDisk().createCopy();
-    if (absence == Absence.CRASHED) {
-      absent.crash();
-    } else {
+    if (absence == Absence.PAUSED_LEADER) {
       absent.getProcess().pause();
+    } else {
+      absent.crash();
     }
     simulation.runFor(SERVICE_DURATION);
 
@@ -67,6 +71,9 @@ record RevertedSequencerScenario(Absence absence) implements Scenario {
     reverted.crash();
     reverted.getDataDisk().restore(dataCopy);
     reverted.getProofDisk().restore(proofCopy);
+    if (absence == Absence.CRASHED_WITH_REPLICAS) {
+      restartReplicas(cluster);
+    }
     reverted.startIfDown();
     absent.getProcess().resume();
     absent.startIfDown();
@@ -76,5 +83,15 @@ record RevertedSequencerScenario(Absence absence) implements Scenario {
           RevertedSequencerScenario.class, "the partition serves without " + holder);
     }
     holder.startIfDown();
+  }
+
+  /** They stay down until the batches in flight, which would be evidence too, have been lost. */
+  private static void restartReplicas(SimulatedCluster cluster) {
+    List<SimulatedNode> replicas =
+        cluster.getNodes().stream().filter(node -> node.getRole() != Role.SEQUENCER).toList();
+
+    replicas.forEach(SimulatedNode::crash);
+    cluster.getSimulation().runFor(RESTART_DURATION);
+    replicas.forEach(SimulatedNode::startIfDown);
   }
 }

@@ -1,0 +1,95 @@
+package dev.orderpipe.replica;
+
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.multicast.LogWitness;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Checksums;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link LogWitness} across restarts. Nothing waits for the file, and it is never synced:
+ * an older entry is committed too, and so is only weaker evidence.
+ */
+final class WitnessFile implements Worker.Job {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+  private static final String NAME = "witness";
+  private static final long WRITE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int DIGEST_OFFSET = Long.BYTES;
+  private static final int CHECKSUM_OFFSET = DIGEST_OFFSET + Long.BYTES;
+  private static final int LENGTH = CHECKSUM_OFFSET + Integer.BYTES;
+
+  /** The worker owns it while {@link #writing} is set. */
+  private final Buffer content = new Buffer(LENGTH);
+
+  private final Disk disk;
+  private final LogWitness witness;
+  private final Worker worker;
+  private long writtenIndex;
+  private long nextWriteNs;
+  private boolean writing;
+  private boolean failing;
+
+  /** Passes the stored entry to {@code witness}. Blocking. */
+  WitnessFile(Disk disk, LogWitness witness, Environment environment) {
+    this.disk = disk;
+    this.witness = witness;
+    worker = environment.createWorker(NAME, Environment.Priority.BACKGROUND);
+
+    try {
+      disk.readFileIfExists(NAME, LENGTH)
+          .map(Buffer::new)
+          .filter(WitnessFile::isIntact)
+          .ifPresent(stored -> witness.recordEntry(stored.getLong(0), stored.getLong(DIGEST_OFFSET)));
+    } catch (IOException e) {
+      LOG.warn("Cannot read the file {}: {}", NAME, e.toString());
+    }
+    writtenIndex = witness.getLogIndex();
+  }
+
+  /** Needs no timer: a replica runs at least once per report. */
+  void writeIfDue(long nowNs) {
+    if (nowNs < nextWriteNs || writing || witness.getLogIndex() == writtenIndex) {
+      return;
+    }
+
+    content.putLong(0, witness.getLogIndex());
+    content.putLong(DIGEST_OFFSET, witness.getLogDigest());
+    content.putInt(CHECKSUM_OFFSET, computeChecksum(content));
+    writing = true;
+    nextWriteNs = nowNs + WRITE_INTERVAL_NS;
+    worker.submit(this);
+  }
+
+  @Override
+  public void run() throws IOException {
+    try (DiskFile file = disk.open(NAME, Disk.Mode.WRITE)) {
+      file.write(0, content.byteArray(), 0, LENGTH);
+    }
+  }
+
+  @Override
+  public void complete(@Nullable IOException failure) {
+    if (failure == null) {
+      writtenIndex = content.getLong(0);
+    } else if (!failing) {
+      LOG.warn("Cannot write the file {}: {}", NAME, failure.toString());
+    }
+    failing = failure != null;
+    writing = false;
+  }
+
+  private static boolean isIntact(Buffer stored) {
+    return stored.capacity() == LENGTH && stored.getInt(CHECKSUM_OFFSET) == computeChecksum(stored);
+  }
+
+  private static int computeChecksum(Buffer buffer) {
+    return Checksums.computeCrc32c(buffer.byteArray(), CHECKSUM_OFFSET);
+  }
+}

@@ -19,5 +19,9 @@
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-config</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package dev.orderpipe.replica;
 
+import java.util.function.LongSupplier;
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 
 import dev.orderpipe.multicast.LinkSettings;
@@ -10,7 +11,7 @@ import dev.orderpipe.replica.snapshot.TransferSettings;
  *
  * @param link the bounds of its input and output links
  * @param minFreeDiskBytes the free space below which it reports a low disk
- * @param openOrderCapacity the memory that it reports for the risk tables, or 0 if unknown
+ * @param openOrderCapacity supplies the memory that it reports for the risk tables, or 0 if unknown
  * @param overlapsStages whether a stage emits a backlog in several steps. The extra datagrams cost
  *     more than they gain where nodes share cores; see journal/data-path.md.
  * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
@@ -19,15 +20,15 @@ public record ReplicaSettings(
     LinkSettings link,
     TransferSettings transfer,
     long minFreeDiskBytes,
-    long openOrderCapacity,
+    LongSupplier openOrderCapacity,
     boolean overlapsStages,
     boolean plansOnSecondThread) {
   public ReplicaSettings {
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
   }
 
-  public ReplicaSettings withOpenOrderCapacity(long capacity) {
+  public ReplicaSettings withMemory(LinkSettings link, LongSupplier openOrderCapacity) {
     return new ReplicaSettings(
-        link, transfer, minFreeDiskBytes, capacity, overlapsStages, plansOnSecondThread);
+        link, transfer, minFreeDiskBytes, openOrderCapacity, overlapsStages, plansOnSecondThread);
   }
 }

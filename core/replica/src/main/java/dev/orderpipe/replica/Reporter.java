@@ -1,5 +1,6 @@
 package dev.orderpipe.replica;
 
+import java.util.function.LongSupplier;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.multicast.LinkReceiver;
@@ -45,7 +46,7 @@ final class Reporter {
   private final BatchHistory history;
   private final DiskSpaceMonitor diskSpace;
   private final LinkReceiver link;
-  private final long openOrderCapacity;
+  private final LongSupplier openOrderCapacity;
   private final long busyIntervalNs;
   private final long maxUnreportedBytes;
   private final int maxUnreportedBatches;
@@ -136,7 +137,7 @@ final class Reporter {
         .stateNonce(stateNonce)
         .state(state)
         .lowDisk(Flags.encode(diskSpace.isLow()))
-        .openOrderCapacity(openOrderCapacity)
+        .openOrderCapacity(openOrderCapacity.getAsLong())
         .appliedIndex(reportedIndex)
         .checkpointIndex(checkpoint.index())
         .checkpointInputDigest(checkpoint.inputDigest())

@@ -64,7 +64,7 @@ final class TestReplica implements ApplyObserver {
               TestPipeline.LINK,
               TRANSFER,
               MIN_FREE_BYTES,
-              /* openOrderCapacity= */ 0,
+              /* openOrderCapacity= */ () -> 0,
               /* overlapsStages= */ true,
               /* plansOnSecondThread= */ true);
       ReplicaContext context =

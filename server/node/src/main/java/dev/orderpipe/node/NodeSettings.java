@@ -1,5 +1,6 @@
 package dev.orderpipe.node;
 
+import java.util.function.LongSupplier;
 import dev.orderpipe.consensus.DetectionSettings;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.control.state.PartitionSettings;
@@ -39,7 +40,7 @@ public record NodeSettings(
     ResourceLimits limits = cluster.limits();
 
     long minFreeDiskBytes = limits.minFreeDiskMib() * MIB;
-    LinkSettings link = createLinkSettings(cluster);
+    LinkSettings link = createLinkSettings(limits.ringMib() * MIB);
     TransferSettings transfer =
         cluster.isSingleMachine()
             ? TransferSettings.SINGLE_MACHINE
@@ -76,18 +77,19 @@ public record NodeSettings(
             link,
             transfer,
             minFreeDiskBytes,
-            /* openOrderCapacity= */ 0,
+            /* openOrderCapacity= */ () -> 0,
             profile.batching().overlapsStages(),
             plansOnSecondThread),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB),
         profile);
   }
 
-  public NodeSettings withMemoryBudget(MemoryBudget budget) {
+  /** {@code openOrderCapacity} starts at the value of {@code budget}, and may fall. */
+  public NodeSettings withMemoryBudget(MemoryBudget budget, LongSupplier openOrderCapacity) {
     return new NodeSettings(
         log,
         sequencer.withRingBytes(budget.getSequencerRingBytes()),
-        replica.withOpenOrderCapacity(budget.getOpenOrderCapacity()),
+        replica.withMemory(createLinkSettings(budget.getRingBytes()), openOrderCapacity),
         StorageSettings.createDefault(budget.getIndexMemoryBytes()),
         profile);
   }
@@ -109,8 +111,7 @@ public record NodeSettings(
         .withRetentionBytes(cluster.limits().logRetentionMib() * MIB);
   }
 
-  private static LinkSettings createLinkSettings(ClusterConfig cluster) {
-    long ringBytes = cluster.limits().ringMib() * MIB;
+  private static LinkSettings createLinkSettings(long ringBytes) {
     long windowBytes = MemoryBudget.WINDOW_TO_RING_RATIO * ringBytes;
 
     return LinkSettings.DEFAULTS.withCapacity(

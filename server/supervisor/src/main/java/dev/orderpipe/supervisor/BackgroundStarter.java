@@ -34,7 +34,7 @@ public final class BackgroundStarter {
     nodes = hosts.stream().flatMap(host -> cluster.config().getNodesOn(host).stream()).toList();
   }
 
-  /** Fails if a key is unreadable, or if a port or a data directory is unusable. */
+  /** Fails if the memory is too small, or if a key, a port or a data directory is unusable. */
   public static BackgroundStarter createChecked(Cluster cluster, List<InetAddress> hosts)
       throws IOException {
     BackgroundStarter starter = new BackgroundStarter(cluster, hosts);
@@ -86,6 +86,9 @@ public final class BackgroundStarter {
       throw CommandException.forFailure(
           "key files %s and %s belong to different clusters"
               .formatted(keys.getNodeKeyFile(), keys.getClientKeyFile(Principals.OPERATOR)));
+    }
+    for (InetAddress host : hosts) {
+      cluster.createCheckedBudget(JavaCommands.predictNodeMemory(cluster.config()), host);
     }
     for (NodeConfig node : nodes) {
       checkPort(node.name(), cluster.getPidFile(node), node.address());

@@ -1,5 +1,10 @@
 package dev.orderpipe.supervisor;
 
+import java.util.Set;
+import java.util.Optional;
+import java.net.InetAddress;
+import dev.orderpipe.node.memory.MemoryBudget;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.io.system.Directories;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.PrivateFiles;
@@ -158,6 +163,17 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
             archiveRoot)) {
       PrivateFiles.revokePublicAccess(path);
     }
+  }
+
+  /** Fails if {@code memory} is too small for the nodes on the machine of {@code host}. */
+  MemoryBudget createCheckedBudget(HostMemory memory, InetAddress host) {
+    MemoryBudget budget = new MemoryBudget(memory, config, host, Set.of());
+    Optional<String> shortage = budget.findShortage();
+    if (shortage.isPresent()) {
+      throw CommandException.forFailure(shortage.get());
+    }
+
+    return budget;
   }
 
   NodeStorage openStorage(NodeConfig node) throws IOException {

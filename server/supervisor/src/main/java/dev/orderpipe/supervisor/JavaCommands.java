@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.tuning.HostMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -41,6 +42,11 @@ public final class JavaCommands {
     }
     config.tuning().jvmOptions().forEach(options::add);
     return options.add(System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "")).toString();
+  }
+
+  /** Returns the memory that the nodes of {@code config} would find on this machine. */
+  static HostMemory predictNodeMemory(ClusterConfig config) throws IOException {
+    return HostInspector.predictNodeMemory(readNodeOptions(config, config.getNodes().getFirst()));
   }
 
   private static ProcessBuilder createCommand(

@@ -1,5 +1,9 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.node.memory.BudgetMonitor;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.SystemEnvironment;
@@ -29,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeRunner {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
 
+  private final HostMemory memory = HostInspector.readNodeMemory();
   private final Cluster cluster;
   private final NodeConfig node;
   private final TuningProfile profile;
@@ -59,14 +64,12 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
-        boolean isNewNode = storage.getDisks().isNew();
         startLogging(mode);
 
         cluster.syncConfiguration();
         cluster.revokePublicAccess(node);
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
-        Node opened = openNode(identity, environment, addArchive(storage.getDisks()), opener);
-        environment.run(addWarmUp(opened, environment, isNewNode));
+        environment.run(openNode(identity, environment, addArchive(storage.getDisks()), opener));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
@@ -87,11 +90,10 @@ public final class NodeRunner {
   }
 
   private Agent addWarmUp(Node opened, SystemEnvironment environment, boolean isNewNode) {
-    int localNodeCount = cluster.config().getNodesOn(node.address().getAddress()).size();
     NodeWarmUp warmUp =
         new NodeWarmUp(opened, environment.getMetrics(), isNewNode, environment::claimOwnCore);
     if (NodeWarmUp.getLimit(profile).isZero()
-        || !NodeWarmUp.fitsMemory(MemoryProbe.readNodeMemory(), localNodeCount)) {
+        || !NodeWarmUp.fitsMemory(memory, countLocalNodes())) {
       return warmUp;
     }
 
@@ -102,18 +104,35 @@ public final class NodeRunner {
     return warmUp;
   }
 
-  private Node openNode(
-      NodeIdentity identity, Environment environment, NodeDisks disks, NodeOpener opener)
+  private Agent openNode(
+      NodeIdentity identity, SystemEnvironment environment, NodeDisks disks, NodeOpener opener)
       throws IOException {
+    MemoryBudget budget = cluster.createCheckedBudget(memory, node.address().getAddress());
+    LOG.info("This machine has memory for {}", budget);
+    BudgetMonitor monitor = new BudgetMonitor(node.id(), budget, this::readBudget, environment);
     NodeSettings settings =
         NodeSettings.createDefault(cluster.config(), node.partition(), profile)
-            .withMemoryBudget(
-                new MemoryBudget(
-                    MemoryProbe.readNodeMemory(),
-                    cluster.config(),
-                    node.address().getAddress(),
-                    Set.of()));
-    return opener.openNode(identity, settings, environment, disks);
+            .withMemoryBudget(budget, monitor::getOpenOrderCapacity);
+
+    boolean isNewNode = disks.isNew();
+    Node opened = opener.openNode(identity, settings, environment, disks);
+    Agent agent = addWarmUp(opened, environment, isNewNode);
+    return canBudgetFall() ? monitor.monitorNode(agent, opened::getStatus) : agent;
+  }
+
+  /** A machine that has a node of every group can take no slot. */
+  private boolean canBudgetFall() {
+    return (node.id().role() == Role.ORDER || node.id().role() == Role.RISK)
+        && countLocalNodes() < cluster.config().getPartitionCount() * Role.ALL.size();
+  }
+
+  private MemoryBudget readBudget() {
+    ClusterConfig current = cluster.directory().applyStoredSlotTables(cluster.config());
+    return new MemoryBudget(memory, current, node.address().getAddress(), Set.of());
+  }
+
+  private int countLocalNodes() {
+    return cluster.config().getNodesOn(node.address().getAddress()).size();
   }
 
   private Closeable acquirePidFile(LaunchMode mode) throws IOException {

@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.node.Node;
-import dev.orderpipe.node.memory.HostMemory;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;

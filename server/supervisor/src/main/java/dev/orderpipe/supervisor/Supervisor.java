@@ -1,10 +1,9 @@
 package dev.orderpipe.supervisor;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.node.memory.HostMemory;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -12,7 +11,6 @@ import dev.orderpipe.supervisor.support.Logging;
 import dev.orderpipe.tuning.HostInspector;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -51,13 +49,10 @@ public final class Supervisor {
     try (Closeable _ = lock.get();
         FileDisk disk = new FileDisk(cluster.directory().getDataRoot().resolve(getName()));
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
-      HostMemory memory =
-          MemoryProbe.predictNodeMemory(
-              JavaCommands.readNodeOptions(
-                  cluster.config(), cluster.config().getNodes().getFirst()));
+      HostMemory memory = JavaCommands.predictNodeMemory(cluster.config());
       HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
       agent.measureLoad(
-          () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
+          HostInspector::readProcessorLoad,
           HostInspector.THIS_HOST.coreCount());
       SupervisionLoop loop = new SupervisionLoop(cluster, agent);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));

@@ -3,7 +3,6 @@ package dev.orderpipe.supervisor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.node.memory.HostMemory;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.util.List;
@@ -32,14 +31,5 @@ class NodeMemoryTest {
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
         .contains("OutOfMemoryError");
     assertThat(process.waitFor()).isNotIn(0, CommandException.FENCED);
-  }
-
-  @Test
-  void predictsTheHeapFromTheLastOption() {
-    HostMemory defaults = MemoryProbe.predictNodeMemory("-Xms16m");
-
-    assertThat(defaults.maxHeapBytes()).isPositive().isEqualTo(defaults.machineBytes() / 2);
-    assertThat(MemoryProbe.predictNodeMemory("-Xmx8g\n-Xmx256m").maxHeapBytes())
-        .isEqualTo(256 << 20);
   }
 }

@@ -1,5 +1,8 @@
 package dev.orderpipe.tuning;
 
+import org.agrona.SystemUtil;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -18,7 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The only class that looks at the processors of this machine.
+ * The only class that looks at the processors and the memory of this machine.
  *
  * @param hasCpuQuota whether {@code coreCount} is a container's quota, which spinning would exhaust
  * @param allowsSharedSpinning whether a thread that spins and yields takes no time from others
@@ -40,12 +43,36 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   private static final double MAX_ROUND_INTERVAL_PER_DELAY = 4;
   private static final Pattern KERNEL_VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})");
   private static final Pattern AFFINITY_MASK = Pattern.compile("Cpus_allowed:\\s+([0-9a-f,]+)");
+  private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx(\\d+[kKmMgG]?)\\b");
 
   /** Inspected once, because polling threads later narrow the affinity masks. */
   public static final HostInspector THIS_HOST = inspectHost();
 
   public HostInspector(int coreCount, boolean allowsSharedSpinning) {
     this(coreCount, /* hasCpuQuota= */ false, allowsSharedSpinning);
+  }
+
+  /** For a node's own process. */
+  public static HostMemory readNodeMemory() {
+    return new HostMemory(getSystemBean().getTotalMemorySize(), Runtime.getRuntime().maxMemory());
+  }
+
+  /** For a node that would start with {@code jvmOptions}, whose default heap is half the memory. */
+  public static HostMemory predictNodeMemory(String jvmOptions) {
+    long machineBytes = getSystemBean().getTotalMemorySize();
+    long maxHeapBytes =
+        MAX_HEAP_OPTION
+            .matcher(jvmOptions)
+            .results()
+            .map(option -> SystemUtil.parseSize("-Xmx", option.group(1)))
+            .reduce(machineBytes / 2, (_, later) -> later);
+
+    return new HostMemory(machineBytes, maxHeapBytes);
+  }
+
+  /** Returns the busy share of all processors since the previous call. */
+  public static double readProcessorLoad() {
+    return getSystemBean().getCpuLoad();
   }
 
   /** Returns the profile of {@code node}, which runs on this host. */
@@ -142,6 +169,11 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   private static int countLocalNodes(ClusterConfig cluster, NodeConfig node) {
     int count = cluster.getNodesOn(node.address().getAddress()).size();
     return node.generation() > 0 ? Math.max(count, Role.ALL.size()) : count;
+  }
+
+  /** Not part of {@link #THIS_HOST}, because it loads modules that short commands do not need. */
+  private static OperatingSystemMXBean getSystemBean() {
+    return (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   }
 
   private static HostInspector inspectHost() {

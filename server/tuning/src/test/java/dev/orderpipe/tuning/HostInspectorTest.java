@@ -35,6 +35,15 @@ class HostInspectorTest {
   }
 
   @Test
+  void predictsTheHeapFromTheLastOption() {
+    HostMemory defaults = HostInspector.predictNodeMemory("-Xms16m");
+
+    assertThat(defaults.maxHeapBytes()).isPositive().isEqualTo(defaults.machineBytes() / 2);
+    assertThat(HostInspector.predictNodeMemory("-Xmx8g\n-Xmx256m").maxHeapBytes())
+        .isEqualTo(256 << 20);
+  }
+
+  @Test
   void givesEachNodeOfASmallServerItsOwnCore() {
     List<String> servers = List.of("192.0.2.1", "192.0.2.2", "192.0.2.3");
     ClusterConfig config =

@@ -68,6 +68,12 @@ class ArchitectureTest {
   }
 
   @Test
+  void protocolCodeDoesNotInspectTheHost() {
+    assertNoDependencyOn(resideInAnyPackage("java.lang.management", "com.sun.management"));
+    assertNoAccessTo("java\\.lang\\.Runtime\\.(availableProcessors|\\w+Memory)");
+  }
+
+  @Test
   void protocolCodeUsesNoUnseededRandomness() {
     assertNoDependencyOn(assignableTo(Random.class));
     assertNoAccessTo("java\\..*\\.(random|randomUUID|identityHashCode)");

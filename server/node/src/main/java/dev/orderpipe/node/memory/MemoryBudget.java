@@ -1,19 +1,17 @@
 package dev.orderpipe.node.memory;
 
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.stages.risk.RiskStateMachine;
+import dev.orderpipe.tuning.HostMemory;
 import java.net.InetAddress;
-import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * Divides a machine's memory among its nodes. What their fixed needs leave goes to the two
- * structures that grow with the traffic: at most half to the request indexes, and the rest to the
- * risk stage's tables. docs/storage.md has examples.
+ * Divides a machine's memory among its nodes, so that all their structures can be full at once.
+ * Each first gets its minimum. The rings and windows get at most half of the surplus, the request
+ * indexes at most half of the rest, and the risk stage's tables the remainder. docs/storage.md has
+ * examples.
  */
 public final class MemoryBudget {
   /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */
@@ -27,13 +25,19 @@ public final class MemoryBudget {
   /** The part of {@link #PROCESS_BYTES} that is on the heap. */
   private static final long BASE_HEAP_BYTES = 48 * MIB;
 
+  /** A sequencer's log caches, or a reply replica's pages behind a slow disk. */
+  private static final long CACHE_HEAP_BYTES = 40 * MIB;
+
+  /** A gateway's queued requests, or its recent replies. */
+  private static final long SESSION_HEAP_BYTES = MIB;
+
   /** An order replica's recent entries of two days, and their filters. */
-  private static final long FIXED_INDEX_BYTES = 292 * MIB;
+  private static final long FIXED_INDEX_BYTES = 340 * MIB;
 
-  /** A machine on which full rings would leave nothing can still serve light traffic. */
+  private static final long MIN_RING_BYTES = 16 * MIB;
+
+  /** The least that a request index, or a risk replica's tables, get. */
   private static final long MIN_SHARE_BYTES = 64 * MIB;
-
-  private static final int MIN_HEAP_SHARE_PERCENT = 30;
 
   /** The rest is for the kernel and the page cache. */
   private static final int USABLE_MACHINE_PERCENT = 90;
@@ -48,95 +52,138 @@ public final class MemoryBudget {
   private static final int MIN_SPARE_CAPACITY_PERCENT = 75;
 
   private final HostMemory memory;
-  private final ResourceLimits limits;
-  private final List<NodeConfig> nodes;
+  private final ClusterConfig cluster;
+  private final NodeCounts current;
 
-  /**
-   * Covers the nodes on {@code host} and {@code addedNodeNames}. Loopback hosts are one machine.
-   */
+  /** Determines the rings, which a running node cannot shrink when its machine takes a slot. */
+  private final NodeCounts planned;
+
+  /** Covers the nodes on {@code host} and {@code addedNodeNames}. */
   public MemoryBudget(
       HostMemory memory, ClusterConfig cluster, InetAddress host, Set<String> addedNodeNames) {
     this.memory = memory;
-    limits = cluster.limits();
-    nodes =
-        cluster.getNodes().stream()
-            .filter(node -> isOnMachine(node, host) || addedNodeNames.contains(node.name()))
-            .toList();
+    this.cluster = cluster;
+    current = NodeCounts.countCurrentNodes(cluster, host, addedNodeNames);
+    planned = NodeCounts.countPlannedNodes(cluster, host);
   }
 
-  /** Returns the memory cap of each order replica's index. */
-  public long getIndexMemoryBytes() {
-    long totalBytes = countNodes(Role.RISK) == 0 ? getFreeBytes() : getFreeBytes() / 2;
-    long shareBytes = totalBytes / Math.max(1, countNodes(Role.ORDER));
-    return Math.clamp(shareBytes, MIN_SHARE_BYTES, limits.indexMemoryMib() * MIB);
+  /** Returns what the nodes need, if the machine or the heap is too small for their minimums. */
+  public Optional<String> findShortage() {
+    if (getMachineSurplusBytes(getReservedBytes()) < 0) {
+      return Optional.of(
+          "the %d nodes of this machine need %d MiB of memory, but it has %d MiB"
+              .formatted(
+                  current.nodes(),
+                  computeTotalMib(getReservedBytes(), USABLE_MACHINE_PERCENT),
+                  memory.machineBytes() / MIB));
+    }
+    if (getHeapSurplusBytes(getMinHeapBytes()) < 0) {
+      return Optional.of(
+          "each node needs a Java heap of %d MiB, but has %d MiB; raise -Xmx in ORDERPIPE_NODE_OPTIONS"
+              .formatted(
+                  computeTotalMib(getMinHeapBytes(), USABLE_HEAP_PERCENT), memory.maxHeapBytes() / MIB));
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the capacity of each replica's ring. */
+  public long getRingBytes() {
+    long surplusBytesPerRing =
+        Math.min(
+            getMachineSurplusBytes(computeMinBytes(planned, MIN_RING_BYTES)) / countRings(planned),
+            getHeapSurplusBytes(getMinHeapBytes()) / (1 + WINDOW_TO_RING_RATIO));
+
+    return Math.clamp(
+        MIN_RING_BYTES + surplusBytesPerRing / 2, MIN_RING_BYTES, cluster.limits().ringMib() * MIB);
   }
 
   /**
    * Returns the capacity of each sequencer's ring. At peak load one of the usual size holds about 2
-   * s, in which a newly started order replica cannot repair its gaps. So a large machine adds to
-   * it, from the memory of the page cache.
+   * s, in which a newly started order replica cannot repair its gaps. So a large machine adds to it.
    */
   public long getSequencerRingBytes() {
-    long spareBytes =
+    long ringBytes = getRingBytes();
+    long surplusBytes = getMachineSurplusBytes(computeMinBytes(planned, ringBytes));
+    long extendedBytes =
         Math.min(
-            memory.maxHeapBytes() / 8 - getRingBytes(),
-            getFreeBytes() / 16 / Math.max(1, countNodes(Role.SEQUENCER)));
-    return getRingBytes() + Math.clamp(spareBytes, 0, 2 * getRingBytes());
+            memory.maxHeapBytes() / 8,
+            ringBytes + surplusBytes / 16 / Math.max(1, planned.sequencers()));
+
+    return Math.clamp(extendedBytes, ringBytes, 3 * ringBytes);
+  }
+
+  /** Returns the memory cap of each order replica's index. */
+  public long getIndexMemoryBytes() {
+    long totalBytes = current.riskReplicas() == 0 ? getFreeBytes() : getFreeBytes() / 2;
+
+    return Math.min(
+        MIN_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
+        cluster.limits().indexMemoryMib() * MIB);
   }
 
   /** Returns how many open orders each risk replica can hold if it holds no account. */
   public long getOpenOrderCapacity() {
-    long tableBytes = getFreeBytes() - countNodes(Role.ORDER) * getIndexMemoryBytes();
-    long shareBytes = Math.max(MIN_SHARE_BYTES, tableBytes / Math.max(1, countNodes(Role.RISK)));
-    return Math.min(shareBytes, getTableHeapBytes()) / RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
+    long totalBytes =
+        getFreeBytes() - current.orderReplicas() * (getIndexMemoryBytes() - MIN_SHARE_BYTES);
+    long shareBytes = MIN_SHARE_BYTES + totalBytes / Math.max(1, current.riskReplicas());
+    long heapBytes = getHeapSurplusBytes(computeFixedHeapBytes(getRingBytes()));
+
+    return Math.min(shareBytes, heapBytes) / RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
   }
 
   /** Returns whether all nodes fit, with {@code openOrderCapacity} in each risk replica. */
   public boolean canRunNodes(long openOrderCapacity) {
-    return getIdleBytes() <= memory.machineBytes()
-        && (countNodes(Role.RISK) == 0
+    return findShortage().isEmpty()
+        && (current.riskReplicas() == 0
             || getOpenOrderCapacity() >= openOrderCapacity / 100 * MIN_SPARE_CAPACITY_PERCENT);
   }
 
-  private long getTableHeapBytes() {
-    long percentBytes = memory.maxHeapBytes() / 100;
-    long otherBytes = BASE_HEAP_BYTES + getRingBytes() + getWindowBytes();
-    return Math.max(
-        percentBytes * MIN_HEAP_SHARE_PERCENT, percentBytes * USABLE_HEAP_PERCENT - otherBytes);
+  @Override
+  public String toString() {
+    return "rings of %d MiB, %d MiB per request index and %d open orders per risk replica"
+        .formatted(getRingBytes() / MIB, getIndexMemoryBytes() / MIB, getOpenOrderCapacity());
   }
 
-  /** Only a replica that lags its two peers fills its window, so each group counts once. */
   private long getFreeBytes() {
-    long windowCount =
-        nodes.stream()
-            .filter(node -> node.id().role() != Role.SEQUENCER)
-            .map(node -> Map.entry(node.partition(), node.id().role()))
-            .distinct()
-            .count();
-    return memory.machineBytes() / 100 * USABLE_MACHINE_PERCENT
-        - getIdleBytes()
-        - nodes.size() * getRingBytes()
-        - windowCount * getWindowBytes();
+    return Math.max(0, getMachineSurplusBytes(getReservedBytes()));
   }
 
-  private long getIdleBytes() {
-    return nodes.size() * PROCESS_BYTES + countNodes(Role.ORDER) * FIXED_INDEX_BYTES;
+  private long getReservedBytes() {
+    return computeMinBytes(current, getRingBytes())
+        + current.sequencers() * (getSequencerRingBytes() - getRingBytes());
   }
 
-  private long getRingBytes() {
-    return limits.ringMib() * MIB;
+  /** All roles get the same heap, so this is the greatest need of any. */
+  private long getMinHeapBytes() {
+    return computeFixedHeapBytes(MIN_RING_BYTES)
+        + Math.max(MIN_SHARE_BYTES, CACHE_HEAP_BYTES + cluster.gatewayCount() * SESSION_HEAP_BYTES);
   }
 
-  private long getWindowBytes() {
-    return WINDOW_TO_RING_RATIO * getRingBytes();
+  private long getMachineSurplusBytes(long usedBytes) {
+    return memory.machineBytes() * USABLE_MACHINE_PERCENT / 100 - usedBytes;
   }
 
-  private long countNodes(Role role) {
-    return nodes.stream().filter(node -> node.id().role() == role).count();
+  private long getHeapSurplusBytes(long usedBytes) {
+    return memory.maxHeapBytes() * USABLE_HEAP_PERCENT / 100 - usedBytes;
   }
 
-  private static boolean isOnMachine(NodeConfig node, InetAddress host) {
-    return node.isOn(host)
-        || (host.isLoopbackAddress() && node.address().getAddress().isLoopbackAddress());
+  private static long computeFixedHeapBytes(long ringBytes) {
+    return BASE_HEAP_BYTES + (1 + WINDOW_TO_RING_RATIO) * ringBytes;
+  }
+
+  private static long computeMinBytes(NodeCounts counts, long ringBytes) {
+    return counts.nodes() * PROCESS_BYTES
+        + countRings(counts) * ringBytes
+        + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_SHARE_BYTES)
+        + counts.riskReplicas() * MIN_SHARE_BYTES;
+  }
+
+  /** Includes the windows. Only a replica that lags its peers fills one, so a group counts once. */
+  private static long countRings(NodeCounts counts) {
+    return counts.nodes() + counts.stageGroups() * WINDOW_TO_RING_RATIO;
+  }
+
+  private static long computeTotalMib(long usableBytes, int usablePercent) {
+    return Math.ceilDiv(usableBytes * 100, usablePercent * MIB);
   }
 }

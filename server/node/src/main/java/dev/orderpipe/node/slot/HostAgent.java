@@ -6,7 +6,7 @@ import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.node.memory.HostMemory;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;

@@ -1,5 +1,6 @@
 package dev.orderpipe.node.memory;
 
+import dev.orderpipe.tuning.HostMemory;
 import static dev.orderpipe.stages.risk.RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryBudgetTest {
+  private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
   private static final List<String> SERVERS = List.of("192.0.2.1", "192.0.2.2", "192.0.2.3");
   private static final List<String> LOOPBACK_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
@@ -31,23 +33,60 @@ class MemoryBudgetTest {
 
   @Test
   void tablesFitTheHeapBesideTheRingAndTheWindow() {
-    MemoryBudget budget =
-        new MemoryBudget(
-            new HostMemory(64 * GIB, GIB),
-            createConfig(SERVERS),
-            InetAddress.ofLiteral(SERVERS.getFirst()),
-            Set.of());
+    MemoryBudget budget = createServerBudget(64 * GIB, GIB);
 
     assertThat(budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER)
         .isBetween(GIB / 3, GIB / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3694, 4096, 5000, 8192, 65_536})
+  void budgetsOfTwelveNodesAddUp(int machineMib) {
+    MemoryBudget budget = createBudget(machineMib * MIB, LOOPBACK_HOSTS, "127.0.0.1");
+    long fixedBytes = (12 * 128 + 3 * 340) * MIB;
+    long linkBytes = 3 * budget.getSequencerRingBytes() + (9 + 3 * 4) * budget.getRingBytes();
+    long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
+
+    assertThat(budget.findShortage()).isEmpty();
+    assertThat(fixedBytes + linkBytes + 3 * (tableBytes + budget.getIndexMemoryBytes()))
+        .isLessThanOrEqualTo(machineMib * MIB * 9 / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {226, 256, 384, 512, 4096})
+  void fullRingWindowAndTablesFitEveryAcceptedHeap(int heapMib) {
+    MemoryBudget budget = createServerBudget(64 * GIB, heapMib * MIB);
+    long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
+
+    assertThat(budget.findShortage()).isEmpty();
+    assertThat(tableBytes).isGreaterThan(63 * MIB);
+    assertThat(48 * MIB + 5 * budget.getRingBytes() + tableBytes)
+        .isLessThanOrEqualTo(heapMib * MIB * 85 / 100);
+  }
+
+  @Test
+  void statesTheMemoryThatIsNeeded() {
+    assertThat(createBudget(3693 * MIB, LOOPBACK_HOSTS, "127.0.0.1").findShortage())
+        .contains("the 12 nodes of this machine need 3694 MiB of memory, but it has 3693 MiB");
+    assertThat(createServerBudget(64 * GIB, 225 * MIB).findShortage().orElseThrow())
+        .contains("needs a Java heap of 226 MiB, but has 225 MiB");
+  }
+
+  @Test
+  void ringsOfASpareLeaveRoomForItsLaterNodes() {
+    MemoryBudget first = createBudget(2 * GIB, SERVERS, SPARE, "sequencer-1");
+    MemoryBudget last = createBudget(2 * GIB, SERVERS, SPARE, "sequencer-1", "order-1", "risk-1", "reply-1");
+
+    assertThat(last.findShortage()).isEmpty();
+    assertThat(first.getRingBytes()).isEqualTo(last.getRingBytes()).isLessThan(64 * MIB);
+    assertThat(first.getSequencerRingBytes()).isEqualTo(last.getSequencerRingBytes());
   }
 
   @Test
   void onlyALargeMachineExtendsTheSequencersRing() {
     assertThat(createBudget(16 * GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
         .isEqualTo(192 << 20);
-    assertThat(createBudget(GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
-        .isEqualTo(64 << 20);
+    assertThat(createServerBudget(16 * GIB, GIB / 4).getSequencerRingBytes()).isEqualTo(32 << 20);
   }
 
   @Test
@@ -61,6 +100,18 @@ class MemoryBudgetTest {
     assertThat(createBudget(GIB, SERVERS, SPARE, "risk-1").canRunNodes(capacity)).isFalse();
     assertThat(createBudget(GIB, SERVERS, SPARE, "order-1").canRunNodes(capacity)).isTrue();
     assertThat(createBudget(GIB / 4, SERVERS, SPARE, "order-1").canRunNodes(capacity)).isFalse();
+  }
+
+  static MemoryBudget createSpareBudget(String... nodeNames) {
+    return createBudget(4 * GIB, SERVERS, SPARE, nodeNames);
+  }
+
+  private static MemoryBudget createServerBudget(long machineBytes, long heapBytes) {
+    return new MemoryBudget(
+        new HostMemory(machineBytes, heapBytes),
+        createConfig(SERVERS),
+        InetAddress.ofLiteral(SERVERS.getFirst()),
+        Set.of());
   }
 
   private static MemoryBudget createBudget(

@@ -3,7 +3,7 @@ package dev.orderpipe.node.slot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.DatagramSocket;
-import dev.orderpipe.node.memory.HostMemory;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;

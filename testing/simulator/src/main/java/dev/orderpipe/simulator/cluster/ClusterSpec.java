@@ -193,7 +193,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             link,
             transfer,
             sequencer.minFreeDiskBytes(),
-            /* openOrderCapacity= */ 1_000_000,
+            /* openOrderCapacity= */ () -> 1_000_000,
             /* overlapsStages= */ true,
             /* plansOnSecondThread= */ true),
         new StorageSettings(

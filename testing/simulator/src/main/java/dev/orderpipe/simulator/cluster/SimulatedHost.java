@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.node.memory.HostMemory;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;

@@ -143,7 +143,7 @@ final class SampleCluster {
     return new NodeSettings(
         LogSettings.createSmall(defaults.log().store().maxPayloadBytes()),
         defaults.sequencer(),
-        defaults.replica().withOpenOrderCapacity(openOrderCapacity),
+        defaults.replica().withMemory(defaults.replica().link(), () -> openOrderCapacity),
         new StorageSettings(4, 4, 0),
         defaults.profile());
   }

@@ -1,4 +1,4 @@
-package dev.orderpipe.node.memory;
+package dev.orderpipe.tuning;
 
 /**
  * The memory of one machine.

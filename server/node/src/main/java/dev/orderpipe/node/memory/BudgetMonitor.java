@@ -1,0 +1,119 @@
+package dev.orderpipe.node.memory;
+
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import dev.orderpipe.io.Agent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers a running node's budget when its machine takes more slots. A risk replica reports the new
+ * capacity. A request index cannot return memory, so its node exits, and is restarted, once it has
+ * taken more than its new cap.
+ */
+public final class BudgetMonitor {
+  static final String INDEX_MEMORY_METRIC = "index_locator_resident_bytes";
+
+  private static final Logger LOG = LoggerFactory.getLogger(BudgetMonitor.class);
+
+  /** The replicas of a group check in turn, so that each learns of another's exit first. */
+  private static final long TURN_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final NodeId self;
+  private final Environment environment;
+  private final Worker.Task<MemoryBudget> budgetReader;
+  private final Worker worker;
+  private final long initialIndexBytes;
+  private long indexBytes;
+  private long openOrderCapacity;
+  private long nextCheckNs;
+  private boolean reading;
+
+  /** {@code budgetReader} computes the budget from the slots that the machine has at that time. */
+  public BudgetMonitor(
+      NodeId self, MemoryBudget initial, Worker.Task<MemoryBudget> budgetReader, Environment environment) {
+    this.self = self;
+    this.environment = environment;
+    this.budgetReader = budgetReader;
+    worker = environment.createWorker("memory-budget", Environment.Priority.BACKGROUND);
+    initialIndexBytes = initial.getIndexMemoryBytes();
+    indexBytes = initialIndexBytes;
+    openOrderCapacity = initial.getOpenOrderCapacity();
+  }
+
+  public long getOpenOrderCapacity() {
+    return openOrderCapacity;
+  }
+
+  /** Returns an agent that runs {@code node} and this monitor, and throws if the node must exit. */
+  public Agent monitorNode(Agent node, Supplier<NodeStatus> status) {
+    return new Agent() {
+      @Override
+      public int doWork(long nowNs) {
+        if (nowNs >= nextCheckNs) {
+          nextCheckNs =
+              nowNs
+                  + environment.getClock().getAlignedDelayNs(NodeId.GROUP_SIZE * TURN_NS)
+                  + self.slot() * TURN_NS;
+          checkIndexMemory(status);
+          readBudget();
+        }
+        return node.doWork(nowNs);
+      }
+
+      /** The node's heartbeats are far more frequent than the checks. */
+      @Override
+      public long getNextDeadlineNs() {
+        return node.getNextDeadlineNs();
+      }
+    };
+  }
+
+  private void readBudget() {
+    if (!reading) {
+      reading = true;
+      worker.submit(
+          budgetReader,
+          this::lowerBudget,
+          failure -> {
+            reading = false;
+            LOG.warn("Cannot read the slots of this machine: {}", failure.toString());
+          });
+    }
+  }
+
+  private void lowerBudget(MemoryBudget budget) {
+    reading = false;
+    if (budget.getIndexMemoryBytes() < indexBytes || budget.getOpenOrderCapacity() < openOrderCapacity) {
+      indexBytes = Math.min(indexBytes, budget.getIndexMemoryBytes());
+      openOrderCapacity = Math.min(openOrderCapacity, budget.getOpenOrderCapacity());
+      LOG.info("This machine has taken more slots, and now has memory for {}", budget);
+    }
+  }
+
+  private void checkIndexMemory(Supplier<NodeStatus> status) {
+    if (indexBytes == initialIndexBytes) {
+      return;
+    }
+
+    long usedBytes =
+        environment.getMetrics().getValues(List.of(INDEX_MEMORY_METRIC)).getOrDefault(INDEX_MEMORY_METRIC, 0L);
+    if (usedBytes > indexBytes && hasTwoActivePeers(status.get())) {
+      throw new IllegalStateException(
+          "%s must restart: its request index has %d bytes, but the slots that this machine has taken leave it %d"
+              .formatted(self, usedBytes, indexBytes));
+    }
+  }
+
+  private boolean hasTwoActivePeers(NodeStatus status) {
+    return status.available()
+        && status.ejections().stream()
+            .map(NodeStatus.Ejection::node)
+            .noneMatch(node -> node.role() == self.role() && !node.equals(self));
+  }
+}

@@ -83,10 +83,15 @@ groups:
           summary: Node {{ $labels.node }} will soon discard audit records of the current or the previous day
       - alert: OrderpipeAuditRecordIncomplete
         expr: orderpipe_audit_complete == 0
-        for: 5m
+        for: 30s
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node }} lacks audit records of the current or the previous day
+          summary: Node {{ $labels.node }} lacks audit records of the current or the previous day, so they have fewer than three copies
+      - alert: OrderpipeAuditArchiveFailing
+        expr: orderpipe_audit_archive_failing == 1 or increase(orderpipe_audit_unarchived_files_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} cannot archive audit files, and discards them at the record's size limit
       - alert: OrderpipeAuditRecordFailing
         expr: increase(orderpipe_audit_failures_total[15m]) > 0
         labels: {severity: warning}

@@ -21,6 +21,11 @@ public final class PreUpgradeFiles {
     return dataDirectory.resolve("pre-upgrade");
   }
 
+  /** Returns false while only a release without an audit record has written the directory. */
+  public static boolean isUpgraded(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(MARKER_NAME));
+  }
+
   /** Declares that no file in {@code dataDirectory} needs to be set aside. */
   public static void markUpgraded(Path dataDirectory) throws IOException {
     Files.write(dataDirectory.resolve(MARKER_NAME), new byte[0]);
@@ -31,7 +36,7 @@ public final class PreUpgradeFiles {
    * Acts once per directory, and starts anew after a crash. The caller holds the directory's lock.
    */
   public static void preserveFiles(Path dataDirectory) throws IOException {
-    if (Files.exists(dataDirectory.resolve(MARKER_NAME))) {
+    if (isUpgraded(dataDirectory)) {
       return;
     }
     Path directory = getDirectory(dataDirectory);

@@ -1,5 +1,6 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -41,21 +42,21 @@ final class ControlRecordDecoder {
   static ControlRecord decodeRecord(BatchReader batch) {
     Buffer buffer = batch.getBuffer();
     int offset = batch.getBodyOffset();
-    return switch (batch.getType()) {
-      case ConfigureDecoder.TEMPLATE_ID -> decodeConfigure(buffer, offset);
-      case SessionOpenedDecoder.TEMPLATE_ID -> decodeSessionOpened(buffer, offset);
-      case SessionClosedDecoder.TEMPLATE_ID -> decodeSessionClosed(buffer, offset);
-      case MembershipChangedDecoder.TEMPLATE_ID -> decodeMembershipChanged(buffer, offset);
-      case SlotReplacedDecoder.TEMPLATE_ID -> decodeSlotReplaced(buffer, offset);
-      case CheckpointDecoder.TEMPLATE_ID -> new Checkpoint();
-      case CheckpointStableDecoder.TEMPLATE_ID -> decodeCheckpointStable(buffer, offset);
-      case RewindDecoder.TEMPLATE_ID -> decodeRewind(buffer, offset);
-      case EndOfDayDecoder.TEMPLATE_ID -> decodeEndOfDay(buffer, offset);
-      case DayStartedDecoder.TEMPLATE_ID -> decodeDayStarted(buffer, offset);
-      case ResizeDecoder.TEMPLATE_ID -> decodeResize(buffer, offset);
-      case OpenOrderLimitDecoder.TEMPLATE_ID -> decodeOpenOrderLimit(buffer, offset);
-      case TestClusterDecoder.TEMPLATE_ID -> new TestCluster();
-      default ->
+    return switch (RecordType.fromCode(batch.getType())) {
+      case CONFIGURE -> decodeConfigure(buffer, offset);
+      case SESSION_OPENED -> decodeSessionOpened(buffer, offset);
+      case SESSION_CLOSED -> decodeSessionClosed(buffer, offset);
+      case MEMBERSHIP_CHANGED -> decodeMembershipChanged(buffer, offset);
+      case SLOT_REPLACED -> decodeSlotReplaced(buffer, offset);
+      case CHECKPOINT -> new Checkpoint();
+      case CHECKPOINT_STABLE -> decodeCheckpointStable(buffer, offset);
+      case REWIND -> decodeRewind(buffer, offset);
+      case END_OF_DAY -> decodeEndOfDay(buffer, offset);
+      case DAY_STARTED -> decodeDayStarted(buffer, offset);
+      case RESIZE -> decodeResize(buffer, offset);
+      case OPEN_ORDER_LIMIT -> decodeOpenOrderLimit(buffer, offset);
+      case TEST_CLUSTER -> new TestCluster();
+      case ORDER, CANCEL, DEPOSIT, WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL, ACCOUNT_QUERY, DECISION_QUERY, ORDER_STATUS_QUERY, KILL_SWITCH, ORDER_LIMIT, CONTROL_QUERY, NEW_ORDER, NEW_CANCEL, NEW_FILL, ORDER_LOOKUP, NEW_DEPOSIT, NEW_WITHDRAWAL, NEW_SETTLEMENT, NEW_MASS_CANCEL, RETRY, DATED_DECISION, DECISION, ACCOUNT_STATE, ORDER_STATE, CONTROL_STATE, REPLY, UNKNOWN ->
           throw new IllegalStateException(
               "unknown control record type "
                   + batch.getType()

@@ -180,8 +180,9 @@ public final class ClientEndpoint {
       case SESSION_PROBE -> intake.onProbe(route, getProbedSessionId(), probe.nonce());
       case OPEN_SESSION -> intake.onOpenSession(route, open.expectedSessionNumber(), open.nonce());
       case CLOSE_SESSION -> intake.onCloseSession(close.sessionId(), close.sessionNumber());
-      default ->
+      case REQUESTS ->
           countResult(intake.onRequests(route, requests, length - RequestsDecoder.BLOCK_LENGTH));
+      default -> throw new IllegalStateException("message type " + type + " has no handler");
     }
   }
 

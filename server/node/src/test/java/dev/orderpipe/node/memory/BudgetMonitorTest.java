@@ -27,6 +27,7 @@ class BudgetMonitorTest implements Agent {
   private MemoryBudget budget = INITIAL;
   private final BudgetMonitor monitor = new BudgetMonitor(NodeId.of(Role.ORDER, 0), INITIAL, () -> budget, process);
   private List<NodeStatus.Ejection> ejections = List.of();
+  private long nextDeadlineNs;
 
   @BeforeEach
   void startNode() {
@@ -66,12 +67,13 @@ class BudgetMonitorTest implements Agent {
 
   @Override
   public int doWork(long nowNs) {
+    nextDeadlineNs = nowNs + Duration.ofMillis(100).toNanos();
     return 0;
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return process.getClock().getMonotonicNs() + Duration.ofMillis(100).toNanos();
+    return nextDeadlineNs;
   }
 
   private void runWithBudget(MemoryBudget newBudget) {

@@ -69,7 +69,9 @@ public final class NodeRunner {
         cluster.syncConfiguration();
         cluster.revokePublicAccess(node);
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
-        environment.run(openNode(identity, environment, addArchive(storage.getDisks()), opener));
+        NodeDisks disks =
+            addArchive(storage.getDisks()).withStoredSlotTables(cluster.directory()::applyStoredSlotTables);
+        environment.run(openNode(identity, environment, disks, opener));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
@@ -85,7 +87,7 @@ public final class NodeRunner {
     AuditArchive archive = AuditArchive.of(cluster.directory(), node);
     Path dataDirectory = cluster.directory().getDataDirectory(node);
     return archive.isEnabled()
-        ? new NodeDisks(new ArchivingDisk(disks.data(), dataDirectory, archive), disks.proof())
+        ? disks.withData(new ArchivingDisk(disks.data(), dataDirectory, archive))
         : disks;
   }
 

@@ -7,7 +7,6 @@ import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.io.system.Directories;
 import dev.orderpipe.io.system.PollingSettings;
-import dev.orderpipe.io.system.PrivateFiles;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.ReportContent;
@@ -147,21 +146,6 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
       Directories.syncPath(path);
     } catch (IOException e) {
       LoggerFactory.getLogger(Cluster.class).warn("Cannot sync {}: {}", path, e.toString());
-    }
-  }
-
-  /** Version 0.1.0 created the files of a cluster readable by all users. */
-  void revokePublicAccess(NodeConfig node) throws IOException {
-    PrivateFiles.revokePublicAccess(directory.getDataDirectory(node).toRealPath());
-    Path archiveRoot = directory.path().resolve("archive");
-    for (Path path :
-        List.of(
-            directory.getDataRoot(),
-            directory.getLogDirectory(),
-            directory.getRunDirectory(),
-            archiveRoot.resolve(node.getFileName()),
-            archiveRoot)) {
-      PrivateFiles.revokePublicAccess(path);
     }
   }
 

@@ -67,7 +67,7 @@ public final class NodeRunner {
         startLogging(mode);
 
         cluster.syncConfiguration();
-        cluster.revokePublicAccess(node);
+        PublicFiles.revokeAccess(cluster.directory());
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
         NodeDisks disks =
             addArchive(storage.getDisks()).withStoredSlotTables(cluster.directory()::applyStoredSlotTables);

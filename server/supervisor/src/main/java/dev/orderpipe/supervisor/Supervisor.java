@@ -45,6 +45,7 @@ public final class Supervisor {
     Logging.logEventsToFile(cluster.getLogFile(getName()));
     cluster.directory().getKeyFiles().addMissingFeedKey();
     cluster.syncConfiguration();
+    PublicFiles.revokeAccess(cluster.directory());
     Key key = cluster.directory().getKeyFiles().readNodeKey();
     try (Closeable _ = lock.get();
         FileDisk disk = new FileDisk(cluster.directory().getDataRoot().resolve(getName()));

@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -22,6 +23,8 @@ public final class PrivateFiles {
   private static final int CREATION_MASK = 0b000_111_111;
   private static final Set<PosixFilePermission> OWNER_ONLY =
       Set.copyOf(PosixFilePermissions.fromString("rwx------"));
+  private static final Set<PosixFilePermission> OTHERS =
+      Set.copyOf(PosixFilePermissions.fromString("------rwx"));
 
   private PrivateFiles() {}
 
@@ -34,13 +37,20 @@ public final class PrivateFiles {
   }
 
   /**
-   * Makes {@code directory} and its contents private, if it exists and all users can read it.
-   * Access that was granted only to a group remains. Symbolic links are not followed.
+   * Makes {@code path} and its contents private, if it exists and is open to all users. Access that
+   * was granted only to a group remains. Symbolic links are not followed.
    */
-  public static void revokePublicAccess(Path directory) throws IOException {
-    if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)
-        && Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_READ)) {
-      restrictTree(directory);
+  public static void revokePublicAccess(Path path) throws IOException {
+    if (!Files.isSymbolicLink(path) && isPublic(path)) {
+      restrictTree(path);
+    }
+  }
+
+  /** Closes {@code directory} to all users but its owner and group, and changes nothing in it. */
+  public static void revokePublicTraversal(Path directory) throws IOException {
+    Set<PosixFilePermission> permissions = new HashSet<>(Files.getPosixFilePermissions(directory));
+    if (permissions.removeAll(OTHERS)) {
+      Files.setPosixFilePermissions(directory, permissions);
     }
   }
 
@@ -107,6 +117,14 @@ public final class PrivateFiles {
     } catch (FileSystemException e) {
       LoggerFactory.getLogger(PrivateFiles.class)
           .warn("Cannot make {} private: {}", path, e.toString());
+    }
+  }
+
+  private static boolean isPublic(Path path) throws IOException {
+    try {
+      return !Collections.disjoint(readAttributes(path).permissions(), OTHERS);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.gateway;
 
+import dev.orderpipe.supervisor.PublicFiles;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.traffic.TimeoutOption;
 import dev.orderpipe.client.ClusterAccess;
@@ -66,6 +67,7 @@ public final class GatewayCommand implements Callable<Integer> {
     GatewaySettings settings =
         GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
     ClusterAccess access = readAccess();
+    PublicFiles.revokeAccess(directory.getDirectory());
     var frontEnds =
         new GatewayServer.FrontEnds(fix, http, readClients(), createFieldPolicy(access));
     if (fix != null && warmUpSeconds > 0) {

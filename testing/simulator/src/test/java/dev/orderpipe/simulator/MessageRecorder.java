@@ -19,7 +19,7 @@ import java.util.function.Function;
 /** Records the messages between nodes. A second transport per receiver decodes its datagrams. */
 final class MessageRecorder implements SimulatedNetwork.Filter {
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-  record Message(NodeId source, NodeId target, MessageType type, byte[] body) {}
+  record Message(NodeId source, NodeId target, int typeCode, byte[] body) {}
 
   private record Decoder(NodeId target, Transport transport) {}
 
@@ -55,7 +55,7 @@ final class MessageRecorder implements SimulatedNetwork.Filter {
           byte[] body = Arrays.copyOfRange(buffer.byteArray(), offset, offset + length);
           messagesByType
               .computeIfAbsent(type, _ -> new ArrayList<>())
-              .add(new Message(source, decoder.target(), type, body));
+              .add(new Message(source, decoder.target(), type.getCode(), body));
         });
   }
 

@@ -1,9 +1,9 @@
 package dev.orderpipe.simulator;
 
+import dev.orderpipe.simulatedio.RawMessages;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.FuzzInput;
 import dev.orderpipe.simulatedio.SimulatedProcess;
@@ -117,17 +117,17 @@ public final class NodeMessageFuzzer {
   private Message alterMessage(Message original) {
     NodeId source = original.source();
     NodeId target = original.target();
-    MessageType type = original.type();
+    int typeCode = original.typeCode();
     byte[] body = original.body();
     switch (input.readChoice(forgesMessages ? 8 : 2)) {
       case 0 -> {}
       case 1 -> body = Arrays.copyOf(body, input.readChoice(body.length + 1));
       case 2 -> source = input.readElement(NodeId.ALL);
       case 3 -> target = input.readElement(NodeId.ALL);
-      case 4 -> type = input.readElement(List.of(MessageType.values()));
+      case 4 -> typeCode = RawMessages.readTypeCode(input);
       default -> body = overwriteNumber(body);
     }
-    return new Message(source, target, type, body);
+    return new Message(source, target, typeCode, body);
   }
 
   private byte[] overwriteNumber(byte[] original) {
@@ -144,7 +144,7 @@ public final class NodeMessageFuzzer {
   private void sendMessage(Message message) {
     Transport transport = transportsByNode.get(message.source().index());
     byte[] body = message.body();
-    transport.getOutbox(message.target()).append(message.type(), new Buffer(body), 0, body.length);
+    RawMessages.appendMessage(transport.getOutbox(message.target()), message.typeCode(), new Buffer(body), body.length);
     transport.flush();
   }
 

@@ -1,5 +1,7 @@
 package dev.orderpipe.node.fuzz;
 
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.simulatedio.RawMessages;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
@@ -68,10 +70,10 @@ public final class DatagramFuzzer {
     while (input.hasRemaining()) {
       switch (input.readChoice(9)) {
         case 0 -> sendDatagram(readBytes(0));
-        case 1 -> sendMessage(input.readElement(List.of(MessageType.values())));
-        case 2, 3, 4 -> sendMessage(input.readElement(CLIENT_TYPES));
+        case 1 -> sendMessage(RawMessages.readTypeCode(input));
+        case 2, 3, 4 -> sendMessage(input.readElement(CLIENT_TYPES).getCode());
         case 5 -> sendSlotDatagram();
-        default -> sendMessage(MessageType.REQUESTS);
+        default -> sendMessage(MessageType.REQUESTS.getCode());
       }
       cluster.runFor(Duration.ofMillis(input.readChoice(4)));
     }
@@ -96,14 +98,15 @@ public final class DatagramFuzzer {
     socket.flush();
   }
 
-  private void sendMessage(MessageType type) {
-    int length = encodeMessage(type);
+  private void sendMessage(int typeCode) {
+    MessageType type = MessageType.fromCode(typeCode);
+    int length = type == null ? readBytes(0) : encodeMessage(type);
     if (input.readChoice(4) == 1) {
       body.putByte(input.readChoice(length + 1), (byte) input.readChoice(256));
       length = input.readChoice(4) == 1 ? input.readChoice(length + 2) : length;
     }
     for (NodeId target : NodeId.ALL) {
-      client.sendMessage(target, type, body, length);
+      client.sendMessage(target, typeCode, body, length);
     }
   }
 
@@ -156,11 +159,17 @@ public final class DatagramFuzzer {
             .limit();
     for (int i = input.readChoice(8); i > 0; i--, nextRequestNumber++) {
       int bodyLength = readBytes(length + BatchLayout.RECORD_HEADER_BYTES);
-      length += BatchLayout.putRecordHeader(body, length, input.readChoice(64), bodyLength);
+      length += BatchLayout.putRecordHeader(body, length, readRecordCode(), bodyLength);
     }
     // Going back closes the gap that a discarded message has left.
     nextRequestNumber = input.readChoice(3) == 1 ? nextRequestNumber / 4 : nextRequestNumber;
     return length;
+  }
+
+  private int readRecordCode() {
+    return input.readChoice(8) == 1
+        ? input.readChoice(256)
+        : input.readElement(List.of(RecordType.values())).getCode();
   }
 
   /** Copies some input bytes to {@code offset} of the body, and returns their number. */

@@ -1,5 +1,6 @@
 package dev.orderpipe.node.fuzz;
 
+import dev.orderpipe.simulatedio.RawMessages;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.orderpipe.protocol.Buffer;
@@ -48,8 +49,8 @@ final class RawClient implements MessageHandler {
     return sessionNumber;
   }
 
-  void sendMessage(NodeId target, MessageType type, Buffer body, int length) {
-    transport.getOutbox(target).append(type, body, 0, length);
+  void sendMessage(NodeId target, int typeCode, Buffer body, int length) {
+    RawMessages.appendMessage(transport.getOutbox(target), typeCode, body, length);
     transport.flush();
   }
 
@@ -82,7 +83,7 @@ final class RawClient implements MessageHandler {
       assertTrue(attempt < MAX_ATTEMPTS, "no answer to message type " + type);
       NodeId.ALL.stream()
           .filter(node -> node.role() == Role.SEQUENCER)
-          .forEach(node -> sendMessage(node, type, body, body.capacity()));
+          .forEach(node -> sendMessage(node, type.getCode(), body, body.capacity()));
       cluster.runFor(RETRY_INTERVAL);
       transport.poll(this);
     }

@@ -1,5 +1,6 @@
 package dev.orderpipe.monitor;
 
+import dev.orderpipe.node.status.SummaryMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -127,7 +128,22 @@ class MonitorServerTest {
             "&lt;b&gt;detail");
   }
 
+  @Test
+  @EnabledIfEnvironmentVariable(named = BROWSER_VARIABLE, matches = ".+")
+  void showsTheFirmsKillSwitchAsAFailureInABrowser(@TempDir Path directory) throws Exception {
+    server.publishStatus(createStatus(0, /* firmKillSwitch= */ true), Instant.ofEpochSecond(14));
+
+    assertThat(renderPage(directory))
+        .containsPattern("id=\"summary\"[^>]* class=\"failed\"[^>]*>[^<]*the firm's kill switch is engaged")
+        .contains("24 of 24 nodes active")
+        .doesNotContain("accepts requests");
+  }
+
   private static ClusterStatus createStatus(long answerCount) {
+    return createStatus(answerCount, /* firmKillSwitch= */ false);
+  }
+
+  private static ClusterStatus createStatus(long answerCount, boolean firmKillSwitch) {
     Map<NodeConfig, NodeReport> reports = new HashMap<>();
     for (NodeConfig node : NODES) {
       boolean diverged = answerCount > 0 && node.name().equals("p1-risk-2");
@@ -144,6 +160,8 @@ class MonitorServerTest {
               "<b>detail");
       Map<String, Long> metrics =
           Map.of(
+              SummaryMetrics.FIRM_KILL_SWITCH,
+              firmKillSwitch ? 1L : 0L,
               "reply_decisions_total{reason=\"ok\"}",
               answerCount / 3 * 2,
               "reply_decisions_total{reason=\"kill_switch\"}",

@@ -1,5 +1,6 @@
 package dev.orderpipe.sequencer;
 
+import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.health.ClusterMonitor;
@@ -62,6 +63,9 @@ record StatusReporter(
 
   private String describeCause() {
     StringJoiner cause = new StringJoiner("; ");
+    if (log.getState() == MemberState.AWAITING_WITNESSES) {
+      cause.add("a sequencer's disk may have been reverted, so start all three sequencers");
+    }
     if (heartbeat.isAvailable() && stallDetector.isStalled()) {
       cause.add(
           monitor.getPipelineIndex() < log.getCommitIndex()

@@ -1,10 +1,10 @@
 package dev.orderpipe.replica;
 
-import java.util.function.LongSupplier;
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
+import java.util.function.LongSupplier;
 
 /**
  * The local limits of a replica. Decisions depend on them only through the log.

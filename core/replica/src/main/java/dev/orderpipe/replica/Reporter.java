@@ -1,6 +1,5 @@
 package dev.orderpipe.replica;
 
-import java.util.function.LongSupplier;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.multicast.LinkReceiver;
@@ -15,6 +14,7 @@ import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Sends this replica's progress, digests, checkpoint and loss counts to all sequencers. */
 final class Reporter {

@@ -46,7 +46,8 @@ final class WitnessFile implements Worker.Job {
       disk.readFileIfExists(NAME, LENGTH)
           .map(Buffer::new)
           .filter(WitnessFile::isIntact)
-          .ifPresent(stored -> witness.recordEntry(stored.getLong(0), stored.getLong(DIGEST_OFFSET)));
+          .ifPresent(
+              stored -> witness.recordEntry(stored.getLong(0), stored.getLong(DIGEST_OFFSET)));
     } catch (IOException e) {
       LOG.warn("Cannot read the file {}: {}", NAME, e.toString());
     }

@@ -1,12 +1,12 @@
 package dev.orderpipe.monitor;
 
-import dev.orderpipe.node.status.SummaryMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -134,7 +134,8 @@ class MonitorServerTest {
     server.publishStatus(createStatus(0, /* firmKillSwitch= */ true), Instant.ofEpochSecond(14));
 
     assertThat(renderPage(directory))
-        .containsPattern("id=\"summary\"[^>]* class=\"failed\"[^>]*>[^<]*the firm's kill switch is engaged")
+        .containsPattern(
+            "id=\"summary\"[^>]* class=\"failed\"[^>]*>[^<]*the firm's kill switch is engaged")
         .contains("24 of 24 nodes active")
         .doesNotContain("accepts requests");
   }

@@ -1,6 +1,5 @@
 package dev.orderpipe.node;
 
-import java.util.function.LongSupplier;
 import dev.orderpipe.consensus.DetectionSettings;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.control.state.PartitionSettings;
@@ -19,6 +18,7 @@ import dev.orderpipe.sequencer.stream.RoundPacing;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.tuning.TuningProfile;
+import java.util.function.LongSupplier;
 
 /** The settings of all modules. A node uses those of its role. */
 public record NodeSettings(

@@ -1,13 +1,9 @@
 package dev.orderpipe.supervisor;
 
-import java.util.Set;
-import java.util.Optional;
-import java.net.InetAddress;
-import dev.orderpipe.node.memory.MemoryBudget;
-import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.io.system.Directories;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.ReportContent;
 import dev.orderpipe.node.status.StatusQuery;
@@ -20,11 +16,15 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 

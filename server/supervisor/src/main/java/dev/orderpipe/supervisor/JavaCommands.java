@@ -1,11 +1,11 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.tuning.HostMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.tuning.HostInspector;
+import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

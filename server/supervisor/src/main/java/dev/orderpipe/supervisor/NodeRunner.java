@@ -1,23 +1,22 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.node.memory.BudgetMonitor;
-import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
+import dev.orderpipe.node.memory.BudgetMonitor;
 import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.node.slot.FencedException;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
 import dev.orderpipe.tuning.HostInspector;
+import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.tuning.TuningProfile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -70,7 +69,8 @@ public final class NodeRunner {
         PublicFiles.revokeAccess(cluster.directory());
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));
         NodeDisks disks =
-            addArchive(storage.getDisks()).withStoredSlotTables(cluster.directory()::applyStoredSlotTables);
+            addArchive(storage.getDisks())
+                .withStoredSlotTables(cluster.directory()::applyStoredSlotTables);
         environment.run(openNode(identity, environment, disks, opener));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());

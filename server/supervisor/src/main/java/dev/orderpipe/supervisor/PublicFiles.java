@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /** The files of a cluster directory that version 0.1.0 created readable by all users. */
 public final class PublicFiles {
-  private static final String PROCESS_FILES = "{,p[0-9]*-}{sequencer,order,risk,reply,supervisor}-*";
+  private static final String PROCESS_FILES =
+      "{,p[0-9]*-}{sequencer,order,risk,reply,supervisor}-*";
 
   /** A subdirectory may be a link to one that other programs use too, such as /var/log. */
   private static final Map<String, String> GLOBS_BY_SUBDIRECTORY =
@@ -31,7 +32,8 @@ public final class PublicFiles {
    * file of root away from the service's user.
    */
   public static void revokeAccess(ClusterDirectory directory) {
-    GLOBS_BY_SUBDIRECTORY.forEach((name, glob) -> restrictEntries(directory.path().resolve(name), glob));
+    GLOBS_BY_SUBDIRECTORY.forEach(
+        (name, glob) -> restrictEntries(directory.path().resolve(name), glob));
     restrictEntries(directory.path(), String.valueOf(directory.getConfigFile().getFileName()));
 
     try {
@@ -65,7 +67,8 @@ public final class PublicFiles {
     return !Files.getPosixFilePermissions(directory).contains(PosixFilePermission.OTHERS_WRITE)
         && FileTrees.listFiles(directory, "*").stream()
             .filter(Files::isDirectory)
-            .allMatch(entry -> GLOBS_BY_SUBDIRECTORY.containsKey(String.valueOf(entry.getFileName())));
+            .allMatch(
+                entry -> GLOBS_BY_SUBDIRECTORY.containsKey(String.valueOf(entry.getFileName())));
   }
 
   private static void reportFailure(Path directory, IOException failure) {

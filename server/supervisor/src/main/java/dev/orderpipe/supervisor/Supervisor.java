@@ -3,12 +3,12 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
 import dev.orderpipe.tuning.HostInspector;
+import dev.orderpipe.tuning.HostMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,9 +52,7 @@ public final class Supervisor {
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       HostMemory memory = JavaCommands.predictNodeMemory(cluster.config());
       HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
-      agent.measureLoad(
-          HostInspector::readProcessorLoad,
-          HostInspector.THIS_HOST.coreCount());
+      agent.measureLoad(HostInspector::readProcessorLoad, HostInspector.THIS_HOST.coreCount());
       SupervisionLoop loop = new SupervisionLoop(cluster, agent);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));
       while (Files.exists(getPidFile().path())) {

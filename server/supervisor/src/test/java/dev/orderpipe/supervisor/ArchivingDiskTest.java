@@ -9,6 +9,7 @@ import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,19 @@ class ArchivingDiskTest {
     disk.delete(name);
 
     assertThat(listArchive()).map(Files::readString).containsExactly("first", "second");
+  }
+
+  @Test
+  void failsWhileTheArchiveBlocks() throws Exception {
+    Path pipe = Files.createDirectory(archive.getDirectory()).resolve("copy.partial");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    disk = new ArchivingDisk(files, dataDirectory, archive, Duration.ofMillis(10));
+    String name = writeFile("audit-1.record", "first");
+
+    assertThatIOException().isThrownBy(() -> disk.delete(name)).withMessageContaining("Timeout");
+    assertThatIOException().isThrownBy(() -> disk.delete(name)).withMessageContaining("blocked");
+    assertThat(disk.listFiles()).containsExactly(name);
+    Files.newInputStream(pipe).close(); // Ends the copying thread.
   }
 
   private List<Path> listArchive() throws IOException {

@@ -41,7 +41,13 @@ class PublicFilesTest {
     Files.createSymbolicLink(root.resolve("cluster/archive"), root.resolve("disk"));
 
     assertThat(revokeAccessAndListPublicPaths())
-        .containsExactly("cluster", "cluster/archive", "cluster/other", "cluster/other/file", "disk", "disk/other");
+        .containsExactly(
+            "cluster",
+            "cluster/archive",
+            "cluster/other",
+            "cluster/other/file",
+            "disk",
+            "disk/other");
   }
 
   private void createPublicFiles(String... names) throws IOException {
@@ -51,7 +57,8 @@ class PublicFilesTest {
     }
     for (Path path : FileTrees.listTree(root)) {
       Files.setPosixFilePermissions(
-          path, PosixFilePermissions.fromString(Files.isDirectory(path) ? "rwxr-xr-x" : "rw-r--r--"));
+          path,
+          PosixFilePermissions.fromString(Files.isDirectory(path) ? "rwxr-xr-x" : "rw-r--r--"));
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.orderpipe.tuning;
 
-import org.agrona.SystemUtil;
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.protocol.Role;
@@ -10,6 +8,7 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.TuningConfig;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.agrona.SystemUtil;
 
 /**
  * The only class that looks at the processors and the memory of this machine.

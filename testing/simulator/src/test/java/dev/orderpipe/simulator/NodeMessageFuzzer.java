@@ -1,11 +1,11 @@
 package dev.orderpipe.simulator;
 
-import dev.orderpipe.simulatedio.RawMessages;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.FuzzInput;
+import dev.orderpipe.simulatedio.RawMessages;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.MessageRecorder.Message;
@@ -144,7 +144,8 @@ public final class NodeMessageFuzzer {
   private void sendMessage(Message message) {
     Transport transport = transportsByNode.get(message.source().index());
     byte[] body = message.body();
-    RawMessages.appendMessage(transport.getOutbox(message.target()), message.typeCode(), new Buffer(body), body.length);
+    RawMessages.appendMessage(
+        transport.getOutbox(message.target()), message.typeCode(), new Buffer(body), body.length);
     transport.flush();
   }
 

@@ -2,6 +2,7 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.AuditArchive;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import dev.orderpipe.protocol.NodeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,10 +60,13 @@ class DeploymentFilesTest {
   void systemdUnitMayWriteTheClusterDirectoryAndAnOptionalArchive() throws IOException {
     String unit = Files.readString(DEPLOY_DIRECTORY.resolve("orderpipe.service"));
     Path directory = Path.of(findMatches("(?m)^ExecStart=\\S+ supervise (\\S+)", unit).getFirst());
-    NodeConfig node = new NodeConfig("sequencer-1", 0, NodeId.ALL.getFirst(), new InetSocketAddress(0));
+    NodeConfig node =
+        new NodeConfig("sequencer-1", 0, NodeId.ALL.getFirst(), new InetSocketAddress(0));
 
     assertThat(findMatches("(?m)^ReadWritePaths=(.*)", unit))
-        .containsExactly(directory.toString(), "-" + AuditArchive.of(new ClusterDirectory(directory), node).root());
+        .containsExactly(
+            directory.toString(),
+            "-" + AuditArchive.of(new ClusterDirectory(directory), node).root());
   }
 
   private static List<String> findMatches(String regex, String text) {
@@ -72,7 +75,8 @@ class DeploymentFilesTest {
 
   /** Returns an empty text until the monitor listens. */
   private static String readMetrics(int port) throws IOException {
-    try (InputStream body = URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
+    try (InputStream body =
+        URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
       return new String(body.readAllBytes(), StandardCharsets.UTF_8);
     } catch (ConnectException _) {
       return "";

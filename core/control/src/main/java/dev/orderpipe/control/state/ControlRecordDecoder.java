@@ -1,6 +1,5 @@
 package dev.orderpipe.control.state;
 
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -18,19 +17,18 @@ import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.CheckpointDecoder;
 import dev.orderpipe.protocol.record.CheckpointStableDecoder;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.DayStartedDecoder;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.MembershipChangedDecoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.protocol.record.RewindDecoder;
 import dev.orderpipe.protocol.record.SessionClosedDecoder;
 import dev.orderpipe.protocol.record.SessionOpenedDecoder;
 import dev.orderpipe.protocol.record.SlotReplacedDecoder;
-import dev.orderpipe.protocol.record.TestClusterDecoder;
 
 /** Reads a {@link ControlRecord} from a batch. */
 final class ControlRecordDecoder {
@@ -56,7 +54,35 @@ final class ControlRecordDecoder {
       case RESIZE -> decodeResize(buffer, offset);
       case OPEN_ORDER_LIMIT -> decodeOpenOrderLimit(buffer, offset);
       case TEST_CLUSTER -> new TestCluster();
-      case ORDER, CANCEL, DEPOSIT, WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL, ACCOUNT_QUERY, DECISION_QUERY, ORDER_STATUS_QUERY, KILL_SWITCH, ORDER_LIMIT, CONTROL_QUERY, NEW_ORDER, NEW_CANCEL, NEW_FILL, ORDER_LOOKUP, NEW_DEPOSIT, NEW_WITHDRAWAL, NEW_SETTLEMENT, NEW_MASS_CANCEL, RETRY, DATED_DECISION, DECISION, ACCOUNT_STATE, ORDER_STATE, CONTROL_STATE, REPLY, UNKNOWN ->
+      case ORDER,
+          CANCEL,
+          DEPOSIT,
+          WITHDRAWAL,
+          FILL,
+          SETTLEMENT,
+          MASS_CANCEL,
+          ACCOUNT_QUERY,
+          DECISION_QUERY,
+          ORDER_STATUS_QUERY,
+          KILL_SWITCH,
+          ORDER_LIMIT,
+          CONTROL_QUERY,
+          NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
           throw new IllegalStateException(
               "unknown control record type "
                   + batch.getType()

@@ -1,6 +1,5 @@
 package dev.orderpipe.cli.gateway;
 
-import dev.orderpipe.supervisor.PublicFiles;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.traffic.TimeoutOption;
 import dev.orderpipe.client.ClusterAccess;
@@ -10,6 +9,7 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.supervisor.PublicFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Logging;

@@ -1,5 +1,6 @@
 package dev.orderpipe.node.memory;
 
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.NodeId;
@@ -7,7 +8,6 @@ import dev.orderpipe.protocol.NodeStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import dev.orderpipe.io.Agent;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +36,10 @@ public final class BudgetMonitor {
 
   /** {@code budgetReader} computes the budget from the slots that the machine has at that time. */
   public BudgetMonitor(
-      NodeId self, MemoryBudget initial, Worker.Task<MemoryBudget> budgetReader, Environment environment) {
+      NodeId self,
+      MemoryBudget initial,
+      Worker.Task<MemoryBudget> budgetReader,
+      Environment environment) {
     this.self = self;
     this.environment = environment;
     this.budgetReader = budgetReader;
@@ -89,7 +92,8 @@ public final class BudgetMonitor {
 
   private void lowerBudget(MemoryBudget budget) {
     reading = false;
-    if (budget.getIndexMemoryBytes() < indexBytes || budget.getOpenOrderCapacity() < openOrderCapacity) {
+    if (budget.getIndexMemoryBytes() < indexBytes
+        || budget.getOpenOrderCapacity() < openOrderCapacity) {
       indexBytes = Math.min(indexBytes, budget.getIndexMemoryBytes());
       openOrderCapacity = Math.min(openOrderCapacity, budget.getOpenOrderCapacity());
       LOG.info("This machine has taken more slots, and now has memory for {}", budget);
@@ -102,7 +106,10 @@ public final class BudgetMonitor {
     }
 
     long usedBytes =
-        environment.getMetrics().getValues(List.of(INDEX_MEMORY_METRIC)).getOrDefault(INDEX_MEMORY_METRIC, 0L);
+        environment
+            .getMetrics()
+            .getValues(List.of(INDEX_MEMORY_METRIC))
+            .getOrDefault(INDEX_MEMORY_METRIC, 0L);
     if (usedBytes > indexBytes && hasTwoActivePeers(status.get())) {
       throw new IllegalStateException(
           "%s must restart: its request index has %d bytes, but the slots that this machine has taken leave it %d"

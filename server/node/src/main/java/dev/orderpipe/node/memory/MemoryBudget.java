@@ -81,7 +81,8 @@ public final class MemoryBudget {
       return Optional.of(
           "each node needs a Java heap of %d MiB, but has %d MiB; raise -Xmx in ORDERPIPE_NODE_OPTIONS"
               .formatted(
-                  computeTotalMib(getMinHeapBytes(), USABLE_HEAP_PERCENT), memory.maxHeapBytes() / MIB));
+                  computeTotalMib(getMinHeapBytes(), USABLE_HEAP_PERCENT),
+                  memory.maxHeapBytes() / MIB));
     }
     return Optional.empty();
   }
@@ -99,7 +100,8 @@ public final class MemoryBudget {
 
   /**
    * Returns the capacity of each sequencer's ring. At peak load one of the usual size holds about 2
-   * s, in which a newly started order replica cannot repair its gaps. So a large machine adds to it.
+   * s, in which a newly started order replica cannot repair its gaps. So a large machine adds to
+   * it.
    */
   public long getSequencerRingBytes() {
     long ringBytes = getRingBytes();

@@ -15,15 +15,20 @@ import java.util.function.Predicate;
  *
  * @param stageGroups the stages, of all partitions, that have a replica there
  */
-record NodeCounts(long nodes, long sequencers, long orderReplicas, long riskReplicas, long stageGroups) {
-  static NodeCounts countCurrentNodes(ClusterConfig cluster, InetAddress host, Set<String> addedNodeNames) {
+record NodeCounts(
+    long nodes, long sequencers, long orderReplicas, long riskReplicas, long stageGroups) {
+  static NodeCounts countCurrentNodes(
+      ClusterConfig cluster, InetAddress host, Set<String> addedNodeNames) {
     return countNodes(
         cluster, node -> isOnMachine(node.address(), host) || addedNodeNames.contains(node.name()));
   }
 
-  /** Counts the nodes of {@code cluster.toml}, or those of a full spare. No moved slot changes it. */
+  /**
+   * Counts the nodes of {@code cluster.toml}, or those of a full spare. No moved slot changes it.
+   */
   static NodeCounts countPlannedNodes(ClusterConfig cluster, InetAddress host) {
-    NodeCounts initial = countNodes(cluster, node -> isOnMachine(getInitialAddress(cluster, node), host));
+    NodeCounts initial =
+        countNodes(cluster, node -> isOnMachine(getInitialAddress(cluster, node), host));
     if (initial.nodes() > 0) {
       return initial;
     }

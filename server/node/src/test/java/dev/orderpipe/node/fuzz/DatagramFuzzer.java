@@ -1,7 +1,5 @@
 package dev.orderpipe.node.fuzz;
 
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.simulatedio.RawMessages;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
@@ -13,9 +11,11 @@ import dev.orderpipe.protocol.control.ReplyNakEncoder;
 import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionProbeEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.simulatedio.FuzzInput;
+import dev.orderpipe.simulatedio.RawMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

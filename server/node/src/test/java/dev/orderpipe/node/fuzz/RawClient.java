@@ -1,6 +1,5 @@
 package dev.orderpipe.node.fuzz;
 
-import dev.orderpipe.simulatedio.RawMessages;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.orderpipe.protocol.Buffer;
@@ -15,6 +14,7 @@ import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.simulatedio.RawMessages;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -19,13 +19,15 @@ import org.junit.jupiter.api.Test;
 /** A spare runs two nodes, and then takes the rest of their chain. All times are simulated. */
 class BudgetMonitorTest implements Agent {
   private static final MemoryBudget INITIAL = createSpareBudget("order-1", "risk-1");
-  private static final MemoryBudget LOWERED = createSpareBudget("sequencer-1", "order-1", "risk-1", "reply-1");
+  private static final MemoryBudget LOWERED =
+      createSpareBudget("sequencer-1", "order-1", "risk-1", "reply-1");
   private static final Duration THREE_CHECKS = Duration.ofSeconds(27);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.createProcess("node");
   private MemoryBudget budget = INITIAL;
-  private final BudgetMonitor monitor = new BudgetMonitor(NodeId.of(Role.ORDER, 0), INITIAL, () -> budget, process);
+  private final BudgetMonitor monitor =
+      new BudgetMonitor(NodeId.of(Role.ORDER, 0), INITIAL, () -> budget, process);
   private List<NodeStatus.Ejection> ejections = List.of();
   private long nextDeadlineNs;
 
@@ -33,7 +35,8 @@ class BudgetMonitorTest implements Agent {
   void startNode() {
     process.start(
         monitor.monitorNode(
-            this, () -> new NodeStatus(true, false, true, 1, 1, 0, new TreeMap<>(), ejections, "")));
+            this,
+            () -> new NodeStatus(true, false, true, 1, 1, 0, new TreeMap<>(), ejections, "")));
   }
 
   @Test
@@ -52,7 +55,8 @@ class BudgetMonitorTest implements Agent {
     runWithBudget(LOWERED);
 
     setIndexMemory(LOWERED.getIndexMemoryBytes() + 1);
-    assertThatThrownBy(() -> runWithBudget(LOWERED)).hasStackTraceContaining("order-1 must restart");
+    assertThatThrownBy(() -> runWithBudget(LOWERED))
+        .hasStackTraceContaining("order-1 must restart");
   }
 
   @Test
@@ -62,7 +66,8 @@ class BudgetMonitorTest implements Agent {
     runWithBudget(LOWERED);
 
     ejections = List.of();
-    assertThatThrownBy(() -> runWithBudget(LOWERED)).hasStackTraceContaining("order-1 must restart");
+    assertThatThrownBy(() -> runWithBudget(LOWERED))
+        .hasStackTraceContaining("order-1 must restart");
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.orderpipe.node.memory;
 
-import dev.orderpipe.tuning.HostMemory;
 import static dev.orderpipe.stages.risk.RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
+import dev.orderpipe.tuning.HostMemory;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
@@ -75,7 +75,8 @@ class MemoryBudgetTest {
   @Test
   void ringsOfASpareLeaveRoomForItsLaterNodes() {
     MemoryBudget first = createBudget(2 * GIB, SERVERS, SPARE, "sequencer-1");
-    MemoryBudget last = createBudget(2 * GIB, SERVERS, SPARE, "sequencer-1", "order-1", "risk-1", "reply-1");
+    MemoryBudget last =
+        createBudget(2 * GIB, SERVERS, SPARE, "sequencer-1", "order-1", "risk-1", "reply-1");
 
     assertThat(last.findShortage()).isEmpty();
     assertThat(first.getRingBytes()).isEqualTo(last.getRingBytes()).isLessThan(64 * MIB);

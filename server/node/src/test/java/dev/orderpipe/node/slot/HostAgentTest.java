@@ -3,7 +3,6 @@ package dev.orderpipe.node.slot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.DatagramSocket;
-import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
@@ -16,6 +15,7 @@ import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;

@@ -1,7 +1,6 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.tuning.HostMemory;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -10,6 +9,7 @@ import dev.orderpipe.simulatedio.SimulatedCore;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -69,7 +69,7 @@ public final class BudgetMonitor {
         return node.doWork(nowNs);
       }
 
-      /** The node's heartbeats are far more frequent than the checks. */
+      // The node's heartbeats are far more frequent than the checks.
       @Override
       public long getNextDeadlineNs() {
         return node.getNextDeadlineNs();

@@ -116,6 +116,9 @@ abstract class GatewayResendCases extends GatewayCases {
     assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).has("filled_quantity")).isFalse();
     assertFields(
         trader.requestStatus(20, "A"), "39=3", "55=[N/A]", "58=not stored: CumQty(14) AvgPx(6)");
+    treasury.postDeposit(20, "A", 1);
+    assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).get("status").asText())
+        .isEqualTo("closed");
   }
 
   @Test
@@ -155,6 +158,8 @@ abstract class GatewayResendCases extends GatewayCases {
         "/v1/deposits",
         "{'account':14,'id':'D','amount':100,'trading_day':" + expected.get("trading_day") + "}",
         410);
+    assertThat(treasury.getJson("/v1/accounts/14/requests/D", 404).get("error").asText())
+        .contains("has no decision on trading day", "were not searched");
     assertThat(treasury.getAccountField(14, "balance")).isEqualTo("100.0000");
   }
 

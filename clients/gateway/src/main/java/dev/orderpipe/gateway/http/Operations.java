@@ -43,22 +43,40 @@ record Operations(BlockingPipeline pipeline, Client client) {
 
   Response getDecision(String accountText, String id, int tradingDay) {
     Request query = new Request().setDecisionQuery(parseAccount(accountText), id);
-    return createDecisionResponse(awaitSearch(query, tradingDay, "request '" + id + "'"));
+    Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
+    checkFound(answer, tradingDay, "request '" + id + "'");
+    return createDecisionResponse(answer);
   }
 
   Response getOrder(String accountText, String id, int tradingDay) {
     Request query = new Request().setOrderStatusQuery(parseAccount(accountText), id);
-    Answer answer = awaitSearch(query, tradingDay, "order '" + id + "'");
+    Answer answer = searchOrder(query, tradingDay);
+    checkFound(answer, tradingDay, "order '" + id + "'");
     return answer instanceof Decided(Result result) && result.getOrderState() != null
         ? Response.fromOrderState(result.getOrderState(), result.getTradingDay())
         : createDecisionResponse(answer);
   }
 
-  private Answer awaitSearch(Request query, int tradingDay, String subject) {
+  /** The cluster skips the previous day if a request of another type has the ID today. */
+  private Answer searchOrder(Request query, int tradingDay) {
     Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
+    if (answer instanceof Decided(Result result)
+        && answer.reason() == Reason.NOT_FOUND
+        && coversTwoDays(tradingDay, result)) {
+      Answer earlier = pipeline.awaitAnswer(query.setTradingDay(result.getTradingDay() - 1));
+      return earlier.reason() == Reason.NOT_FOUND ? answer : earlier;
+    }
+    return answer;
+  }
+
+  private static boolean coversTwoDays(int requestedDay, Result result) {
+    return requestedDay == Request.CURRENT_TRADING_DAY && result.getTradingDay() > 1;
+  }
+
+  private static void checkFound(Answer answer, int tradingDay, String subject) {
     if (answer instanceof Decided(Result result) && answer.reason() == Reason.NOT_FOUND) {
       int lastDay = result.getTradingDay();
-      boolean coversTwoDays = tradingDay == Request.CURRENT_TRADING_DAY && lastDay > 1;
+      boolean coversTwoDays = coversTwoDays(tradingDay, result);
       throw new HttpError(
           HTTP_NOT_FOUND,
           subject
@@ -69,7 +87,6 @@ record Operations(BlockingPipeline pipeline, Client client) {
                   ? "; earlier days are no longer kept, and were not searched"
                   : ""));
     }
-    return answer;
   }
 
   private static Response createDecisionResponse(Answer answer) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.control.replacement;
 
+import dev.orderpipe.protocol.slot.Assignment;
 import dev.orderpipe.control.health.ClusterHealth;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.state.ControlRecord;
@@ -57,7 +58,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       SequencerState state, ClusterHealth health, long nowNs) {
     stampedVersion = state.getSlotTable().getVersion();
     if (isCommitPending()) {
-      return null;
+      return findLostReplacement();
     }
     if (!context.refill().spares().isEmpty()) {
       for (NodeId node : NodeId.ALL) {
@@ -75,6 +76,19 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       Requester sender = new Requester(request.nonce(), source);
       sendVerdict(sender, acceptRequest(request, sender));
     }
+  }
+
+  /**
+   * After an accepted data loss, the stored table can be ahead of the log. Logging each assignment
+   * until the log has reached its generation reproduces that table.
+   */
+  private @Nullable SlotReplaced findLostReplacement() {
+    for (Assignment assignment : context.channel().getTable().assignments()) {
+      if (assignment.generation() > stampedVersion) {
+        return new SlotReplaced(assignment.node(), assignment.address());
+      }
+    }
+    return null;
   }
 
   private void reviewSlot(NodeId node, SequencerState state, ClusterHealth health, long nowNs) {

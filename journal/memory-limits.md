@@ -23,8 +23,20 @@ The old tables had no useful bound: segments were 31 to 62% full, and a slow dis
 Twelve nodes with `-Xmx192m` logged a limit of 185,271 orders. Of 750,000 checked requests, 542,229 were rejected as
 `too_many_open_orders`. No node exited, and the cluster restarted at the limit.
 
+## Budgets that add up
+
+That run proved less than it seemed: a full ring and window are 320 MiB, and it never filled them. The shares had floors that ignored this.
+A spare's first node also kept the whole machine as its share. All figures here are computed, not measured.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Too little memory | Rings shrink to 16 MiB; below that, the node refuses to start | Refusing at the full ring size: 12 nodes would need 4.9 GiB |
+| Rings on a spare | Sized for a full spare from the start | Resizing a ring in use |
+| Risk tables on a spare | The replica rereads its machine's slots every 9 s, and reports the smaller share | A fixed share per slot: a spare of the members' size could take no risk slot |
+| The index on a spare | Its node restarts once it exceeds the smaller cap | Lowering the cap in place: evicted buffers do not return to the system. Restarting at each new slot: groups are degraded just then |
+
 ## What remains
 
-- A node divides the memory once. Nodes that a spare receives later do not lower what its earlier ones report; only the admission rule protects them.
-- Below about 3.5 GiB for 12 nodes, or a heap of 192 MiB, minimum shares apply, and full rings alone can exhaust the memory.
+- The smallest risk replica can run out, also at its start, because the limit follows the second-largest.
+- The sessions' queues count against the heap, but not against the machine. Gateways that `resize` adds count from the next start.
 - An upgrade keeps all open orders, also above the new limit.

@@ -1,6 +1,5 @@
 package dev.orderpipe.control.replacement;
 
-import dev.orderpipe.protocol.slot.Assignment;
 import dev.orderpipe.control.health.ClusterHealth;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.state.ControlRecord;
@@ -8,6 +7,7 @@ import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.slot.Assignment;
 import dev.orderpipe.protocol.slot.ReplaceVerdict;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;

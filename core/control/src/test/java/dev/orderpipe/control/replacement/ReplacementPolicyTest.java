@@ -55,7 +55,8 @@ class ReplacementPolicyTest {
     transport.getSlotChannel().adoptTable(stored);
 
     return new ReplacementPolicy(
-        new ReplacementContext(0, LEADER, config.refill(), transport.getSlotChannel(), process.getRandom()),
+        new ReplacementContext(
+            0, LEADER, config.refill(), transport.getSlotChannel(), process.getRandom()),
         health,
         _ -> {});
   }

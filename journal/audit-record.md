@@ -30,6 +30,8 @@ replies came to prove two replicas of every stage.
   sequencers' disks within 4 s, each after the previous one was `active` again. Refilling a day takes over
   half an hour, so it cannot delay `active`. The check now excuses a gap if two of the three disks were
   damaged, and the docs tell operators to wait for `audit_complete`.
+- A record could hold a checkpoint back for only 2 s. Three records that were slow together, as on saturated cores, then
+  lost rows for good once the log was trimmed. The timeout is now 5 minutes.
 - Comparing stage digests with the logged ones cannot survive a release that changes a state hash.
   `audit` compares the replay's decisions with the recorded ones instead.
 - Converting an old log at the first start would block it for as long as replaying the archive takes.

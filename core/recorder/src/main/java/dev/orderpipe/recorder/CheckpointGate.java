@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class CheckpointGate {
   /**
-   * Recovery needs checkpoints, so a record that does not advance holds one back only this long.
+   * Bounds the log and the wait of a rejoining replica. A slow record can catch up for as long as the
+   * log is kept and the reply replicas hold its decisions, which is over a minute at peak load.
    */
-  private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
 
   private long releasedIndex;
   private long reportedIndex;

@@ -22,10 +22,13 @@ class CheckpointGateTest {
   @Test
   void timesOutOnlyWhileTheStagesAreNotReplaying() {
     gate.update(9, /* isReleased= */ false, /* isUndecided= */ false, 0);
-    gate.update(9, /* isReleased= */ false, /* isUndecided= */ false, 2 * SECOND_NS);
+    gate.update(9, /* isReleased= */ false, /* isUndecided= */ false, 299 * SECOND_NS);
+    assertThat(gate.getReportedIndex()).isZero();
+
+    gate.update(9, /* isReleased= */ false, /* isUndecided= */ false, 300 * SECOND_NS);
     assertThat(gate.getReportedIndex()).isEqualTo(9);
 
-    gate.update(9, /* isReleased= */ false, /* isUndecided= */ true, 3 * SECOND_NS);
+    gate.update(9, /* isReleased= */ false, /* isUndecided= */ true, 301 * SECOND_NS);
     assertThat(gate.getReportedIndex()).isZero();
   }
 }

@@ -72,12 +72,7 @@ final class LogReplay {
     long lastSequence = batch.getSequence();
     if (entry.getIndex() > stages.getPosition().index() + 1
         && checkpoints.hasRewindTo(entry.getIndex() - 1)) {
-      // The log of a restored cluster starts after its checkpoint, and does not name the digests.
-      stages.listSnapshots().stream()
-          .filter(
-              base -> base.index() == entry.getIndex() - 1 && entry.isSuccessorOf(base.logDigest()))
-          .findFirst()
-          .ifPresent(stages::tryLoadSnapshots);
+      loadBase(entry);
     }
     if (entry.getIndex() == stages.getPosition().index() + 1) {
       applyEntry(entry);
@@ -87,6 +82,16 @@ final class LogReplay {
     if (stable.isPresent()) {
       divergedSequence =
           stages.isAt(stable.get()) || stages.tryLoadSnapshots(stable.get()) ? 0 : lastSequence;
+    }
+  }
+
+  /** The log of a restored cluster starts after its checkpoint, and does not name the digests. */
+  private void loadBase(Entry first) {
+    for (StableCheckpoint base : stages.listSnapshots()) {
+      if (first.isSuccessorOf(base.logDigest()) && stages.tryLoadSnapshots(base)) {
+        divergedSequence = 0;
+        return;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.protocol.Role;
@@ -28,6 +29,7 @@ public final class Backup {
       throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster);
     ConfigurationCopy.copyConfiguration(cluster.directory().path(), directory, report);
+    PreUpgradeCopy.copyFiles(cluster.config().getNodes(), cluster.directory(), new ClusterDirectory(directory));
     List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       try (LivePartition source = new LivePartition(cluster, partition);

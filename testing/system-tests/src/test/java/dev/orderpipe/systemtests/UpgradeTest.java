@@ -1,5 +1,8 @@
 package dev.orderpipe.systemtests;
 
+import dev.orderpipe.backup.Restore;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.orderpipe.systemtests.CsvRows.getValues;
 import static dev.orderpipe.systemtests.CsvRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,12 +66,15 @@ class UpgradeTest {
     assertThat(submitOrder(5, 13)).contains("quantity_limit");
     assertThat(submitOrder(5, 12)).contains("accepted");
 
-    fixture.runCommand("down").assertExitCode(0);
-    Path audit = directory.resolve("audit.csv");
-    fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);
-    expectedAuditRows.removeAll(
-        readRows(audit).stream().map(row -> getValues(row, "id", "reason", "sequence")).toList());
-    assertThat(expectedAuditRows).as("decisions without an audit row").isEmpty();
+    Path backup = directory.resolve("backup");
+    fixture.runCommand("backup", backup.toString()).assertExitCode(0);
+    fixture.stopProcesses();
+    assertAuditHasAllDecisions();
+
+    Path restored = directory.resolve("restored");
+    Restore.restoreCluster(backup, restored);
+    fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
+    assertAuditHasAllDecisions();
   }
 
   /** After a failed copy and a restart, this release renamed the archive and began another. */
@@ -121,6 +127,14 @@ class UpgradeTest {
       assertThat(result.output()).doesNotContain("X-1");
       assertThat(result.errorOutput()).contains("lacks the stages' snapshots");
     }
+  }
+
+  private void assertAuditHasAllDecisions() throws Exception {
+    Path audit = directory.resolve("audit.csv");
+    fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);
+    Set<List<String>> missingRows = new HashSet<>(expectedAuditRows);
+    readRows(audit).forEach(row -> missingRows.remove(getValues(row, "id", "reason", "sequence")));
+    assertThat(missingRows).as("decisions without an audit row").isEmpty();
   }
 
   private void deleteDataFiles(String namePattern) throws IOException {

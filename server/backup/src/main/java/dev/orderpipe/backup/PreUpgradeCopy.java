@@ -1,0 +1,42 @@
+package dev.orderpipe.backup;
+
+import java.util.List;
+import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.io.system.Directories;
+import java.nio.file.Files;
+import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Path;
+import java.io.IOException;
+import dev.orderpipe.protocol.config.NodeConfig;
+/** Copies the files from which the audit recomputes the rows of an earlier release. */
+final class PreUpgradeCopy {
+  private PreUpgradeCopy() {}
+
+  /** Adds the files of {@code nodes} that {@code target} lacks; they never change. */
+  static void copyFiles(List<NodeConfig> nodes, ClusterDirectory source, ClusterDirectory target)
+      throws IOException {
+    for (NodeConfig node : nodes) {
+      Path sourceDirectory = PreUpgradeFiles.getDirectory(source.getDataDirectory(node));
+      // A restored node has generation 0, so its directory has the node's name.
+      Path targetDirectory = PreUpgradeFiles.getDirectory(target.getDataRoot().resolve(node.name()));
+      for (Path file : FileTrees.listFiles(sourceDirectory, "*")) {
+        if (!Files.exists(targetDirectory.resolve(file.getFileName()))) {
+          copyFile(file, targetDirectory);
+        }
+      }
+    }
+  }
+
+  private static void copyFile(Path file, Path directory) throws IOException {
+    Directories.createDurably(directory);
+    Path temporary = directory.resolveSibling("copy.tmp");
+    Directories.syncPath(Files.copy(file, temporary, StandardCopyOption.REPLACE_EXISTING));
+    if (Files.mismatch(file, temporary) != -1) {
+      throw new IOException("the copy of " + file + " is corrupt when read back");
+    }
+    Files.move(temporary, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    Directories.syncPath(directory);
+  }
+}

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class CheckpointGate {
   /**
-   * Bounds the log and the wait of a rejoining replica. A slow record can catch up for as long as the
-   * log is kept and the reply replicas hold its decisions, which is over a minute at peak load.
+   * Bounds the log and the wait of a rejoining replica. A slow record can catch up for as long as
+   * the log is kept and the reply replicas hold its decisions, which is over a minute at peak load.
    */
   private static final long TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
 

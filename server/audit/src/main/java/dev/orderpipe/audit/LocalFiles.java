@@ -58,8 +58,7 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
    * wrote last.
    */
   List<List<Path>> listCurrentSegments() throws IOException {
-    return listNewestLog(
-        directory -> java.nio.file.Files.exists(directory.resolve(".has-audit-record")));
+    return listNewestLog(PreUpgradeFiles::isUpgraded);
   }
 
   /** Returns the log segments of earlier releases, grouped by directory. */
@@ -72,9 +71,7 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
       directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
     }
     List<List<Path>> segments = listByDirectory(directories, SEGMENT_GLOB);
-    segments.addAll(
-        listNewestLog(
-            directory -> !java.nio.file.Files.exists(directory.resolve(".has-audit-record"))));
+    segments.addAll(listNewestLog(directory -> !PreUpgradeFiles.isUpgraded(directory)));
     return segments;
   }
 

@@ -1,9 +1,9 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.supervisor.Cluster;
@@ -29,7 +29,8 @@ public final class Backup {
       throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster);
     ConfigurationCopy.copyConfiguration(cluster.directory().path(), directory, report);
-    PreUpgradeCopy.copyFiles(cluster.config().getNodes(), cluster.directory(), new ClusterDirectory(directory));
+    PreUpgradeCopy.copyFiles(
+        cluster.config().getNodes(), cluster.directory(), new ClusterDirectory(directory));
     List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       try (LivePartition source = new LivePartition(cluster, partition);

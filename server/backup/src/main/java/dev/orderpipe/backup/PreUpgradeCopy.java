@@ -1,15 +1,16 @@
 package dev.orderpipe.backup;
 
-import java.util.List;
-import dev.orderpipe.supervisor.PreUpgradeFiles;
 import dev.orderpipe.io.system.Directories;
-import java.nio.file.Files;
-import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Path;
-import java.io.IOException;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
 /** Copies the files from which the audit recomputes the rows of an earlier release. */
 final class PreUpgradeCopy {
   private PreUpgradeCopy() {}
@@ -20,7 +21,8 @@ final class PreUpgradeCopy {
     for (NodeConfig node : nodes) {
       Path sourceDirectory = PreUpgradeFiles.getDirectory(source.getDataDirectory(node));
       // A restored node has generation 0, so its directory has the node's name.
-      Path targetDirectory = PreUpgradeFiles.getDirectory(target.getDataRoot().resolve(node.name()));
+      Path targetDirectory =
+          PreUpgradeFiles.getDirectory(target.getDataRoot().resolve(node.name()));
       for (Path file : FileTrees.listFiles(sourceDirectory, "*")) {
         if (!Files.exists(targetDirectory.resolve(file.getFileName()))) {
           copyFile(file, targetDirectory);

@@ -50,7 +50,8 @@ public final class Restore {
           summaries.add(restorePartition(source, cluster, partition));
         }
       }
-      PreUpgradeCopy.copyFiles(cluster.config().getNodes(), new ClusterDirectory(backup), cluster.directory());
+      PreUpgradeCopy.copyFiles(
+          cluster.config().getNodes(), new ClusterDirectory(backup), cluster.directory());
       Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
       Directories.syncPath(parent);
       return summaries;

@@ -1,13 +1,11 @@
 package dev.orderpipe.systemtests;
 
-import dev.orderpipe.backup.Restore;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.orderpipe.systemtests.CsvRows.getValues;
 import static dev.orderpipe.systemtests.CsvRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.orderpipe.backup.Restore;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -16,9 +14,11 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterEach;

@@ -55,6 +55,7 @@ public final class NodeRunner {
               + " is fenced on this machine: its slot has moved to "
               + node.formatAddress());
     }
+    MemoryBudget budget = cluster.createCheckedBudget(memory, node.address().getAddress());
     Key key = cluster.directory().getKeyFiles().readNodeKey();
     NodeIdentity identity =
         new NodeIdentity(cluster.config(), node, key, ProcessHandle.current().pid());
@@ -71,7 +72,7 @@ public final class NodeRunner {
         NodeDisks disks =
             addArchive(storage.getDisks())
                 .withStoredSlotTables(cluster.directory()::applyStoredSlotTables);
-        environment.run(openNode(identity, environment, disks, opener));
+        environment.run(openNode(identity, budget, environment, disks, opener));
       } catch (FencedException e) {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
@@ -107,9 +108,12 @@ public final class NodeRunner {
   }
 
   private Agent openNode(
-      NodeIdentity identity, SystemEnvironment environment, NodeDisks disks, NodeOpener opener)
+      NodeIdentity identity,
+      MemoryBudget budget,
+      SystemEnvironment environment,
+      NodeDisks disks,
+      NodeOpener opener)
       throws IOException {
-    MemoryBudget budget = cluster.createCheckedBudget(memory, node.address().getAddress());
     LOG.info("This machine has memory for {}", budget);
     BudgetMonitor monitor = new BudgetMonitor(node.id(), budget, this::readBudget, environment);
     NodeSettings settings =

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts all 12 nodes on stored data directories. A sample must never be regenerated: a change of a
- * format needs a new version, and an additional sample from {@link SampleWriter}.
+ * Starts all 12 nodes on stored data directories. A released sample must never be regenerated: a
+ * change of its format needs a new version, and an additional sample from {@link SampleWriter}.
  */
 class DataDirectoryCompatibilityTest {
   @ParameterizedTest

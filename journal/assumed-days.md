@@ -14,6 +14,9 @@ the previous day. So the deposit was credited twice. HTTP and FIX name no day wi
 | Return -N, and send the retry with the undated flag | Not built: if the close overtakes the retry, an accepted deposit is reported as rejected, and an old program may enter it under a new ID |
 | **Return -N, and log -N** | The order stage treats it as undated while day N is open, and as dated afterwards |
 
+"Dated afterwards" was not enough. A gateway can assume day N after it has closed, while another gateway gets the same
+request accepted on day N + 1. The retry then got `day_closed`. It now searches day N + 1 too.
+
 The log needed no new field: -N has both top bits set, and the undated flag only the highest.
 The load generator resubmits with the result's day, so the simulator runs this path under faults.
 
@@ -30,7 +33,9 @@ fields, every Canceled report had CumQty 0, and a clock error rejected an order 
 
 A marked resend got the previous day's decision if its TransactTime was up to 2 minutes into the new day, the
 largest permitted clock error. So a lost order that reused yesterday's ID and values was reported as New. The
-gateway now corrects TransactTime by the error that SendingTime shows. A lag under 2 s may be transit time, and is not corrected.
+gateway now subtracts the request's age (SendingTime minus TransactTime) from its arrival time. That is the latest time at which
+it can have been created, whatever the client's clock shows. The first fix took a lag under 2 s for transit time, which left
+the same error for those 2 s. The cost: a true resend gets `ambiguous_day` if it was created within its transit time of the close.
 
 Keeping the fields of closed orders would take memory for every order of two days. The reports use FIX's
 values for "no symbol" and "undisclosed" instead.

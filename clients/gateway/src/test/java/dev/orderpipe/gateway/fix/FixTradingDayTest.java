@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FixTradingDayTest {
   private static final int UNDATED = Request.CURRENT_TRADING_DAY;
@@ -34,6 +35,13 @@ class FixTradingDayTest {
   void aStaleCalendarDoesNotYieldYesterdaysAcceptance() {
     connection.sendMessage('D', 2, ORDER);
     pipeline.answerCall(2, Reason.OK, 2, true);
+    pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 2, false);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @Test
+  void aStaleCalendarDoesNotDateAResend() {
+    connection.sendMessage('D', 2, "97=Y|" + ORDER);
     pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 2, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
   }
@@ -70,6 +78,26 @@ class FixTradingDayTest {
     pipeline.answerCall(1, Reason.OK, 1, true);
     pipeline.answerCall(2, Reason.NOT_FOUND, 2, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  /** The client's clock is 1 s behind, and the order was created 0.5 s after the close. */
+  @ParameterizedTest
+  @ValueSource(strings = {"97=Y|", ""})
+  void aSlightClockLagDoesNotYieldYesterdaysAcceptance(String resendFlag) {
+    fixture.setDayAge(Duration.ofSeconds(10));
+    connection.sendFields(
+        TestConnection.addHeader('D', 2, resendFlag + ORDER.replace("12:00:00.0", "11:59:49.5"))
+            .replaceFirst("12:00:00", "11:59:59"));
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    pipeline.answerCall(2, Reason.NOT_FOUND, 2, false);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @Test
+  void aResendThatIsOlderThanTheClockLagGetsYesterdaysDecision() {
+    resendAfterTheClose("11:59:59", "11:59:48");
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    connection.expectMessage("150=0", "97=Y", "37=1-1-A");
   }
 
   @Test

@@ -11,10 +11,13 @@ final class DayRules {
   /** Below the offset of any time zone, and above any plausible queueing in a client. */
   private static final Duration MAX_TRANSACT_TIME_ERROR = Duration.ofMinutes(30);
 
-  /** A SendingTime(52) that is older on arrival indicates a clock that is behind. */
-  private static final Duration MAX_TRANSIT_TIME = Duration.ofSeconds(2);
-
   private DayRules() {}
+
+  /** Returns {@code nowMillis}, or the cluster's time if the gateway's clock is behind that. */
+  static long computeArrivalMillis(TradingCalendar calendar, long nowMillis) {
+    Instant clusterTime = calendar.clusterTime();
+    return clusterTime == null ? nowMillis : Math.max(nowMillis, clusterTime.toEpochMilli());
+  }
 
   /** Returns an error if TransactTime(60) is implausible. That of a marked resend may be old. */
   static @Nullable IllegalArgumentException findClockError(
@@ -59,19 +62,17 @@ final class DayRules {
     return mayBeOlder ? Request.CURRENT_TRADING_DAY : today;
   }
 
-  /** Returns whether a request that equals one of {@code closedDay} is a resend of that one. */
+  /** Returns whether a request that equals one of {@code closedDay} is certainly its resend. */
   static boolean isResendOf(
       int closedDay, FixRequest request, TradingCalendar calendar, long arrivalMillis) {
-    if (request.isMarkedAsResend) {
-      long leadMillis = request.sendingMillis - arrivalMillis;
-      boolean mayBeTransitTime = leadMillis < 0 && -leadMillis <= MAX_TRANSIT_TIME.toMillis();
-      return findDay(calendar, request.transactMillis - (mayBeTransitTime ? 0 : leadMillis))
-          <= closedDay;
+    // The age does not depend on the error of the client's clock.
+    long ageMillis = request.sendingMillis - request.transactMillis;
+    boolean isCalendarStale = calendar.currentDay() <= closedDay;
+    if (isCalendarStale || findDay(calendar, arrivalMillis - ageMillis) > closedDay) {
+      return false;
     }
-    // By a clock that is behind, a new request is both created and sent on the closed day.
-    return calendar.isStartConfirmed()
-        && findDay(calendar, request.transactMillis) <= closedDay
-        && findDay(calendar, request.sendingMillis) > closedDay;
+    return request.isMarkedAsResend
+        || (calendar.isStartConfirmed() && findDay(calendar, request.transactMillis) <= closedDay);
   }
 
   private static int findDay(TradingCalendar calendar, long epochMillis) {

@@ -42,12 +42,12 @@ final class DecisionSearch {
   }
 
   void startSearch(long nowMillis) {
-    arrivalMillis = nowMillis;
     TradingCalendar calendar = findCalendar();
     if (calendar == null) {
       finishUndecided(Reason.UNAVAILABLE);
       return;
     }
+    arrivalMillis = DayRules.computeArrivalMillis(calendar, nowMillis);
     answer.error = DayRules.findClockError(request, calendar);
     if (answer.error != null) {
       searchEarlierAttempt(Request.CURRENT_TRADING_DAY);

@@ -409,3 +409,50 @@ repeatedly under `bench --rate 75000`, with the options in turn:
 
 So the optimizing compiler, whose restriction on 4 cores was lifted for the sake of latency, costs about 5.5 s of each restart.
 The guess that a lower priority would hide it was wrong. Not tried: keeping C2 off only until the node has caught up.
+
+## The check of all interfaces
+
+The check above sees only `replay`, and it passed while FIX, HTTP, the commands and the audit gave wrong answers.
+`check_interfaces.py` records those. Its [README](../testing/verification/README.md#all-interfaces) lists the promises.
+
+| Design | Verdict |
+|---|---|
+| Order the answers by sequence number, as `check.py` does | Not built. An OrderCancelReject, a mass cancel report and most queries have no sequence number, and after two closes no retry reveals an unknown outcome |
+| Search for a linearization | Not built. Exponential in the unknown outcomes, of which a run has about 1,000 |
+| Take the audit as the claimed order, and verify the claim | Chosen. The model must reproduce every row, every answer must have a row, and every row a sender. 6 s for 42,000 attempts |
+
+The model follows the manual. The product's source was read for the output formats and for precedences that the manual omits,
+such as `overflow` before `kill_switch`, so the model is not independent there. Reading also predicted the findings of run 1.
+
+### Runs
+
+One 8-core VM held all 24 nodes, the gateways and the clients, and was saturated during restarts. So no time bound is checked.
+
+| Run | Seed | Commit | Seconds | Attempts | Verdict |
+|--:|--:|---|--:|--:|---|
+| 1 | 1 | 6d3764e9 | 203 | 42,074 | `fail`: findings 1 to 5 |
+| 2 | 2 | 58fa76eb | 136 | | None: the workload sent a FIX cancel without a symbol |
+| 3 | 3 | 24d53a3a | | | None: stopped, because it had the same defect |
+| 4 | 2 | a57faa45 | 195 | 40,260 | `fail`: findings 5 to 7 |
+
+From run 4 on, one day always closes while a clock is wrong.
+
+### Findings
+
+| | Wrong answer | Cases in the first run that showed it | State |
+|--:|---|--:|---|
+| 1 | A fill with a used ID and another `order_day` passed as a retry | At least 2 | Fixed |
+| 2 | Within 2 minutes of a close, a FIX resend with today's TransactTime got yesterday's decision | 6 | Fixed |
+| 3 | A FIX report of a cancelled order with fills had CumQty 0 | 58 | Fixed |
+| 4 | The status of an order that got `day_closed` was `not_found` | 34 | Fixed |
+| 5 | A rejected order's late fills were reported on its day, and as 0 on the next | 10 | Open |
+| 6 | A FIX `id_conflict` with a filled order of the previous day had CumQty 0, without `not stored` | 1 | Open |
+| 7 | A FIX cancel that repeated an HTTP cancel was reported with its own, wrong, symbol | 1 | Open |
+
+Finding 1 makes the model diverge, so run 1 was checked again without that comparison to see the others.
+
+### Mistakes in the checker
+
+- A wrong reading after the last decision passed, because its window had no end. Three corruption tests showed that.
+- Run 1 saw only 6 partially filled orders. Queries and cancels now prefer orders with fills, which gave 48.
+- `decisions.py` needed Python 3.11, although the README says 3.10.

@@ -1,55 +1,109 @@
 """The business rules of docs/requests.md for one account."""
 
-from generate import ACCOUNT_COUNT, MAX_INT64
-
-
-def parse_money(text):
-    units, _, fraction = text.partition(".")
-    return int(units + fraction.ljust(4, "0"))
+from generate import MAX_INT64
+from request_fields import Request
 
 
 class AccountModel:
-    def __init__(self, number):
-        self.exists = 1 <= number <= ACCOUNT_COUNT
+    def __init__(self, exists: bool) -> None:
+        self.exists = exists
         self.day = 1
         self.balance = 0
         self.exposure = 0
-        self.open_orders = {}
+        self.filled_exposure = 0
+        # By order ID. The quantity is the part that is not filled.
+        self.open_orders: dict[str, Request] = {}
 
-    def advance_day(self, day):
+    def advance_day(self, day: int) -> None:
         if day > self.day:
             self.day = day
-            self.exposure = 0
-            self.open_orders.clear()
+            self._cancel_all_orders()
 
-    def apply_request(self, attempt):
-        """Applies a request with an unused ID, and returns the expected reason."""
+    def apply_request(self, request: Request, control_reason: str = "ok") -> str:
+        """Applies a request with an unused ID, and returns the expected reason.
+
+        `control_reason` is the verdict of the kill switches and limits, if `request` is an order.
+        """
         if not self.exists:
             return "unknown_account"
-        _, _, quantity, price, amount, order_id = attempt.values.split(",")
-        if attempt.request_type == "order":
-            return self._apply_order(attempt.request_id, int(quantity) * parse_money(price))
-        if attempt.request_type == "cancel":
-            return self._apply_cancel(order_id)
-        return self._apply_deposit(parse_money(amount))
+        match request.type:
+            case "order":
+                return self._apply_order(request, control_reason)
+            case "cancel":
+                return self._apply_cancel(request)
+            case "mass_cancel":
+                return self._cancel_all_orders()
+            case "fill":
+                return self._apply_fill(request)
+            case "settlement":
+                return self._apply_settlement(request.amount)
+            case "deposit":
+                return self._apply_deposit(request.amount)
+            case "withdrawal":
+                return self._apply_withdrawal(request.amount)
+        raise ValueError(f"the type of {request} is unknown")
 
-    def _apply_order(self, order_id, value):
+    def _apply_order(self, order: Request, control_reason: str) -> str:
+        value = order.quantity * order.price
         if value > MAX_INT64:
             return "overflow"
+        if control_reason != "ok":
+            return control_reason
         if self.exposure + value > self.balance:
             return "insufficient_funds"
         self.exposure += value
-        self.open_orders[order_id] = value
+        self.open_orders[order.id] = order
         return "ok"
 
-    def _apply_cancel(self, order_id):
-        if order_id not in self.open_orders:
+    def _apply_cancel(self, cancel: Request) -> str:
+        order = self.open_orders.get(cancel.order_id)
+        if order is None:
             return "unknown_order"
-        self.exposure -= self.open_orders.pop(order_id)
+        if cancel.symbol not in ("", order.symbol) or cancel.side not in ("", order.side):
+            return "order_mismatch"
+        self._release_quantity(order, order.quantity)
         return "ok"
 
-    def _apply_deposit(self, amount):
+    def _cancel_all_orders(self) -> str:
+        self.exposure = self.filled_exposure
+        self.open_orders.clear()
+        return "ok"
+
+    def _apply_fill(self, fill: Request) -> str:
+        order = self.open_orders.get(fill.order_id) if fill.order_day in (0, self.day) else None
+        released_value = min(fill.quantity, order.quantity) * order.price if order else 0
+        value = fill.quantity * fill.price
+        if self.exposure - released_value + value > MAX_INT64:
+            return "overflow"
+        self.exposure += value
+        self.filled_exposure += value
+        if order is None:
+            return "late_fill"
+        self._release_quantity(order, min(fill.quantity, order.quantity))
+        return "ok"
+
+    def _release_quantity(self, order: Request, quantity: int) -> None:
+        self.exposure -= quantity * order.price
+        if quantity == order.quantity:
+            del self.open_orders[order.id]
+        else:
+            self.open_orders[order.id] = order._replace(quantity=order.quantity - quantity)
+
+    def _apply_settlement(self, amount: int) -> str:
+        if amount > self.filled_exposure:
+            return "excess_settlement"
+        self.filled_exposure -= amount
+        self.exposure -= amount
+        return "ok"
+
+    def _apply_deposit(self, amount: int) -> str:
         if self.balance + amount > MAX_INT64:
             return "overflow"
         self.balance += amount
+        return "ok"
+
+    def _apply_withdrawal(self, amount: int) -> str:
+        if amount > self.balance - self.exposure:
+            return "insufficient_funds"
+        self.balance -= amount
         return "ok"

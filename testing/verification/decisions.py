@@ -6,13 +6,23 @@ decision or account sample that the model contradicts.
 
 import collections
 
-from account_model import AccountModel, parse_money
+from account_model import AccountModel
+from generate import ACCOUNT_COUNT
 from record_files import LOAD, RETRY, Violation, parse_attempt, read_rows, read_samples
+from request_fields import Request, parse_money
+
+
+def create_request(attempt):
+    symbol, side, quantity, price, amount, order_id = attempt.values.split(",")
+    numbers = int(quantity or 0), parse_money(price), parse_money(amount)
+    return Request(
+        attempt.request_type, attempt.account, attempt.request_id, symbol, side, *numbers, order_id
+    )
 
 
 class AccountChecker:
     def __init__(self, number, days, unknown_attempts):
-        self.model = AccountModel(number)
+        self.model = AccountModel(exists=1 <= number <= ACCOUNT_COUNT)
         self.days = days
         self.unknown_contents = {attempt.get_content() for attempt in unknown_attempts}
         self.originals = {}
@@ -49,7 +59,7 @@ class AccountChecker:
             expected = "day_closed"
         else:
             self.model.advance_day(attempt.day)
-            expected = self.model.apply_request(attempt)
+            expected = self.model.apply_request(create_request(attempt))
         if attempt.reason != expected:
             raise Violation(f"P5: {attempt} must have the reason {expected}")
         self.originals[attempt.day, attempt.request_id] = attempt
@@ -80,7 +90,7 @@ def check_account(number, attempts, samples, days):
 
 
 def check_shard(directory, days, shard_count, shard_index):
-    """Checks the accounts of one shard, and returns their row count per (phase, outcome, reason)."""
+    """Checks the accounts of one shard, and counts their rows by (phase, outcome, reason)."""
     rows_by_account = collections.defaultdict(list)
     counts = collections.Counter()
     for phase in (LOAD, RETRY):
@@ -88,7 +98,8 @@ def check_shard(directory, days, shard_count, shard_index):
             number = int(request.split(",", 4)[3])
             if number % shard_count == shard_index:
                 rows_by_account[number].append((row, request, result))
-                counts[phase, *result.split(",", 3)[1:3]] += 1
+                _, outcome, reason, _ = result.split(",", 3)
+                counts[phase, outcome, reason] += 1
     samples_by_account = collections.defaultdict(list)
     for sample in read_samples(directory / "accounts.jsonl"):
         if sample["account"] % shard_count == shard_index:

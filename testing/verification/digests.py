@@ -4,7 +4,7 @@ from record_files import Violation
 
 
 def check_digests(samples):
-    """Returns the number of (role, sequence) pairs that at least two nodes reported."""
+    """Returns the number of (partition, role, sequence) keys that at least two nodes reported."""
     first_reports = {}
     compared_keys = set()
     for node in (node for sample in samples for node in sample["nodes"]):
@@ -12,7 +12,7 @@ def check_digests(samples):
         if node["ejection_cause"] == "digest_mismatch":
             raise Violation(f"P3: {node['name']} was ejected for a digest mismatch")
         for sequence, digest in node["digests"].items():
-            key = node["role"], sequence
+            key = node["partition"], node["role"], sequence
             name, expected = first_reports.setdefault(key, (node["name"], digest))
             if digest != expected:
                 raise Violation(

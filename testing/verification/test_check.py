@@ -16,6 +16,7 @@ RESULT_HEADER = "row,outcome,reason,partition,sequence,duplicate,latency_us,trad
 def format_status(time, state, ejection_cause, digest):
     healthy = {
         "name": "risk-1",
+        "partition": 0,
         "role": "risk",
         "host": "a",
         "state": "active",

@@ -1,0 +1,1 @@
+"""The check of all client interfaces on a local cluster; README.md describes it."""

@@ -1,0 +1,1 @@
+"""Checks a record against the promises. Each check yields the text of its violations."""

@@ -1,0 +1,121 @@
+"""Matches the clients' answers with the audit's rows, in both directions."""
+
+import bisect
+import collections
+from collections.abc import Iterator
+
+from interfaces.checking.partition_model import (
+    UNEXECUTED_REASONS,
+    Entry,
+    PartitionModel,
+    is_executed,
+)
+from interfaces.checking.timeline import Timeline, get_row_time
+from interfaces.observations import Answer, Record, Submission
+from interfaces.settings import is_permitted
+from request_fields import Request
+
+# Two sequencers' clocks count as agreeing within this tolerance.
+CLOCK_TOLERANCE_SECONDS = 1
+
+
+def is_definite(answer: Answer) -> bool:
+    return answer.outcome in ("accepted", "rejected") or answer.reason == "day_expired"
+
+
+def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:
+    """Returns the answers that are right if `submission` caused `entry`; none if it cannot have."""
+    message, dated, undated = submission.message, entry.dated_answer, entry.undated_answer
+    if submission.interface == "fix":
+        # The gateway chooses the day. It must search both days before it executes a resend.
+        answers = [undated] if message.is_resend and is_executed(entry.row) else [dated, undated]
+    elif message.day in (0, -entry.current_day):
+        answers = [undated]
+    else:
+        answers = [dated] if abs(message.day) == entry.row["trading_day"] else []
+    return [answer for answer in answers if answer]
+
+
+class AnswerChecker:
+    def __init__(self, record: Record, timeline: Timeline) -> None:
+        self._timeline = timeline
+        self._close_times: list[float] = []
+        # By request and gateway.
+        self._unmatched: dict[tuple[Request, int], list[Entry]] = collections.defaultdict(list)
+        model = PartitionModel(timeline.partition)
+        for row in timeline.rows:
+            entry = model.apply_row(row)
+            if entry and not record.is_restored(row):
+                self._unmatched[entry.request, row.get("gateway", 0)].append(entry)
+            if model.day > len(self._close_times) + 1:
+                self._close_times.append(get_row_time(row))
+
+    def check_submissions(self) -> Iterator[str]:
+        attempts = collections.defaultdict(list)
+        # Greedy matching of intervals is optimal in the order of their ends.
+        for submission in sorted(self._timeline.submissions, key=lambda item: item.end_time):
+            key = submission.message.request, submission.gateway
+            attempts[key].append(submission)
+            if is_definite(submission.answer):
+                yield from self._match_answer(submission, self._unmatched[key])
+            elif submission.message.day <= 0 < (submission.answer.trading_day or 0):
+                yield f"assumed day: a retry with the day of {submission} could be executed twice"
+        for key, entries in self._unmatched.items():
+            for entry in entries:
+                if not any(self._can_cause(submission, entry) for submission in attempts[key]):
+                    yield f"refusal: {entry.row} was refused or never sent: {attempts[key]}"
+
+    def _match_answer(self, submission: Submission, entries: list[Entry]) -> Iterator[str]:
+        for entry in entries:
+            for expected in get_expected_answers(submission, entry):
+                pairs = zip(submission.answer, expected)
+                is_equal = all(actual in (None, value) for actual, value in pairs)
+                if is_equal and self._timeline.is_during(entry.row, submission):
+                    entries.remove(entry)
+                    yield from self._check_times(submission, entry, expected)
+                    return
+        yield f"P1, P2 ({submission.interface}): {submission} matches none of {entries}"
+
+    def _check_times(self, submission: Submission, entry: Entry, answer: Answer) -> Iterator[str]:
+        tolerance, row_time = CLOCK_TOLERANCE_SECONDS, get_row_time(entry.row)
+        if not submission.start_time - tolerance <= row_time <= submission.end_time + tolerance:
+            yield f"P13: the time of {entry.row} is outside {submission}"
+        if submission.interface == "fix" and answer.reason not in UNEXECUTED_REASONS:
+            creation_time, day = submission.message.creation_time, answer.trading_day or 0
+            if day < self._find_day(creation_time - tolerance):
+                yield f"FIX day: {submission} got the decision of a day before its TransactTime"
+            if is_executed(entry.row) and day > self._find_day(creation_time + tolerance) + 1:
+                yield f"FIX day: {submission} was executed after its day had expired"
+
+    def _find_day(self, time: float) -> int:
+        return 1 + bisect.bisect(self._close_times, time)
+
+    def _can_cause(self, submission: Submission, entry: Entry) -> bool:
+        """A gateway's search for the trading day adds rows, of which only one can execute."""
+        lower_bound, _ = self._timeline.get_bounds(submission)
+        if entry.row["sequence"] <= lower_bound or not is_permitted(entry.request):
+            return False
+        if submission.interface in ("fix", "http") and not is_executed(entry.row):
+            return True
+        is_unknown = submission.answer.outcome == "unknown" and not is_definite(submission.answer)
+        return is_unknown and bool(get_expected_answers(submission, entry))
+
+
+def check_permissions(timeline: Timeline) -> Iterator[str]:
+    for submission in timeline.submissions:
+        answer, request = submission.answer, submission.message.request
+        if answer.reason != "no_answer" and (answer.outcome == "forbidden") == is_permitted(
+            request
+        ):
+            yield f"permissions: {submission} contradicts the client's permissions"
+
+
+def check_batch_order(timeline: Timeline) -> Iterator[str]:
+    last_sequences: dict[tuple[int, str, float], int] = {}
+    for submission in timeline.submissions:
+        answer = submission.answer
+        if answer.sequence and not answer.duplicate and answer.reason not in UNEXECUTED_REASONS:
+            batch = submission.gateway, submission.message.request.client, submission.start_time
+            if answer.sequence <= last_sequences.get(batch, 0):
+                yield f"P4: {submission} precedes an earlier request of its batch"
+            last_sequences[batch] = answer.sequence

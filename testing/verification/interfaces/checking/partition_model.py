@@ -1,0 +1,143 @@
+"""The rules of docs/requests.md for identities and trading days, applied to the audit's rows."""
+
+import dataclasses
+from typing import NamedTuple
+
+from account_model import AccountModel
+from interfaces.checking.controls_model import ControlsModel
+from interfaces.observations import Answer
+from interfaces.settings import ACCOUNT_COUNT, REQUEST_TYPES
+from record_files import Violation
+from request_fields import Fields, Request, parse_request
+
+UNEXECUTED_REASONS = ("ambiguous_day", "day_closed", "day_expired", "id_conflict", "malformed")
+OPTIONAL_FIELDS = ("client", "symbol", "side")
+OUTCOMES = {"ok": "accepted", "late_fill": "accepted", "day_expired": "unknown"}
+
+
+@dataclasses.dataclass
+class Original:
+    """The first request with an identity. The fields after `answer` apply to an order."""
+
+    request: Request
+    answer: Answer
+    follows_fill: bool
+    filled_quantity: int = 0
+    filled_value: int = 0
+    is_filled: bool = False
+
+
+class Entry(NamedTuple):
+    """A request's audit row, which does not state whether the request was dated.
+
+    Each answer is the model's for one of the two cases, or None if the row contradicts that case.
+    """
+
+    row: Fields
+    request: Request
+    current_day: int
+    dated_answer: Answer | None
+    undated_answer: Answer | None
+
+
+def is_executed(row: Fields) -> bool:
+    return "duplicate_of" not in row and row["reason"] not in UNEXECUTED_REASONS
+
+
+def is_retry(original: Request, request: Request, day: int) -> bool:
+    requests = (item._replace(order_day=item.order_day or day) for item in (original, request))
+    return all(
+        first == second or (name in OPTIONAL_FIELDS and not (first and second))
+        for name, first, second in zip(Request._fields, *requests)
+    )
+
+
+def agrees_with_row(answer: Answer | None, row: Fields) -> bool:
+    recorded = row["outcome"], row["reason"], row.get("duplicate_of", row["sequence"])
+    return answer is not None and (answer.outcome, answer.reason, answer.sequence) == recorded
+
+
+class PartitionModel:
+    def __init__(self, partition: int) -> None:
+        self.partition = partition
+        self.day = 1
+        self.controls = ControlsModel()
+        # By trading day, account and ID.
+        self.originals: dict[tuple[int, int, str], Original] = {}
+        self._fill_targets: set[tuple[int, int, str]] = set()
+        self._accounts: dict[int, AccountModel] = {}
+        self._sequence = 0
+
+    def get_account(self, number: int) -> AccountModel:
+        if number not in self._accounts:
+            self._accounts[number] = AccountModel(exists=1 <= number <= ACCOUNT_COUNT)
+        self._accounts[number].advance_day(self.day)
+        return self._accounts[number]
+
+    def apply_row(self, row: Fields) -> Entry | None:
+        """Returns None for an operator command. Raises Violation if the decision is wrong."""
+        if row["sequence"] <= self._sequence:
+            raise Violation(f"P7: the audit has {row} after sequence {self._sequence}")
+        self._sequence = row["sequence"]
+        if row["type"] in REQUEST_TYPES:
+            return self._apply_request(row)
+        if row["outcome"] == "accepted" and row["type"] == "end_of_day":
+            self.day += 1
+        elif row["outcome"] == "accepted" and row["type"] in ("kill_switch", "order_limit"):
+            self.controls.apply_setting(row["setting"])
+        return None
+
+    def _apply_request(self, row: Fields) -> Entry:
+        request, day = parse_request(row), row["trading_day"]
+        answers = [self._classify_dated(request, day), self._classify_undated(request, day)]
+        if None in answers and is_executed(row):
+            reason = self._execute_request(request, row.get("gateway", 0))
+            answers = [answer or self._create_answer(reason, day) for answer in answers]
+        dated, undated = (answer if agrees_with_row(answer, row) else None for answer in answers)
+        answer = dated or undated
+        if answer is None:
+            raise Violation(f"decision: the audit has {row}, but the model expects {answers}")
+        if is_executed(row) or answer.reason == "day_closed":
+            key = day, request.account, request.id
+            self.originals.setdefault(key, Original(request, answer, key in self._fill_targets))
+        return Entry(row, request, self.day, dated, undated)
+
+    def _classify_dated(self, request: Request, day: int) -> Answer | None:
+        """Returns None if `request` is to be executed."""
+        if max(day, request.order_day) > self.day:
+            return self._create_answer("malformed", day)
+        if day < self.day - 1:
+            return self._create_answer("day_expired", day)
+        original = self.originals.get((day, request.account, request.id))
+        if original is None:
+            return self._create_answer("day_closed", day) if day < self.day else None
+        if is_retry(original.request, request, day):
+            return original.answer._replace(duplicate=True)
+        return self._create_answer("id_conflict", day)
+
+    def _classify_undated(self, request: Request, assumed_day: int) -> Answer | None:
+        if (self.day, request.account, request.id) in self.originals:
+            return self._classify_dated(request, self.day)
+        previous = self._classify_dated(request, self.day - 1)
+        if previous and previous.duplicate and previous.reason != "day_closed":
+            return self._create_answer("ambiguous_day", self.day - 1)
+        answer = self._classify_dated(request, assumed_day)
+        if answer and answer.reason == "id_conflict":
+            return self._create_answer("day_closed", assumed_day)
+        return answer
+
+    def _execute_request(self, request: Request, gateway: int) -> str:
+        account = self.get_account(request.account)
+        reason = account.apply_request(request, self.controls.check_order(request, gateway))
+        if request.type == "fill" and OUTCOMES.get(reason) == "accepted":
+            key = request.order_day or self.day, request.account, request.order_id
+            self._fill_targets.add(key)
+            if order := self.originals.get(key):
+                order.filled_quantity += request.quantity
+                order.filled_value += request.quantity * request.price
+                order.is_filled |= reason == "ok" and request.order_id not in account.open_orders
+        return reason
+
+    def _create_answer(self, reason: str, day: int) -> Answer:
+        outcome = OUTCOMES.get(reason, "rejected")
+        return Answer(outcome, reason, self.partition, self._sequence, False, day)

@@ -1,0 +1,1 @@
+"""Runs a cluster with clients, operators and faults, and records what they observe."""

@@ -17,7 +17,8 @@ public final class RequestReader {
 
   /**
    * From this value to -1, {@code tradingDay} is the negated day that the library chose for an
-   * earlier attempt. The request counts as undated while that day is open, and then as dated on it.
+   * earlier attempt. The request counts as undated while that day is open, and then as dated on it,
+   * except that it also finds an equal request of the next day.
    */
   public static final int MIN_ASSUMED_DAY = UNDATED_FLAG / 2;
 
@@ -59,9 +60,9 @@ public final class RequestReader {
     return getDayField() < MIN_ASSUMED_DAY;
   }
 
-  /** Returns whether the request may repeat one of the day before {@code currentDay}. */
-  public boolean searchesPreviousDay(int currentDay) {
-    return isUndated() || getDayField() == -currentDay;
+  /** Returns whether the library assumed {@code day} for an earlier attempt of this request. */
+  public boolean assumesDay(int day) {
+    return day > 0 && getDayField() == -day;
   }
 
   public long getAccount() {

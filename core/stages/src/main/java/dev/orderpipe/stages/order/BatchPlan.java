@@ -87,8 +87,12 @@ final class BatchPlan {
         state.hasMigratedOrders() && request.getType().hasOrderId()
             ? addLookup(record, day, record.orderKeyHigh, record.orderKeyLow)
             : NO_LOOKUP;
+    record.nextDayLookupIndex =
+        request.assumesDay(state.tradingDay() - 1)
+            ? addLookup(record, state.tradingDay(), record.keyHigh, record.keyLow)
+            : NO_LOOKUP;
     record.previousDayLookupIndex = NO_LOOKUP;
-    if (request.searchesPreviousDay(state.tradingDay()) && day > 1) {
+    if ((request.isUndated() || request.assumesDay(state.tradingDay())) && day > 1) {
       undatedRequests.add(record);
     }
   }

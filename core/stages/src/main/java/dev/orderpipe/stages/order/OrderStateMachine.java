@@ -116,14 +116,13 @@ public final class OrderStateMachine implements StateMachine {
   /** Returns true for a new request of the current day. Otherwise it appends the output. */
   private boolean classifyRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
     int day = request.wrap(input).getTradingDay();
-    Lookup lookup = plan.getLookups().get(record.lookupIndex);
+    Lookup lookup = selectLookup(record);
     if (day < 1 || Math.max(day, request.getOrderDay()) > state.tradingDay()) {
       output.appendDecision(Reason.MALFORMED);
     } else if (lookup.getDay() < state.tradingDay() - 1) {
       output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (request.getType() == RecordType.DECISION_QUERY
-        || request.getType() == RecordType.ORDER_STATUS_QUERY) {
-      answerQuery(input, record, output);
+    } else if (isQuery()) {
+      answerQuery(lookup, input, record, output);
     } else if (index.find(lookup)) {
       appendRetryOrConflict(lookup, record, output);
     } else if (record.previousDayLookupIndex != PlannedRecord.NO_LOOKUP) {
@@ -132,6 +131,32 @@ public final class OrderStateMachine implements StateMachine {
       return insertRequest(lookup, input, record, output);
     }
     return false;
+  }
+
+  /**
+   * A gateway may have assumed a day that was already closed. So unless that day has executed the
+   * request, an attempt that another gateway made in the current day has its decision.
+   */
+  private Lookup selectLookup(PlannedRecord record) {
+    Lookup lookup = plan.getLookups().get(record.lookupIndex);
+    Lookup nextDayEntry = findEntry(record.nextDayLookupIndex);
+    if (nextDayEntry == null || !isSameRequest(nextDayEntry, record)) {
+      return lookup;
+    }
+    boolean isExecuted =
+        index.find(lookup)
+            && isSameRequest(lookup, record)
+            && !state.isAfterClose(lookup.getSequence());
+    return isExecuted ? lookup : nextDayEntry;
+  }
+
+  private boolean isSameRequest(Lookup entry, PlannedRecord record) {
+    return isQuery() || Fingerprints.matches(entry, record);
+  }
+
+  private boolean isQuery() {
+    return request.getType() == RecordType.DECISION_QUERY
+        || request.getType() == RecordType.ORDER_STATUS_QUERY;
   }
 
   /** Like {@link #classifyRequest}, for an ID that the current day lacks. */
@@ -186,14 +211,11 @@ public final class OrderStateMachine implements StateMachine {
     }
   }
 
-  private void answerQuery(BatchReader input, PlannedRecord record, BatchWriter output) {
-    Lookup entry = findEntry(record.lookupIndex);
+  private void answerQuery(
+      Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
+    Lookup entry = index.find(lookup) ? lookup : findEntry(record.previousDayLookupIndex);
     if (entry == null) {
-      entry = findEntry(record.previousDayLookupIndex);
-    }
-    if (entry == null) {
-      encoder.appendDatedDecision(
-          Reason.NOT_FOUND, plan.getLookups().get(record.lookupIndex).getDay(), output);
+      encoder.appendDatedDecision(Reason.NOT_FOUND, lookup.getDay(), output);
     } else if (request.getType() == RecordType.DECISION_QUERY) {
       encoder.appendRetry(entry, output);
     } else {

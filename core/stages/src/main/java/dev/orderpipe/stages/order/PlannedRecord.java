@@ -37,6 +37,9 @@ final class PlannedRecord {
   /** Finds an undated request's ID in the previous day. */
   int previousDayLookupIndex;
 
+  /** Finds the ID in the current day, if the request's day was only assumed and has closed. */
+  int nextDayLookupIndex;
+
   /** Finds the order ID, if the risk stage may know that order only by its sequence number. */
   int orderLookupIndex;
 }

@@ -204,6 +204,25 @@ class RequestIdentityTest {
   }
 
   @Test
+  void retryWithAStaleAssumedDayFindsAnAttemptOfTheCurrentDay() {
+    assertDecision(createOrder(1, 1, "A", 1, 101), "insufficient_funds");
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createDeposit(1, 1, "LATE", 7).withoutDate(), "day_closed");
+
+    // Day 1 lacks the first ID, has the second with other values, and the third as day_closed.
+    for (String id : new String[] {"NEW", "D", "LATE"}) {
+      assertDecision(createDeposit(2, 1, id, 7).withoutDate(), "ok");
+      assertDecision(createDeposit(-1, 1, id, 7), "ok, duplicate");
+    }
+    assertDecision(createDecisionQuery(-1, 1, "NEW"), "ok, duplicate");
+    assertDecision(createDecisionQuery(-1, 1, "LATE"), "ok, duplicate");
+    assertDecision(createDeposit(-1, 1, "NEW", 8), "day_closed");
+    assertDecision(createDeposit(1, 1, "LATE", 7), "day_closed, duplicate");
+    assertDecision(createOrder(2, 1, "A", 1, 101), "ok");
+    assertDecision(createOrder(-1, 1, "A", 1, 101), "insufficient_funds, duplicate");
+  }
+
+  @Test
   void undatedQuerySearchesBothDaysWhateverDayItsGatewayAssumes() {
     assertDecision(createEndOfDay(1), "ok");
     assertDecision(createOrder(2, 1, "A", 1, 101), "insufficient_funds");

@@ -129,7 +129,7 @@ class RequestCommandsTest {
   void fencesTheOlderOfTwoProcessesWithOneGatewayId() throws Exception {
     CommandProcess older = startSlowReplay(4);
     Signals.sendSignal("STOP", older.getHandle().pid());
-    resendAllRequests(4);
+    resendAllRequests(4, "--take-over");
     Signals.sendSignal("CONT", older.getHandle().pid());
     older.awaitResult().assertExitCode(1);
     assertThat(readResults(getSlowResultFile(4)).getLast().reason()).isIn("fenced", "session_lost");
@@ -207,8 +207,8 @@ class RequestCommandsTest {
     return directory.resolve("slow-results-" + account + ".csv");
   }
 
-  private static void resendAllRequests(int account) throws Exception {
-    List<ResultRow> results = replayFile(writeRequests(account, 2000, 0));
+  private static void resendAllRequests(int account, String... options) throws Exception {
+    List<ResultRow> results = replayFile(writeRequests(account, 2000, 0), options);
     assertThat(results.getFirst().duplicate()).isTrue();
     assertThat(results.getLast().duplicate()).isFalse();
     assertDecidedInFileOrder(results, 2000);
@@ -235,11 +235,12 @@ class RequestCommandsTest {
     return Files.writeString(directory.resolve("dated.csv"), text);
   }
 
-  private static List<ResultRow> replayFile(Path requests) throws Exception {
+  private static List<ResultRow> replayFile(Path requests, String... options) throws Exception {
     Path results = directory.resolve("results.csv");
-    fixture
-        .runCommand("replay", requests.toString(), "--output", results.toString())
-        .assertExitCode(0);
+    List<String> arguments =
+        new ArrayList<>(List.of(requests.toString(), "--output", results.toString()));
+    arguments.addAll(List.of(options));
+    fixture.runCommand("replay", arguments.toArray(String[]::new)).assertExitCode(0);
     return readResults(results);
   }
 

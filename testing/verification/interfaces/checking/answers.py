@@ -29,10 +29,12 @@ def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:
     if submission.interface == "fix":
         # The gateway chooses the day. It must search both days before it executes a resend.
         answers = [undated] if message.is_resend and is_executed(entry.row) else [dated, undated]
-    elif message.day in (0, -entry.current_day):
+    elif message.day == 0:
         answers = [undated]
+    elif abs(message.day) == entry.row["trading_day"]:
+        answers = [dated if message.day > 0 else entry.assumed_day_answer]
     else:
-        answers = [dated] if abs(message.day) == entry.row["trading_day"] else []
+        answers = []
     return [answer for answer in answers if answer]
 
 

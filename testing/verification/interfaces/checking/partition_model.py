@@ -28,16 +28,16 @@ class Original:
 
 
 class Entry(NamedTuple):
-    """A request's audit row, which does not state whether the request was dated.
+    """A request's audit row, which does not state how the request was dated.
 
-    Each answer is the model's for one of the two cases, or None if the row contradicts that case.
+    Each answer is the model's for one case, or None if the row contradicts that case.
     """
 
     row: Fields
     request: Request
-    current_day: int
     dated_answer: Answer | None
     undated_answer: Answer | None
+    assumed_day_answer: Answer | None
 
 
 def is_executed(row: Fields) -> bool:
@@ -89,18 +89,19 @@ class PartitionModel:
 
     def _apply_request(self, row: Fields) -> Entry:
         request, day = parse_request(row), row["trading_day"]
-        answers = [self._classify_dated(request, day), self._classify_undated(request, day)]
+        cases = self._classify_dated, self._classify_undated, self._classify_assumed_day
+        answers = [classify(request, day) for classify in cases]
         if None in answers and is_executed(row):
             reason = self._execute_request(request, row.get("gateway", 0))
             answers = [answer or self._create_answer(reason, day) for answer in answers]
-        dated, undated = (answer if agrees_with_row(answer, row) else None for answer in answers)
-        answer = dated or undated
+        possible_answers = [answer if agrees_with_row(answer, row) else None for answer in answers]
+        answer = next(filter(None, possible_answers), None)
         if answer is None:
             raise Violation(f"decision: the audit has {row}, but the model expects {answers}")
         if is_executed(row) or answer.reason == "day_closed":
             key = day, request.account, request.id
             self.originals.setdefault(key, Original(request, answer, key in self._fill_targets))
-        return Entry(row, request, self.day, dated, undated)
+        return Entry(row, request, *possible_answers)
 
     def _classify_dated(self, request: Request, day: int) -> Answer | None:
         """Returns None if `request` is to be executed."""
@@ -118,13 +119,24 @@ class PartitionModel:
     def _classify_undated(self, request: Request, assumed_day: int) -> Answer | None:
         if (self.day, request.account, request.id) in self.originals:
             return self._classify_dated(request, self.day)
-        previous = self._classify_dated(request, self.day - 1)
-        if previous and previous.duplicate and previous.reason != "day_closed":
+        if self._was_executed(request, self.day - 1):
             return self._create_answer("ambiguous_day", self.day - 1)
         answer = self._classify_dated(request, assumed_day)
         if answer and answer.reason == "id_conflict":
             return self._create_answer("day_closed", assumed_day)
         return answer
+
+    def _classify_assumed_day(self, request: Request, day: int) -> Answer | None:
+        if day == self.day:
+            return self._classify_undated(request, day)
+        is_of_today = day == self.day - 1 and self._was_executed(request, self.day)
+        if is_of_today and not self._was_executed(request, day):
+            return self._classify_dated(request, self.day)
+        return self._classify_dated(request, day)
+
+    def _was_executed(self, request: Request, day: int) -> bool:
+        answer = self._classify_dated(request, day)
+        return bool(answer and answer.duplicate and answer.reason != "day_closed")
 
     def _execute_request(self, request: Request, gateway: int) -> str:
         account = self.get_account(request.account)

@@ -12,8 +12,8 @@ import java.nio.ByteOrder;
  * Until then, bytes may be corrupt.
  */
 public final class StoredFileReader extends InputStream {
-  /** Whole blocks, in an array that fits a small page of ZGC. */
-  static final int CHUNK_BYTES = 252 << 10;
+  /** On a busy machine each direct read waits milliseconds for a core, whatever its length. */
+  static final int CHUNK_BYTES = 1 << 20;
 
   private final DirectReader source;
   private final BufferPool buffers;

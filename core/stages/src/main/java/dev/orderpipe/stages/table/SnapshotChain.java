@@ -7,6 +7,8 @@ import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The pinned files of the tables' newest snapshot, oldest first: the fewest that include all {@link
@@ -14,12 +16,18 @@ import java.util.List;
  * block, and one thread at a time calls them. See journal/incremental-snapshots.md.
  */
 final class SnapshotChain {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotChain.class);
+
   private record Link(StoredFile file, long checkpointNumber, int stripes) {}
 
   private final FileStore store;
   private final List<LongTable> tables = new ArrayList<>();
+  private final List<TableReader> readers = new ArrayList<>();
   private final List<TableWriter> writers = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
+
+  /** The snapshot whose rows are in the tables' memory before the load, if any. */
+  private List<Link> preloadedLinks = List.of();
 
   SnapshotChain(FileStore store) {
     this.store = store;
@@ -27,15 +35,34 @@ final class SnapshotChain {
 
   void addTable(LongTable table) {
     tables.add(table);
+    readers.add(new TableReader(table));
     writers.add(new TableWriter(table));
   }
 
-  /** Fills the tables from {@code files}, and returns the number of their checkpoint. */
+  /** Reads the rows of {@code files}. After a failure, {@link #loadFiles} overwrites them all. */
+  void preloadFiles(List<StoredFile> files) {
+    try {
+      List<Link> readLinks = new ArrayList<>();
+      for (StoredFile file : files) {
+        readLinks.add(readFile(file, readers));
+      }
+      preloadedLinks = readLinks;
+    } catch (IOException e) {
+      LOG.warn("Cannot preload the tables: {}", e.toString());
+    }
+  }
+
+  /**
+   * Fills the tables from {@code files}, and returns the number of their checkpoint. If they
+   * include the newest preloaded file, only the rows of the later ones are read.
+   */
   long loadFiles(List<StoredFile> files) throws IOException {
-    List<TableReader> readers = tables.stream().map(TableReader::new).toList();
+    int preloadedCount =
+        preloadedLinks.isEmpty() ? 0 : files.indexOf(preloadedLinks.getLast().file()) + 1;
     List<Link> loadedLinks = new ArrayList<>();
     for (StoredFile file : files) {
-      loadedLinks.add(readFile(file, readers));
+      loadedLinks.add(
+          loadedLinks.size() < preloadedCount ? skipFile(file) : readFile(file, readers));
     }
     for (int i = 0; i < tables.size(); i++) {
       writers.get(i).setSegmentHashes(readers.get(i).finishTable());
@@ -93,6 +120,16 @@ final class SnapshotChain {
       output.flush();
       return new Link(file.finish(), checkpointNumber, stripes);
     }
+  }
+
+  /** A replica that skipped a checkpoint has reached the same rows through another file. */
+  private Link skipFile(StoredFile file) throws IOException {
+    for (Link link : preloadedLinks) {
+      if (link.file().equals(file)) {
+        return link;
+      }
+    }
+    return readFile(file, List.of());
   }
 
   private Link readFile(StoredFile file, List<TableReader> readers) throws IOException {

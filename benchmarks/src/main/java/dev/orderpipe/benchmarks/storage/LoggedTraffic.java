@@ -1,105 +1,178 @@
 package dev.orderpipe.benchmarks.storage;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.DepositEncoder;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.FillEncoder;
 import dev.orderpipe.protocol.record.OrderEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.generator.GeneratedRequest;
-import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.generator.RequestId;
-import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.generator.Workload;
-import java.util.SplittableRandom;
+import java.util.Objects;
 
-/** Encodes the standard traffic as the batches that the sequencer would log. */
+/**
+ * Encodes a workload as the batches that the sequencer would log. The sessions take turns, and the
+ * requests are undated, as the library sends them by default.
+ */
 final class LoggedTraffic {
-  private static final int DAY = 1;
-  private static final int ACCOUNT_COUNT = 60_000;
+  static final int BATCH_SIZE = 200;
+  static final int CHECKPOINT_INTERVAL = 4_000_000;
 
-  private final Workload workload =
-      new Workload(
-          new SplittableRandom().nextLong(),
-          Traffic.STANDARD,
-          new Range(1, 1),
-          new Range(1, ACCOUNT_COUNT));
-  private final GeneratedRequest request = new GeneratedRequest(workload);
-  private final RequestId id = new RequestId(workload);
+  private static final int SESSION_COUNT = 10;
+  private static final int RUN_LENGTH = BATCH_SIZE / SESSION_COUNT;
+
   private final BatchWriter batch = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
+  private final Buffer buffer = batch.getBuffer();
   private final BatchReader reader = new BatchReader();
   private final OrderEncoder order = new OrderEncoder();
-  private final CancelEncoder cancel = new CancelEncoder();
+  private final FillEncoder fill = new FillEncoder();
   private final DepositEncoder deposit = new DepositEncoder();
+  private final long[] requestNumbers = new long[1 + SESSION_COUNT];
+  private final Workload workload;
+  private final GeneratedRequest request;
+  private final RequestId id;
+  private final long maxOpenOrders;
+  private final long recordsPerDay;
+
+  private long recordCount;
   private long requestCount;
+  private int fundedAccountCount;
+  private int tradingDay = 1;
+
+  LoggedTraffic(Workload workload, long maxOpenOrders, long recordsPerDay) {
+    this.workload = workload;
+    this.maxOpenOrders = maxOpenOrders;
+    this.recordsPerDay = recordsPerDay;
+    request = new GeneratedRequest(workload);
+    id = new RequestId(workload);
+  }
 
   /** Returns the next batch, which is valid until the next call. */
-  BatchReader createBatch(int size) {
-    batch.beginBatch(requestCount + 1, 0);
-    long endCount = requestCount + size;
-    if (requestCount == 0) {
-      appendConfigure();
+  BatchReader createBatch() {
+    batch.beginBatch(recordCount + 1, 0);
+    int count = 0;
+    if (recordCount == 0) {
+      count = appendFirstRecords();
+    } else if (recordCount / recordsPerDay >= tradingDay) {
+      count = appendEndOfDay();
     }
-    batch.beginRun(/* sessionId= */ 1, requestCount, requestCount);
-    while (requestCount < endCount) {
-      request.moveTo(requestCount++);
-      switch (request.getType()) {
-        case ORDER -> appendOrder();
-        case CANCEL -> appendCancel();
-        case DEPOSIT -> appendDeposit();
-        default ->
-            throw new IllegalStateException("the standard traffic has no " + request.getType());
-      }
+    recordCount += BATCH_SIZE;
+    boolean hasCheckpoint = recordCount % CHECKPOINT_INTERVAL == 0;
+    appendRequests(BATCH_SIZE - count - (hasCheckpoint ? 1 : 0));
+    if (hasCheckpoint) {
+      batch.beginRun(Sessions.SEQUENCER, 0, 0);
+      batch.endRecord(RecordType.CHECKPOINT);
     }
-    return reader.wrap(batch.getBuffer(), 0, batch.getLength());
+    return reader.wrap(buffer, 0, batch.getLength());
   }
 
-  private void appendConfigure() {
+  /** Returns the number of records, as does {@link #appendEndOfDay}. */
+  private int appendFirstRecords() {
     batch.beginRun(Sessions.SEQUENCER, 0, 0);
     new ConfigureEncoder()
-        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .wrap(buffer, batch.getBodyOffset())
         .partitionCount(1)
-        .accountCount(ACCOUNT_COUNT)
-        .maxOpenOrders(Integer.MAX_VALUE)
+        .accountCount(workload.getAccounts().last())
+        .maxOpenOrders(maxOpenOrders)
         .hashKeyHigh(1);
-    batch.endRecord(ConfigureEncoder.TEMPLATE_ID, ConfigureEncoder.BLOCK_LENGTH);
-    requestCount++;
+    batch.endRecord(RecordType.CONFIGURE);
+    for (int sessionId = 1; sessionId <= SESSION_COUNT; sessionId++) {
+      new SessionOpenedEncoder().wrap(buffer, batch.getBodyOffset()).sessionId(sessionId);
+      batch.endRecord(RecordType.SESSION_OPENED);
+    }
+    return 1 + SESSION_COUNT;
   }
 
-  private void appendOrder() {
+  private int appendEndOfDay() {
+    batch.beginRun(Sessions.SEQUENCER, 0, 0);
+    EndOfDayEncoder record = new EndOfDayEncoder().wrap(buffer, batch.getBodyOffset());
+    record.tradingDay(tradingDay++).operator("").cause("");
+    batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, record.encodedLength());
+    return 1;
+  }
+
+  private void appendRequests(int count) {
+    for (int i = 0; i < count; i++) {
+      int sessionId = 1 + i / RUN_LENGTH;
+      long number = requestNumbers[sessionId]++;
+      if (i % RUN_LENGTH == 0) {
+        batch.beginRun(sessionId, number, number - RUN_LENGTH);
+      }
+      if (fundedAccountCount < workload.getAccounts().last()) {
+        appendFunding(++fundedAccountCount);
+      } else {
+        request.moveTo(requestCount++);
+        appendRequest();
+      }
+    }
+  }
+
+  private void appendFunding(int account) {
+    deposit.wrap(buffer, batch.getBodyOffset()).amount(workload.getFunding(account));
+    int end = putText(batch.getBodyOffset() + DepositEncoder.BLOCK_LENGTH, "funding");
+    endRequest(RecordType.DEPOSIT, account, end);
+  }
+
+  private void appendRequest() {
+    RecordType type = RecordType.valueOf(request.getType().name());
+    putValues();
+    int end = putText(batch.getBodyOffset() + type.getBlockLength(), id.moveTo(request.getKey()));
+    if (type.hasOrderId()) {
+      end = putText(end, id.moveTo(request.getOrderKey()));
+    }
+    String symbol = type == RecordType.CANCEL ? request.getCancelSymbol() : null;
+    if (symbol != null || request.getClient() != null) {
+      end = putText(end, Objects.requireNonNullElse(request.getClient(), ""));
+    }
+    if (symbol != null) {
+      buffer.putByte(end, (byte) Side.NULL_VAL.value());
+      buffer.putLong(end + 1, FieldRules.encodeSymbol(symbol));
+      end += RequestReader.CANCEL_CONDITION_BYTES;
+    }
+    endRequest(type, request.getAccount(), end);
+  }
+
+  private void putValues() {
+    switch (request.getType()) {
+      case ORDER ->
+          order
+              .wrap(buffer, batch.getBodyOffset())
+              .side(request.isBuy() ? Side.BUY : Side.SELL)
+              .symbol(FieldRules.encodeSymbol(request.getSymbol()))
+              .quantity(request.getQuantity())
+              .price(request.getPrice());
+      case FILL ->
+          fill.wrap(buffer, batch.getBodyOffset())
+              .quantity(request.getFillQuantity())
+              .price(request.getFillPrice())
+              .orderDay(0);
+      case DEPOSIT, WITHDRAWAL, SETTLEMENT ->
+          deposit.wrap(buffer, batch.getBodyOffset()).amount(request.getAmount());
+      case CANCEL, MASS_CANCEL -> {}
+    }
+  }
+
+  /** Returns the offset after {@code text}. */
+  private int putText(int offset, CharSequence text) {
+    buffer.putByte(offset, (byte) text.length());
+    return offset + 1 + buffer.putStringWithoutLengthAscii(offset + 1, text);
+  }
+
+  private void endRequest(RecordType type, long account, int endOffset) {
     order
-        .wrap(batch.getBuffer(), batch.getBodyOffset())
-        .tradingDay(DAY)
-        .account(request.getAccount())
-        .side(request.isBuy() ? Side.BUY : Side.SELL)
-        .symbol(FieldRules.encodeSymbol(request.getSymbol()))
-        .quantity(request.getQuantity())
-        .price(request.getPrice())
-        .id(id.moveTo(request.getKey()));
-    batch.endRecord(OrderEncoder.TEMPLATE_ID, order.encodedLength());
-  }
-
-  private void appendCancel() {
-    cancel
-        .wrap(batch.getBuffer(), batch.getBodyOffset())
-        .tradingDay(DAY)
-        .account(request.getAccount())
-        .id(id.moveTo(request.getKey()))
-        .orderId(id.moveTo(request.getOrderKey()));
-    batch.endRecord(CancelEncoder.TEMPLATE_ID, cancel.encodedLength());
-  }
-
-  private void appendDeposit() {
-    deposit
-        .wrap(batch.getBuffer(), batch.getBodyOffset())
-        .tradingDay(DAY)
-        .account(request.getAccount())
-        .amount(request.getAmount())
-        .id(id.moveTo(request.getKey()));
-    batch.endRecord(DepositEncoder.TEMPLATE_ID, deposit.encodedLength());
+        .wrap(buffer, batch.getBodyOffset())
+        .tradingDay(tradingDay | RequestReader.UNDATED_FLAG)
+        .account(account);
+    batch.endRecord(type.getCode(), endOffset - batch.getBodyOffset());
   }
 }

@@ -1,5 +1,19 @@
 package dev.orderpipe.benchmarks.storage;
 
+import static dev.orderpipe.benchmarks.storage.LoggedTraffic.BATCH_SIZE;
+import static dev.orderpipe.benchmarks.storage.LoggedTraffic.CHECKPOINT_INTERVAL;
+import dev.orderpipe.io.system.SystemClock;
+import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.TrafficProfile;
+import dev.orderpipe.workload.generator.Workload;
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
@@ -23,50 +37,76 @@ import java.nio.file.Path;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 
-/**
- * Times each of the three state machines on the standard traffic, on one thread and without a
- * network. The arguments are an empty directory, the rate per second, and the number of requests.
- */
-public final class StageBenchmark implements Agent {
-  private static final int BATCH_SIZE = 200;
-  private static final int REQUESTS_PER_REPORT = 4_000_000;
-
-  private final Clock clock;
-  private final List<TimedStage> stages;
-  private final long batchIntervalNs;
-  private final LoggedTraffic traffic = new LoggedTraffic();
+/** Times each of the three state machines, on one thread and without a network. */
+@Command(name = "StageBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class StageBenchmark implements Agent, Callable<Integer> {
+  private final Clock clock = new SystemClock();
+  private final List<TimedStage> stages = new ArrayList<>();
   private final BatchReader stageOutput = new BatchReader();
-  private BatchReader batch = traffic.createBatch(BATCH_SIZE);
+
+  @Parameters(index = "0", description = "An empty directory.")
+  private Path directory = Path.of("");
+
+  @Parameters(index = "1", description = "The highest rate per second.")
+  private long rate;
+
+  @Parameters(index = "2", description = "The number of requests.")
+  private long requestCount;
+
+  @Option(names = "--traffic", description = "One of: ${COMPLETION-CANDIDATES}.")
+  private TrafficProfile profile = TrafficProfile.STANDARD;
+
+  @Option(names = "--accounts", description = "The number of accounts. Each is funded first.")
+  private int accountCount = 60_000;
+
+  @Option(names = "--max-open-orders", description = "The limit of open orders.")
+  private long maxOpenOrders = Integer.MAX_VALUE;
+
+  @Option(names = "--requests-per-day", description = "Closes the day after so many requests.")
+  private long requestsPerDay = Long.MAX_VALUE;
+
+  private Supplier<BatchReader> traffic = BatchReader::new;
+  private BatchReader batch = stageOutput;
   private int stageIndex;
   private boolean isWaitingForDisk;
   private long nextBatchNs;
   private long stageStartNs;
 
-  private StageBenchmark(Environment environment, FileStore store, long rate) throws IOException {
-    clock = environment.getClock();
-    batchIntervalNs = BATCH_SIZE * 1_000_000_000L / rate;
-    StorageSettings settings = StorageSettings.createDefault(Long.MAX_VALUE);
-    stages =
-        List.of(
-            new TimedStage(
-                Role.ORDER, OrderStateMachine.load(environment, store, settings, List.of())),
-            new TimedStage(
-                Role.RISK, RiskStateMachine.load(environment, store, List.of()).machine()),
-            new TimedStage(
-                Role.REPLY, ReplyStateMachine.load(environment, store, settings, List.of())));
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new StageBenchmark()).execute(arguments));
   }
 
-  public static void main(String[] arguments) throws IOException {
-    long requestCount = Long.parseLong(arguments[2]);
-    try (FileDisk disk = new FileDisk(Path.of(arguments[0]));
+  @Override
+  public Integer call() throws IOException {
+    Workload workload =
+        new Workload(
+            new SplittableRandom().nextLong(),
+            profile.getTraffic(requestCount),
+            new Range(1, 1),
+            new Range(1, accountCount));
+    traffic = new LoggedTraffic(workload, maxOpenOrders, requestsPerDay)::createBatch;
+    batch = traffic.get();
+    try (FileDisk disk = new FileDisk(directory);
         SystemEnvironment environment = new SystemEnvironment()) {
-      StageBenchmark benchmark =
-          new StageBenchmark(environment, new FileStore(disk), Long.parseLong(arguments[1]));
-      while (benchmark.stages.getLast().applier.getSequence() < requestCount) {
-        environment.runCycle(benchmark);
+      addStages(environment, new FileStore(disk));
+      while (stages.getLast().applier.getSequence() < requestCount) {
+        environment.runCycle(this);
       }
       System.out.println(environment.getMetrics().getValues());
     }
+    return 0;
+  }
+
+  private void addStages(Environment environment, FileStore store) throws IOException {
+    StorageSettings settings = StorageSettings.createDefault(Long.MAX_VALUE);
+    stages.add(
+        new TimedStage(
+            Role.ORDER, OrderStateMachine.load(environment, store, settings, List.of())));
+    stages.add(
+        new TimedStage(Role.RISK, RiskStateMachine.load(environment, store, List.of()).machine()));
+    stages.add(
+        new TimedStage(
+            Role.REPLY, ReplyStateMachine.load(environment, store, settings, List.of())));
   }
 
   @Override
@@ -76,7 +116,7 @@ public final class StageBenchmark implements Agent {
         return 0;
       }
       stageStartNs = clock.getMonotonicNs();
-      nextBatchNs = stageIndex == 0 ? nowNs + batchIntervalNs : nextBatchNs;
+      nextBatchNs = stageIndex == 0 ? nowNs + BATCH_SIZE * 1_000_000_000L / rate : nextBatchNs;
     }
     TimedStage stage = stages.get(stageIndex);
     try {
@@ -87,12 +127,15 @@ public final class StageBenchmark implements Agent {
     if (isWaitingForDisk) {
       return 0;
     }
+    if (stage.applier.isAtCheckpoint() && stage.applier.getSequence() < requestCount) {
+      stage.startSnapshot(clock);
+    }
     stage.recordBatch(clock.getMonotonicNs() - stageStartNs);
     stageIndex = (stageIndex + 1) % stages.size();
     BatchWriter output = stage.applier.getOutput();
     batch =
         stageIndex == 0
-            ? traffic.createBatch(BATCH_SIZE)
+            ? traffic.get()
             : stageOutput.wrap(output.getBuffer(), 0, output.getLength());
     return 1 + stage.machine.doWork(nowNs);
   }
@@ -111,6 +154,8 @@ public final class StageBenchmark implements Agent {
     private final BatchApplier applier;
     private final Histogram batchNs = new Histogram(2);
     private long outputBytes;
+    private boolean isWritingSnapshot;
+    private long snapshotNs;
 
     TimedStage(Role role, StateMachine machine) {
       this.role = role;
@@ -118,19 +163,37 @@ public final class StageBenchmark implements Agent {
       applier = new BatchApplier(machine, StreamPosition.INITIAL, ApplyObserver.NONE);
     }
 
+    /** Like a replica, it skips a checkpoint while the previous snapshot is written. */
+    void startSnapshot(Clock clock) {
+      if (isWritingSnapshot) {
+        return;
+      }
+      isWritingSnapshot = true;
+      long startNs = clock.getMonotonicNs();
+      machine.writeSnapshot(
+          _ -> {
+            isWritingSnapshot = false;
+            snapshotNs = clock.getMonotonicNs() - startNs;
+          },
+          failure -> {
+            throw new UncheckedIOException(failure);
+          });
+    }
+
     void recordBatch(long durationNs) {
       batchNs.recordValue(durationNs);
       outputBytes += applier.getOutput().getLength();
-      if (applier.getSequence() % REQUESTS_PER_REPORT == 0) {
+      if (applier.getSequence() % CHECKPOINT_INTERVAL == 0) {
         System.out.printf(
             "stage=%s requests=%d mean_request_ns=%.0f median_request_ns=%d output_bytes=%.1f"
-                + " batch_p99_us=%d%n",
+                + " batch_p99_us=%d batch_max_us=%d snapshot_ms=%d%n",
             role,
             applier.getSequence(),
             batchNs.getMean() / BATCH_SIZE,
             batchNs.getValueAtPercentile(50) / BATCH_SIZE,
-            (double) outputBytes / REQUESTS_PER_REPORT,
-            batchNs.getValueAtPercentile(99) / 1000);
+            (double) outputBytes / CHECKPOINT_INTERVAL,
+            batchNs.getValueAtPercentile(99) / 1000,
+ batchNs.getMaxValue() / 1000, snapshotNs / 1_000_000);
         batchNs.reset();
         outputBytes = 0;
       }

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.CLOSED_DAY_COUNT;
 
 import dev.orderpipe.protocol.AccountNumbers;
@@ -7,8 +8,8 @@ import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCache;
 
 /**
- * The rows of the accounts that have had a deposit or a fill. The getters return 0 for the row
- * {@link LongTable#ABSENT}.
+ * The rows of the accounts that have had a deposit or a fill, with a cursor on the account that was
+ * selected last. The getters return 0 if that has no row.
  */
 final class Accounts {
   private static final int BALANCE = 0;
@@ -25,104 +26,119 @@ final class Accounts {
 
   private final LongTable table;
   private final RowCache rowCache;
+  private final RowCursor cursor;
+  private final RowCursor otherCursor;
   private final RiskSettings settings;
 
   Accounts(LongTable table, RiskSettings settings) {
     this.table = table;
     rowCache = new RowCache(table);
+    cursor = table.createCursor();
+    otherCursor = table.createCursor();
     this.settings = settings;
   }
 
-  int findRow(long account) {
-    return rowCache.findRow(AccountNumbers.widen(account));
+  /** Returns whether {@code account} has a row. */
+  boolean selectAccount(long account) {
+    return !rowCache.findRow(AccountNumbers.widen(account), cursor).isAbsent();
   }
 
   /** The account must never get a row again, because its orders count as mass-cancelled. */
-  void removeRow(int row) {
-    table.removeRow(row);
+  void removeRow() {
+    table.removeRow(cursor.getRow());
   }
 
   RowCache getRowCache() {
     return rowCache;
   }
 
-  /** Returns {@link LongTable#ABSENT} if the account has no row and the table is full. */
-  int findOrInsertRow(int account) {
-    int row = findRow(account);
-    return row != LongTable.ABSENT || settings.isAtAccountRowLimit(table)
-        ? row
-        : table.insertRow(AccountNumbers.widen(account));
+  /** Returns false if {@code account} has no row and the table is full. */
+  boolean selectOrInsertAccount(int account) {
+    if (!selectAccount(account) && !settings.isAtAccountRowLimit(table)) {
+      cursor.moveTo(table.insertRow(AccountNumbers.widen(account)));
+    }
+    return !cursor.isAbsent();
   }
 
-  long getBalance(int row) {
-    return table.getValue(row, BALANCE);
+  long getBalance() {
+    return cursor.getValue(BALANCE);
   }
 
-  long getExposure(int row) {
-    return getFilledExposure(row) + (isStale(row) ? 0 : table.getValue(row, OPEN_VALUE));
+  long getExposure() {
+    return getFilledExposure() + (isStale() ? 0 : cursor.getValue(OPEN_VALUE));
   }
 
-  long getFilledExposure(int row) {
-    return table.getValue(row, FILLED_EXPOSURE);
+  long getFilledExposure() {
+    return cursor.getValue(FILLED_EXPOSURE);
   }
 
   /** The result is negative after fills above the balance. */
-  long getAvailableFunds(int row) {
-    return getBalance(row) - getExposure(row);
+  long getAvailableFunds() {
+    return getBalance() - getExposure();
   }
 
-  long getOpenOrderCount(int row) {
-    return isStale(row) ? 0 : table.getValue(row, OPEN_ORDER_COUNT);
+  long getOpenOrderCount() {
+    return isStale() ? 0 : cursor.getValue(OPEN_ORDER_COUNT);
   }
 
   /** Returns whether a mass cancel has followed the account's order at {@code orderSequence}. */
-  boolean isMassCancelled(int row, long orderSequence) {
-    return row == LongTable.ABSENT || orderSequence < table.getValue(row, MASS_CANCEL_SEQUENCE);
+  boolean isMassCancelled(long orderSequence) {
+    return isMassCancelled(cursor, orderSequence);
   }
 
-  void addToBalance(int row, long difference) {
-    table.addToValue(row, BALANCE, difference);
+  /** Like {@link #isMassCancelled(long)}, for an account that it does not select. */
+  boolean isMassCancelled(long account, long orderSequence) {
+    return isMassCancelled(
+        rowCache.findRow(AccountNumbers.widen(account), otherCursor), orderSequence);
   }
 
-  void addToFilledExposure(int row, long difference) {
-    table.addToValue(row, FILLED_EXPOSURE, difference);
+  private static boolean isMassCancelled(RowCursor account, long orderSequence) {
+    return account.isAbsent() || orderSequence < account.getValue(MASS_CANCEL_SEQUENCE);
   }
 
-  void addToOpenOrders(int row, int countDifference, long valueDifference) {
-    if (isStale(row)) {
-      clearOpenOrders(row);
+  void addToBalance(long difference) {
+    cursor.addToValue(BALANCE, difference);
+  }
+
+  void addToFilledExposure(long difference) {
+    cursor.addToValue(FILLED_EXPOSURE, difference);
+  }
+
+  void addToOpenOrders(int countDifference, long valueDifference) {
+    if (isStale()) {
+      clearOpenOrders();
     }
-    table.addToValue(row, OPEN_VALUE, valueDifference);
-    table.addToValue(row, OPEN_ORDER_COUNT, countDifference);
+    cursor.addToValue(OPEN_VALUE, valueDifference);
+    cursor.addToValue(OPEN_ORDER_COUNT, countDifference);
   }
 
-  void recordMassCancel(int row, long sequence) {
-    clearOpenOrders(row);
-    table.setValue(row, MASS_CANCEL_SEQUENCE, sequence);
+  void recordMassCancel(long sequence) {
+    clearOpenOrders();
+    cursor.setValue(MASS_CANCEL_SEQUENCE, sequence);
   }
 
   void forEachAccount(AccountVisitor visitor) {
     for (int row = table.findNextRow(0);
         row != LongTable.ABSENT;
         row = table.findNextRow(row + 1)) {
-      if (table.getKey(row) > 0) {
+      if (cursor.moveTo(row).getKey() > 0) {
         visitor.visitAccount(
-            table.getKey(row),
-            getBalance(row),
-            getExposure(row),
-            getFilledExposure(row),
-            getOpenOrderCount(row));
+            cursor.getKey(),
+            getBalance(),
+            getExposure(),
+            getFilledExposure(),
+            getOpenOrderCount());
       }
     }
   }
 
-  private void clearOpenOrders(int row) {
-    table.setValue(row, OPEN_VALUE, 0);
-    table.setValue(row, OPEN_ORDER_COUNT, 0);
-    table.setValue(row, OPEN_ORDER_DAY, settings.getValue(CLOSED_DAY_COUNT));
+  private void clearOpenOrders() {
+    cursor.setValue(OPEN_VALUE, 0);
+    cursor.setValue(OPEN_ORDER_COUNT, 0);
+    cursor.setValue(OPEN_ORDER_DAY, settings.getValue(CLOSED_DAY_COUNT));
   }
 
-  private boolean isStale(int row) {
-    return table.getValue(row, OPEN_ORDER_DAY) != settings.getValue(CLOSED_DAY_COUNT);
+  private boolean isStale() {
+    return cursor.getValue(OPEN_ORDER_DAY) != settings.getValue(CLOSED_DAY_COUNT);
   }
 }

@@ -85,9 +85,9 @@ final class Controls {
     }
     int firmRow = table.findRow(FIRM_KEY);
     int accountRow = table.findRow(account);
-    if (isKilled(firmRow)
+    if (engagedSwitchCount > 0 && (isKilled(firmRow)
         || isKilled(accountRow)
-        || isKilled(table.findRow(getGatewayKey(sessionId)))) {
+        || isKilled(table.findRow(getGatewayKey(sessionId))))) {
       return Reason.KILL_SWITCH;
     }
     if (exceedsLimit(order.getQuantity(), MAX_QUANTITY, accountRow, firmRow)) {
@@ -138,7 +138,7 @@ final class Controls {
         && key > 0
         && settings.isAtAccountRowLimit(table)
         && table.findRow(key) == ABSENT
-        && accounts.findRow(key) == ABSENT) {
+        && !accounts.selectAccount(key)) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     int row = table.findOrInsertRow(key);

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.FILL_TOTALS_INCOMPLETE;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 
@@ -26,38 +27,36 @@ final class FillTotals {
   private static final int MIN_CAPACITY = 1024;
 
   private final LongTable table;
+  private final RowCursor cursor;
   private final RiskSettings settings;
 
   FillTotals(LongTable table, RiskSettings settings) {
     this.table = table;
+    cursor = table.createCursor();
     this.settings = settings;
   }
 
   void addFill(OrderKey key, long quantity, long value, boolean closesOrder, long sequence) {
-    int row = key.findRow(table);
-    if (row == LongTable.ABSENT && hasCapacity()) {
-      row = key.insertRow(table);
-    }
-    if (row == LongTable.ABSENT) {
+    if (key.findRow(table, cursor).isAbsent() && !(hasCapacity() && key.tryInsertRow(table, cursor))) {
       settings.setValue(FILL_TOTALS_INCOMPLETE, 1);
       return;
     }
-    if (table.getValue(row, QUANTITY) == 0) {
-      table.setValue(row, FIRST_SEQUENCE, sequence);
+    if (cursor.getValue(QUANTITY) == 0) {
+      cursor.setValue(FIRST_SEQUENCE, sequence);
     }
-    addSaturating(row, QUANTITY, quantity);
-    addSaturating(row, VALUE, value);
+    addSaturating(QUANTITY, quantity);
+    addSaturating(VALUE, value);
     if (closesOrder) {
-      table.addToValue(row, FIRST_SEQUENCE, COMPLETE_FLAG);
+      cursor.addToValue(FIRST_SEQUENCE, COMPLETE_FLAG);
     }
   }
 
   /** Resets the totals if they include a fill that named the ID before this order had it. */
   void discardFillsBefore(OrderKey key, long orderSequence) {
-    int row = key.findRow(table);
-    if (row != LongTable.ABSENT && !startsAfter(row, orderSequence)) {
-      table.setValue(row, QUANTITY, 0);
-      table.setValue(row, VALUE, 0);
+    key.findRow(table, cursor);
+    if (!cursor.isAbsent() && !startsAfter(orderSequence)) {
+      cursor.setValue(QUANTITY, 0);
+      cursor.setValue(VALUE, 0);
     }
   }
 
@@ -71,24 +70,24 @@ final class FillTotals {
 
   /** Requires an order that has had a fill. */
   void appendCancelAcceptance(OrderKey key, BatchWriter output) {
-    int row = key.findRow(table);
+    key.findRow(table, cursor);
     CancelDecisions.appendAcceptance(
-        row == LongTable.ABSENT ? CancelDecisions.NOT_STORED : table.getValue(row, QUANTITY),
-        table.getValue(row, VALUE),
+        cursor.isAbsent() ? CancelDecisions.NOT_STORED : cursor.getValue(QUANTITY),
+        cursor.getValue(VALUE),
         output);
   }
 
   /** Returns the status of an order that was accepted on the current day, and is not open. */
   OrderStatus getClosedStatus(OrderKey key, long orderSequence) {
-    int row = key.findRow(table);
+    key.findRow(table, cursor);
     boolean hasTotals =
-        row == LongTable.ABSENT
+        cursor.isAbsent()
             ? settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
-            : startsAfter(row, orderSequence);
+            : startsAfter(orderSequence);
     if (!hasTotals) {
       return OrderStatus.CLOSED;
     }
-    return (table.getValue(row, FIRST_SEQUENCE) & COMPLETE_FLAG) != 0
+    return (cursor.getValue(FIRST_SEQUENCE) & COMPLETE_FLAG) != 0
         ? OrderStatus.FILLED
         : OrderStatus.CANCELLED;
   }
@@ -99,16 +98,16 @@ final class FillTotals {
   }
 
   private long getTotal(OrderKey key, long orderSequence, int column) {
-    int row = key.findRow(table);
-    return startsAfter(row, orderSequence) ? table.getValue(row, column) : 0;
+    key.findRow(table, cursor);
+    return startsAfter(orderSequence) ? cursor.getValue(column) : 0;
   }
 
-  private boolean startsAfter(int row, long orderSequence) {
-    return (table.getValue(row, FIRST_SEQUENCE) & ~COMPLETE_FLAG) > orderSequence;
+  private boolean startsAfter(long orderSequence) {
+    return (cursor.getValue(FIRST_SEQUENCE) & ~COMPLETE_FLAG) > orderSequence;
   }
 
-  private void addSaturating(int row, int column, long addend) {
-    table.addToValue(row, column, Math.min(addend, Long.MAX_VALUE - table.getValue(row, column)));
+  private void addSaturating(int column, long addend) {
+    cursor.addToValue(column, Math.min(addend, Long.MAX_VALUE - cursor.getValue(column)));
   }
 
   /** After an omitted fill, a new row could hold only a part of its order's fills. */

@@ -6,7 +6,6 @@ import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.OrderFields;
-import dev.orderpipe.stages.table.LongTable;
 
 /**
  * Decides the requests of accounts that exist. A rejection changes nothing. Every account satisfies
@@ -39,21 +38,21 @@ final class Ledger {
     if (permission != Reason.OK) {
       return permission;
     }
-    int row = accounts.findRow(key.getAccount());
-    if (value > accounts.getAvailableFunds(row)) {
+    accounts.selectAccount(key.getAccount());
+    if (value > accounts.getAvailableFunds()) {
       return Reason.INSUFFICIENT_FUNDS;
     }
     if (!orders.tryAddOrder(key, order, sequence)) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    accounts.addToOpenOrders(row, 1, value);
+    accounts.addToOpenOrders(1, value);
     return Reason.OK;
   }
 
   /** Appends the decision. An acceptance has the order's fill totals. */
   void applyCancel(OrderKey key, OrderFields cancel, BatchWriter output) {
-    int row = accounts.findRow(key.getAccount());
-    if (!orders.selectOrder(key, cancel.getOrderSequence(), row)) {
+    accounts.selectAccount(key.getAccount());
+    if (!orders.selectOrder(key, cancel.getOrderSequence())) {
       output.appendDecision(Reason.UNKNOWN_ORDER);
       return;
     }
@@ -66,26 +65,26 @@ final class Ledger {
     } else {
       output.appendDecision(Reason.OK);
     }
-    accounts.addToOpenOrders(row, -1, -orders.getOpenValue());
+    accounts.addToOpenOrders(-1, -orders.getOpenValue());
     orders.removeOrder();
   }
 
   Reason decideMassCancel(int account, long sequence) {
-    orders.cancelAll(accounts.findRow(account), sequence);
+    accounts.selectAccount(account);
+    orders.cancelAll(sequence);
     return Reason.OK;
   }
 
   Reason decideFill(OrderKey key, NewFillDecoder fill, long sequence) {
-    int row = accounts.findRow(key.getAccount());
+    accounts.selectAccount(key.getAccount());
     long value = multiply(fill.quantity(), fill.price());
     boolean isOfToday = fill.orderDay() == settings.getTradingDay();
-    boolean isOpen = isOfToday && orders.selectOrder(key, fill.orderSequence(), row);
+    boolean isOpen = isOfToday && orders.selectOrder(key, fill.orderSequence());
     long releasedValue = isOpen ? orders.computeReleasedValue(fill.quantity(), value) : 0;
-    if (value == OVERFLOW || value - releasedValue > Long.MAX_VALUE - accounts.getExposure(row)) {
+    if (value == OVERFLOW || value - releasedValue > Long.MAX_VALUE - accounts.getExposure()) {
       return Reason.OVERFLOW;
     }
-    row = accounts.findOrInsertRow(key.getAccount());
-    if (row == LongTable.ABSENT) {
+    if (!accounts.selectOrInsertAccount(key.getAccount())) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     boolean closesOrder = isOpen && orders.isClosedByFill(fill.quantity(), value);
@@ -97,8 +96,8 @@ final class Ledger {
     } else if (isOpen) {
       orders.reduceOrder(fill.quantity(), releasedValue);
     }
-    accounts.addToOpenOrders(row, closesOrder ? -1 : 0, -releasedValue);
-    accounts.addToFilledExposure(row, value);
+    accounts.addToOpenOrders(closesOrder ? -1 : 0, -releasedValue);
+    accounts.addToFilledExposure(value);
     if (isOfToday) {
       fills.addFill(key, fill.quantity(), value, closesOrder, sequence);
     }
@@ -106,32 +105,31 @@ final class Ledger {
   }
 
   Reason decideDeposit(int account, long amount) {
-    int row = accounts.findOrInsertRow(account);
-    if (row == LongTable.ABSENT) {
+    if (!accounts.selectOrInsertAccount(account)) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    if (amount > Long.MAX_VALUE - accounts.getBalance(row)) {
+    if (amount > Long.MAX_VALUE - accounts.getBalance()) {
       return Reason.OVERFLOW;
     }
-    accounts.addToBalance(row, amount);
+    accounts.addToBalance(amount);
     return Reason.OK;
   }
 
   Reason decideWithdrawal(int account, long amount) {
-    int row = accounts.findRow(account);
-    if (amount > accounts.getAvailableFunds(row)) {
+    accounts.selectAccount(account);
+    if (amount > accounts.getAvailableFunds()) {
       return Reason.INSUFFICIENT_FUNDS;
     }
-    accounts.addToBalance(row, -amount);
+    accounts.addToBalance(-amount);
     return Reason.OK;
   }
 
   Reason decideSettlement(int account, long amount) {
-    int row = accounts.findRow(account);
-    if (amount > accounts.getFilledExposure(row)) {
+    accounts.selectAccount(account);
+    if (amount > accounts.getFilledExposure()) {
       return Reason.EXCESS_SETTLEMENT;
     }
-    accounts.addToFilledExposure(row, -amount);
+    accounts.addToFilledExposure(-amount);
     return Reason.OK;
   }
 
@@ -147,10 +145,9 @@ final class Ledger {
     if (settings.hasScratchAccounts()) {
       settings.setValue(RiskSettings.Column.SCRATCH_ACCOUNTS_REMOVED, 1);
       for (int i = 0; i < ScratchAccounts.COUNT; i++) {
-        int row = accounts.findRow(ScratchAccounts.FIRST + i);
-        if (row != LongTable.ABSENT) {
-          orders.cancelAll(row, Long.MAX_VALUE);
-          accounts.removeRow(row);
+        if (accounts.selectAccount(ScratchAccounts.FIRST + i)) {
+          orders.cancelAll(Long.MAX_VALUE);
+          accounts.removeRow();
         }
       }
     }

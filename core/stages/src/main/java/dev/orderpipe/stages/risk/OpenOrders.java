@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MIGRATED_ORDER_SWEEP_ROW;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.ORDER_SWEEP_ROW;
@@ -48,16 +49,18 @@ final class OpenOrders {
   private final Accounts accounts;
   private final RiskSettings settings;
 
-  /** At most one of the two is not {@code ABSENT}. */
-  private int row = ABSENT;
+  private final RowCursor order;
 
-  private int migratedRow = ABSENT;
+  /** Applies only while {@link #order} is absent. */
+  private final RowCursor migratedOrder;
 
   OpenOrders(LongTable orders, LongTable migratedOrders, Accounts accounts, RiskSettings settings) {
     this.orders = orders;
     this.migratedOrders = migratedOrders;
     this.accounts = accounts;
     this.settings = settings;
+    order = orders.createCursor();
+    migratedOrder = migratedOrders.createCursor();
   }
 
   long getCount() {
@@ -66,14 +69,13 @@ final class OpenOrders {
 
   /** Returns false if the partition holds its maximum number of open orders. */
   boolean tryAddOrder(OrderKey key, OrderFields fields, long sequence) {
-    int newRow = getCount() < settings.getValue(MAX_OPEN_ORDERS) ? key.insertRow(orders) : ABSENT;
-    if (newRow == ABSENT) {
+    if (getCount() >= settings.getValue(MAX_OPEN_ORDERS) || !key.tryInsertRow(orders, order)) {
       return false;
     }
-    orders.addToValue(newRow, INSTRUMENT, fields.getInstrument());
-    orders.addToValue(newRow, PRICE, fields.getPrice());
-    orders.addToValue(newRow, QUANTITY, fields.getQuantity());
-    orders.addToValue(newRow, SEQUENCE, sequence);
+    order.addToValue(INSTRUMENT, fields.getInstrument());
+    order.addToValue(PRICE, fields.getPrice());
+    order.addToValue(QUANTITY, fields.getQuantity());
+    order.addToValue(SEQUENCE, sequence);
     if (settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
       sweepRows(orders, ORDER_SWEEP_ROW);
       sweepRows(migratedOrders, MIGRATED_ORDER_SWEEP_ROW);
@@ -82,93 +84,94 @@ final class OpenOrders {
   }
 
   /**
-   * Returns whether the order is open.
+   * Returns whether the order is open. Its account must be selected.
    *
    * @param orderSequence the order's sequence number if it may be migrated, or else 0
    */
-  boolean selectOrder(OrderKey key, long orderSequence, int accountRow) {
-    row = key.findRow(orders);
-    if (row != ABSENT || orderSequence == 0) {
-      migratedRow = ABSENT;
-      return row != ABSENT && !accounts.isMassCancelled(accountRow, orders.getValue(row, SEQUENCE));
+  boolean selectOrder(OrderKey key, long orderSequence) {
+    if (!key.findRow(orders, order).isAbsent()) {
+      return !accounts.isMassCancelled(order.getValue(SEQUENCE));
     }
-    migratedRow = migratedOrders.findRow(orderSequence);
-    return migratedOrders.getValue(migratedRow, MIGRATED_ACCOUNT)
-            == AccountNumbers.widen(key.getAccount())
-        && !accounts.isMassCancelled(accountRow, orderSequence);
+    return orderSequence != 0 && selectMigratedOrder(key.getAccount(), orderSequence);
+  }
+
+  private boolean selectMigratedOrder(int account, long orderSequence) {
+    migratedOrder.moveTo(migratedOrders.findRow(orderSequence));
+    return migratedOrder.getValue(MIGRATED_ACCOUNT) == AccountNumbers.widen(account)
+        && !accounts.isMassCancelled(orderSequence);
   }
 
   /** Returns 0 for a migrated order, as do {@link #getPrice} and {@link #getOpenQuantity}. */
   long getInstrument() {
-    return orders.getValue(row, INSTRUMENT) & Instruments.MASK;
+    return order.getValue(INSTRUMENT) & Instruments.MASK;
   }
 
   long getPrice() {
-    return orders.getValue(row, PRICE);
+    return order.getValue(PRICE);
   }
 
   long getOpenQuantity() {
-    return orders.getValue(row, QUANTITY);
+    return order.getValue(QUANTITY);
   }
 
   long getSequence() {
-    return row == ABSENT ? migratedOrders.getKey(migratedRow) : orders.getValue(row, SEQUENCE);
+    return order.isAbsent() ? migratedOrder.getKey() : order.getValue(SEQUENCE);
   }
 
   boolean hasFill() {
-    return row == ABSENT
-        ? migratedOrders.getValue(migratedRow, MIGRATED_RELEASED_VALUE) != 0
-        : (orders.getValue(row, INSTRUMENT) & HAS_FILL_FLAG) != 0;
+    return order.isAbsent()
+        ? migratedOrder.getValue(MIGRATED_RELEASED_VALUE) != 0
+        : (order.getValue(INSTRUMENT) & HAS_FILL_FLAG) != 0;
   }
 
   /** Returns the value of a migrated order before its fills. */
   long getMigratedOriginalValue() {
-    return getOpenValue() + migratedOrders.getValue(migratedRow, MIGRATED_RELEASED_VALUE);
+    return getOpenValue() + migratedOrder.getValue(MIGRATED_RELEASED_VALUE);
   }
 
   long getOpenValue() {
-    return row == ABSENT
-        ? migratedOrders.getValue(migratedRow, MIGRATED_VALUE)
+    return order.isAbsent()
+        ? migratedOrder.getValue(MIGRATED_VALUE)
         : getOpenQuantity() * getPrice();
   }
 
   /** Returns the part of the open value that a fill of {@code quantity} releases. */
   long computeReleasedValue(long quantity, long fillValue) {
-    return row == ABSENT
+    return order.isAbsent()
         ? Math.min(fillValue, getOpenValue())
         : Math.min(quantity, getOpenQuantity()) * getPrice();
   }
 
   /** A fill above the value of a migrated order may have a higher price, and leave a quantity. */
   boolean isClosedByFill(long quantity, long fillValue) {
-    return row == ABSENT ? fillValue == getOpenValue() : quantity >= getOpenQuantity();
+    return order.isAbsent() ? fillValue == getOpenValue() : quantity >= getOpenQuantity();
   }
 
   /** Applies a fill that does not close the order. */
   void reduceOrder(long quantity, long releasedValue) {
-    if (row == ABSENT) {
-      migratedOrders.addToValue(migratedRow, MIGRATED_VALUE, -releasedValue);
-      migratedOrders.addToValue(migratedRow, MIGRATED_RELEASED_VALUE, releasedValue);
+    if (order.isAbsent()) {
+      migratedOrder.addToValue(MIGRATED_VALUE, -releasedValue);
+      migratedOrder.addToValue(MIGRATED_RELEASED_VALUE, releasedValue);
     } else {
-      orders.addToValue(row, QUANTITY, -quantity);
-      orders.setValue(row, INSTRUMENT, getInstrument() | HAS_FILL_FLAG);
+      order.addToValue(QUANTITY, -quantity);
+      order.setValue(INSTRUMENT, getInstrument() | HAS_FILL_FLAG);
     }
   }
 
   void removeOrder() {
-    if (row == ABSENT) {
-      migratedOrders.removeRow(migratedRow);
+    if (order.isAbsent()) {
+      migratedOrders.removeRow(migratedOrder.getRow());
     } else {
-      orders.removeRow(row);
+      orders.removeRow(order.getRow());
     }
   }
 
-  /** Closes all orders of the account in constant time. */
-  void cancelAll(int accountRow, long sequence) {
-    long count = accounts.getOpenOrderCount(accountRow);
+  /** Closes all orders of the selected account in constant time. */
+  void cancelAll(long sequence) {
+    long count = accounts.getOpenOrderCount();
     if (count > 0) {
       settings.addToValue(STALE_ORDER_COUNT, count);
-      accounts.recordMassCancel(accountRow, sequence);
+      accounts.recordMassCancel(sequence);
     }
   }
 
@@ -199,13 +202,13 @@ final class OpenOrders {
 
   private boolean isStale(int orderRow) {
     return accounts.isMassCancelled(
-        accounts.findRow(OrderKey.getAccount(orders, orderRow)),
+        OrderKey.getAccount(orders, orderRow),
         orders.getValue(orderRow, SEQUENCE));
   }
 
   private boolean isStaleMigrated(int orderRow) {
     return accounts.isMassCancelled(
-        accounts.findRow(migratedOrders.getValue(orderRow, MIGRATED_ACCOUNT)),
+        migratedOrders.getValue(orderRow, MIGRATED_ACCOUNT),
         migratedOrders.getKey(orderRow));
   }
 }

@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.RowCursor;
+import static dev.orderpipe.stages.risk.RiskSettings.Column.HAS_KEY_COLLISION;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.NewOrderDecoder;
@@ -12,8 +14,13 @@ import dev.orderpipe.stages.table.LongTable;
 final class OrderKey {
   private static final int TAG = 0;
 
+  private final RiskSettings settings;
   private long high;
   private long tag;
+
+  OrderKey(RiskSettings settings) {
+    this.settings = settings;
+  }
 
   /** Returns the key under which a table first looks for the order that {@code input} names. */
   static long readRowKey(BatchReader input) {
@@ -40,24 +47,29 @@ final class OrderKey {
     return (int) (tag >> Integer.SIZE);
   }
 
-  /** Requires an account that exists. */
-  int findRow(LongTable table) {
-    int row = table.findRow(high);
-    if (table.getValue(row, TAG) == tag) {
-      return row;
+  /** Moves {@code cursor} to this key's row, and returns it. Requires an account that exists. */
+  RowCursor findRow(LongTable table, RowCursor cursor) {
+    if (cursor.moveTo(table.findRow(high)).getValue(TAG) == tag) {
+      return cursor;
     }
-    row = table.findRow(~high);
-    return table.getValue(row, TAG) == tag ? row : LongTable.ABSENT;
+    int row = settings.getValue(HAS_KEY_COLLISION) == 0 ? LongTable.ABSENT : table.findRow(~high);
+    return cursor.moveTo(table.getValue(row, TAG) == tag ? row : LongTable.ABSENT);
   }
 
-  /** Adds this absent key. Returns {@link LongTable#ABSENT} if other orders have both row keys. */
-  int insertRow(LongTable table) {
-    long key = table.findRow(high) == LongTable.ABSENT ? high : ~high;
-    if (key != high && table.findRow(key) != LongTable.ABSENT) {
-      return LongTable.ABSENT;
+  /**
+   * Adds this absent key, and moves {@code cursor} to it. Returns false if other orders have both
+   * row keys.
+   */
+  boolean tryInsertRow(LongTable table, RowCursor cursor) {
+    long key = high;
+    if (table.findRow(key) != LongTable.ABSENT) {
+      key = ~high;
+      if (table.findRow(key) != LongTable.ABSENT) {
+        return false;
+      }
+      settings.setValue(HAS_KEY_COLLISION, 1);
     }
-    int row = table.insertRow(key);
-    table.addToValue(row, TAG, tag);
-    return row;
+    cursor.moveTo(table.insertRow(key)).addToValue(TAG, tag);
+    return true;
   }
 }

@@ -21,11 +21,12 @@ final class RiskQueries {
   private final AccountStateEncoder accountState = new AccountStateEncoder();
   private final OrderStateEncoder orderState = new OrderStateEncoder();
   private final ControlStateEncoder controlState = new ControlStateEncoder();
-  private final OrderKey key = new OrderKey();
+  private final OrderKey key;
   private final RiskTables tables;
 
   RiskQueries(RiskTables tables) {
     this.tables = tables;
+    key = new OrderKey(tables.settings);
   }
 
   void answerAccountQuery(BatchReader input, BatchWriter output) {
@@ -40,16 +41,16 @@ final class RiskQueries {
       return;
     }
     Accounts accounts = tables.accounts;
-    int row = accounts.findRow(account);
+    accounts.selectAccount(account);
     accountState
         .wrap(output.getBuffer(), output.getBodyOffset())
-        .balance(accounts.getBalance(row))
-        .exposure(accounts.getExposure(row))
-        .openOrderCount(accounts.getOpenOrderCount(row))
-        .filledExposure(accounts.getFilledExposure(row));
+        .balance(accounts.getBalance())
+        .exposure(accounts.getExposure())
+        .openOrderCount(accounts.getOpenOrderCount())
+        .filledExposure(accounts.getFilledExposure());
     output.endRecord(
         AccountStateEncoder.TEMPLATE_ID,
-        accounts.getFilledExposure(row) == 0
+        accounts.getFilledExposure() == 0
             ? AccountStateEncoder.filledExposureEncodingOffset()
             : AccountStateEncoder.BLOCK_LENGTH);
   }
@@ -98,8 +99,8 @@ final class RiskQueries {
     orderState
         .filledQuantity(tables.fills.getQuantity(key, lookup.orderSequence()))
         .filledValue(tables.fills.getValue(key, lookup.orderSequence()));
-    if (!orders.selectOrder(
-        key, lookup.orderSequence(), tables.accounts.findRow(key.getAccount()))) {
+    tables.accounts.selectAccount(key.getAccount());
+    if (!orders.selectOrder(key, lookup.orderSequence())) {
       orderState.status(tables.fills.getClosedStatus(key, lookup.orderSequence()).code());
       return;
     }

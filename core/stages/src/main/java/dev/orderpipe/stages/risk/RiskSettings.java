@@ -22,7 +22,9 @@ final class RiskSettings {
     MIGRATED_ORDER_SWEEP_ROW(8),
     /** 1 once a fill of the current day has found the table of totals full. */
     FILL_TOTALS_INCOMPLETE(9),
-    SCRATCH_ACCOUNTS_REMOVED(10);
+    SCRATCH_ACCOUNTS_REMOVED(10),
+    /** 1 once an {@link OrderKey} of the current day has taken its second row key. */
+    HAS_KEY_COLLISION(11);
 
     private final int index;
 

@@ -44,7 +44,6 @@ public final class RiskStateMachine implements StateMachine {
 
   private static final int VERSION = NewOrderDecoder.SCHEMA_VERSION;
 
-  private final OrderKey key = new OrderKey();
   private final OrderFields fields = new OrderFields();
   private final NewFillDecoder fill = new NewFillDecoder();
   private final KillSwitchDecoder killSwitch = new KillSwitchDecoder();
@@ -53,6 +52,7 @@ public final class RiskStateMachine implements StateMachine {
   private final TableSet tableSet;
   private final RiskTables tables;
   private final RiskSettings settings;
+  private final OrderKey key;
   private final Ledger ledger;
   private final RiskQueries queries;
   private final RiskGauges gauges;
@@ -61,6 +61,7 @@ public final class RiskStateMachine implements StateMachine {
     tableSet = new TableSet(environment, store);
     tables = new RiskTables(tableSet);
     settings = tables.settings;
+    key = new OrderKey(settings);
     ledger = new Ledger(tables);
     queries = new RiskQueries(tables);
     gauges = new RiskGauges(environment.getMetrics());

@@ -1,8 +1,5 @@
 package dev.orderpipe.stages.table;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /**
@@ -15,24 +12,25 @@ final class KeyIndex {
   /** On average the buckets are at least a third full when the table is at its largest. */
   static final int MAX_BYTES_PER_KEY = 3 * Long.BYTES;
 
-  private static final int BUCKET_ENTRIES = 512;
-  private static final int ENTRY_MASK = BUCKET_ENTRIES - 1;
-  private static final int MAX_BUCKET_SIZE = BUCKET_ENTRIES * 3 / 4;
-  private static final int SLAB_SHIFT = 5;
-  private static final int SLAB_BUCKETS = 1 << SLAB_SHIFT;
+  /** Keeps the directory as small as a slab, up to 130,000,000 keys. */
+  private static final int ENTRY_BITS = 14;
 
-  // A slab starts with these two fields, each of which has one long per bucket.
+  private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
+  private static final int MAX_BUCKET_SIZE = (3 << ENTRY_BITS) / 4;
+
+  private static final int FRACTION_BITS = Integer.SIZE - ENTRY_BITS;
+  private static final int PREFIX_BITS = Long.SIZE - 1;
+  private static final long ONE_THIRD = (1L << (PREFIX_BITS - 2 * FRACTION_BITS)) / 3;
+
+  // A bucket is a slab that starts with these two fields.
   private static final int SIZE = 0;
-  private static final int DEPTH = SLAB_BUCKETS;
-  private static final int FIRST_ENTRY_OFFSET = 2 * SLAB_BUCKETS;
+  private static final int DEPTH = 1;
+  private static final int FIRST_ENTRY_OFFSET = 2;
 
-  private final Slabs slabs = new Slabs(FIRST_ENTRY_OFFSET + SLAB_BUCKETS * BUCKET_ENTRIES);
-  private final long[] splitEntries = new long[BUCKET_ENTRIES];
+  private final Slabs slabs = new Slabs(FIRST_ENTRY_OFFSET + (1 << ENTRY_BITS));
   private final Rows rows;
 
-  /** It is off the heap, because it outgrows a slab. */
-  private IntBuffer directory = allocateDirectory(0);
-
+  private long[][] directory = {};
   private int directoryDepth;
   private int bucketCount;
 
@@ -50,153 +48,146 @@ final class KeyIndex {
     return slabs;
   }
 
-  /** Removes all keys, and creates the buckets for {@code expectedSize}. */
+  /** Removes all keys, and creates enough buckets that few split below {@code expectedSize}. */
   void reset(long expectedSize) {
     bucketCount = 0;
-    directoryDepth = Long.SIZE - Long.numberOfLeadingZeros(expectedSize / MAX_BUCKET_SIZE);
-    directory = allocateDirectory(directoryDepth);
-    for (int i = 0; i < directory.capacity(); i++) {
-      directory.put(i, addBucket(directoryDepth));
+    directoryDepth = Long.SIZE - Long.numberOfLeadingZeros(expectedSize >>> ENTRY_BITS);
+    directory = new long[1 << directoryDepth][];
+    for (int i = 0; i < directory.length; i++) {
+      directory[i] = addBucket(directoryDepth);
     }
   }
 
   int findRow(long key) {
     int hash = hashKey(key);
-    int bucket = getBucket(hash);
-    long[] slab = getSlab(bucket);
-    long entry;
-    for (int i = hash; (entry = slab[getEntryOffset(bucket, i)]) != 0; i++) {
-      if (getHash(entry) == hash && rows.getKey(getRow(entry)) == key) {
-        break;
+    long[] bucket = getBucket(hash);
+    for (int i = hash; ; i++) {
+      i = findCandidate(bucket, hash, i);
+      int row = getRow(bucket[getOffset(i)]);
+      if (row == LongTable.ABSENT || rows.getKey(row) == key) {
+        return row;
       }
     }
-    return getRow(entry);
   }
 
   /** Returns the first row that {@link #findRow} would read, or {@link LongTable#ABSENT}. */
   int findCandidateRow(int hash) {
-    int bucket = getBucket(hash);
-    long[] slab = getSlab(bucket);
-    int i = hash;
-    long entry;
-    while ((entry = slab[getEntryOffset(bucket, i)]) != 0 && getHash(entry) != hash) {
-      i++;
-    }
-    return getRow(entry);
+    long[] bucket = getBucket(hash);
+    return getRow(bucket[getOffset(findCandidate(bucket, hash, hash))]);
   }
 
   /** Like {@link Rows#prefetchRow}, for the first entries of a search. */
   long prefetchSearch(int hash) {
-    int bucket = getBucket(hash);
-    long[] slab = getSlab(bucket);
-    return slab[getFieldOffset(bucket, SIZE)]
-        + slab[getEntryOffset(bucket, hash)]
-        + slab[getEntryOffset(bucket, hash + 4)];
+    long[] bucket = getBucket(hash);
+    return bucket[getOffset(hash)] + bucket[getOffset(hash + 4)];
   }
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
-    int bucket = getBucket(hash);
-    while (getSlab(bucket)[getFieldOffset(bucket, SIZE)] == MAX_BUCKET_SIZE) {
+    long[] bucket;
+    while ((bucket = getBucket(hash))[SIZE] == MAX_BUCKET_SIZE) {
       splitBucket(hash);
-      bucket = getBucket(hash);
     }
     addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L));
   }
 
   /** Removes {@code row}, and shifts later entries back, so that no probe sequence has a gap. */
   void removeRow(int hash, int row) {
-    int bucket = getBucket(hash);
-    long[] slab = getSlab(bucket);
+    long[] bucket = getBucket(hash);
     int gap = hash;
-    while (getRow(slab[getEntryOffset(bucket, gap)]) != row) {
+    while (getRow(bucket[getOffset(gap)]) != row) {
       gap++;
     }
     long entry;
-    for (int i = gap + 1; (entry = slab[getEntryOffset(bucket, i)]) != 0; i++) {
-      if (((i - getHash(entry)) & ENTRY_MASK) >= i - gap) {
-        slab[getEntryOffset(bucket, gap)] = entry;
-        gap = i;
-      }
+    for (int i = gap + 1; (entry = bucket[getOffset(i)]) != 0; i++) {
+      bucket[getOffset(gap)] = entry;
+      // An entry whose search starts after the gap stays. A branch on that would be mispredicted.
+      int stayMask = (((i - getHash(entry)) & ENTRY_MASK) - (i - gap)) >> (Integer.SIZE - 1);
+      gap += (i - gap) & ~stayMask;
     }
-    slab[getEntryOffset(bucket, gap)] = 0;
-    slab[getFieldOffset(bucket, SIZE)]--;
+    bucket[getOffset(gap)] = 0;
+    bucket[SIZE]--;
   }
 
-  private void addEntry(int bucket, long entry) {
-    long[] slab = getSlab(bucket);
-    int i = getHash(entry);
-    while (slab[getEntryOffset(bucket, i)] != 0) {
+  /** Returns the index of the first entry from {@code start} on that is vacant or has the hash. */
+  private static int findCandidate(long[] bucket, int hash, int start) {
+    int i = start;
+    long entry;
+    while ((entry = bucket[getOffset(i)]) != 0 && getHash(entry) != hash) {
       i++;
     }
-    slab[getEntryOffset(bucket, i)] = entry;
-    slab[getFieldOffset(bucket, SIZE)]++;
+    return i;
   }
 
-  /** Moves the upper half of the hash range of the bucket that holds {@code hash} to a new one. */
+  private static int findVacancy(long[] bucket, int start) {
+    int i = start;
+    while (bucket[getOffset(i)] != 0) {
+      i++;
+    }
+    return i;
+  }
+
+  private static void addEntry(long[] bucket, long entry) {
+    bucket[getOffset(findVacancy(bucket, getHash(entry)))] = entry;
+    bucket[SIZE]++;
+  }
+
+  /** Moves the upper half of the prefixes of the bucket that holds {@code hash} to a new one. */
   private void splitBucket(int hash) {
-    int bucket = getBucket(hash);
-    int depth = (int) getSlab(bucket)[getFieldOffset(bucket, DEPTH)] + 1;
+    long[] bucket = getBucket(hash);
+    int depth = (int) ++bucket[DEPTH];
     if (depth > directoryDepth) {
       doubleDirectory();
     }
-    int upperBucket = addBucket(depth);
     int upperPrefix = getPrefix(hash, depth) | 1;
     int spanBits = directoryDepth - depth;
-    for (int i = upperPrefix << spanBits; i < (upperPrefix + 1) << spanBits; i++) {
-      directory.put(i, upperBucket);
-    }
-    System.arraycopy(getSlab(bucket), getEntryOffset(bucket, 0), splitEntries, 0, BUCKET_ENTRIES);
-    initializeBucket(bucket, depth);
-    for (long entry : splitEntries) {
+    Arrays.fill(directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, addBucket(depth));
+    // From a vacant entry on, no entry is reinserted after its former index.
+    int start = findVacancy(bucket, 0);
+    bucket[SIZE] = 0;
+    for (int i = start; i <= start + ENTRY_MASK; i++) {
+      long entry = bucket[getOffset(i)];
       if (entry != 0) {
-        addEntry(getPrefix(getHash(entry), depth) == upperPrefix ? upperBucket : bucket, entry);
+        bucket[getOffset(i)] = 0;
+        addEntry(getBucket(getHash(entry)), entry);
       }
     }
   }
 
   private void doubleDirectory() {
-    IntBuffer previous = directory;
-    directory = allocateDirectory(++directoryDepth);
-    for (int i = 0; i < directory.capacity(); i++) {
-      directory.put(i, previous.get(i / 2));
+    long[][] previous = directory;
+    directory = new long[1 << ++directoryDepth][];
+    for (int i = 0; i < directory.length; i++) {
+      directory[i] = previous[i / 2];
     }
   }
 
-  private int addBucket(int depth) {
-    slabs.requireSlab(bucketCount >>> SLAB_SHIFT);
-    initializeBucket(bucketCount, depth);
-    return bucketCount++;
+  private long[] addBucket(int depth) {
+    slabs.requireSlab(bucketCount);
+    long[] bucket = slabs.getSlab(bucketCount++);
+    Arrays.fill(bucket, 0);
+    bucket[DEPTH] = depth;
+    return bucket;
   }
 
-  private void initializeBucket(int bucket, int depth) {
-    long[] slab = getSlab(bucket);
-    slab[getFieldOffset(bucket, SIZE)] = 0;
-    slab[getFieldOffset(bucket, DEPTH)] = depth;
-    Arrays.fill(slab, getEntryOffset(bucket, 0), getEntryOffset(bucket, 0) + BUCKET_ENTRIES, 0);
-  }
-
-  private int getBucket(int hash) {
-    return directory.get(getPrefix(hash, directoryDepth));
-  }
-
-  private long[] getSlab(int bucket) {
-    return slabs.getSlab(bucket >>> SLAB_SHIFT);
-  }
-
-  private static int getFieldOffset(int bucket, int field) {
-    return field + (bucket & (SLAB_BUCKETS - 1));
+  private long[] getBucket(int hash) {
+    return directory[getPrefix(hash, directoryDepth)];
   }
 
   /** {@code index} wraps around at the end of the bucket. */
-  private static int getEntryOffset(int bucket, int index) {
-    return FIRST_ENTRY_OFFSET
-        + (bucket & (SLAB_BUCKETS - 1)) * BUCKET_ENTRIES
-        + (index & ENTRY_MASK);
+  private static int getOffset(int index) {
+    return FIRST_ENTRY_OFFSET + (index & ENTRY_MASK);
   }
 
+  /**
+   * Returns the first {@code depth} bits of x * (2 + x) / 3, for the hash as a fraction x. So the
+   * lowest prefix has twice the keys of the highest, and the buckets split at a steady rate. With
+   * equal shares all would split at about the same size of the table.
+   */
   private static int getPrefix(int hash, int depth) {
-    return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - depth));
+    long fraction = hash >>> ENTRY_BITS;
+    return (int)
+        ((fraction * ((2L << FRACTION_BITS) + fraction) * ONE_THIRD) >>> (PREFIX_BITS - depth));
   }
 
   private static int getHash(long entry) {
@@ -206,11 +197,5 @@ final class KeyIndex {
   /** Returns {@link LongTable#ABSENT} for a vacant entry. */
   private static int getRow(long entry) {
     return (int) entry - 1;
-  }
-
-  static IntBuffer allocateDirectory(int depth) {
-    return ByteBuffer.allocateDirect(Integer.BYTES << depth)
-        .order(ByteOrder.nativeOrder())
-        .asIntBuffer();
   }
 }

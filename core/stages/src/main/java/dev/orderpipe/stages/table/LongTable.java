@@ -22,15 +22,18 @@ public final class LongTable {
   private final TableCapture capture;
   private final RowAllocator allocator;
   private final KeyIndex index;
+  private final HashSum contentHash;
+  private final RowCursor cursor;
   private long size;
-  private long contentHash;
 
-  LongTable(int tableId, int columnCount) {
+  LongTable(int tableId, int columnCount, HashSum.Total totalHash) {
     rows = new Rows(columnCount);
     hasher = new RowHasher(tableId, columnCount);
     capture = new TableCapture(rows);
     allocator = new RowAllocator(rows, capture);
     index = new KeyIndex(rows);
+    contentHash = new HashSum(totalHash);
+    cursor = createCursor();
   }
 
   /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
@@ -39,6 +42,11 @@ public final class LongTable {
     return Long.BYTES * (width + UndoLog.getEntryLength(width))
         + KeyIndex.MAX_BYTES_PER_KEY
         + OVERHEAD_BYTES_PER_ROW;
+  }
+
+  /** Returns a cursor, which is faster than this class for several accesses to one row. */
+  public RowCursor createCursor() {
+    return new RowCursor(rows, capture, hasher, contentHash);
   }
 
   public long size() {
@@ -58,7 +66,7 @@ public final class LongTable {
   /** Adds {@code key}, which must be absent, and returns its row. All its values are 0. */
   public int insertRow(long key) {
     int row = allocator.allocateRow();
-    capture.recordChange(row);
+    capture.recordChange(rows.getSlab(row), row);
     rows.initializeRow(row, key);
     index.addRow(KeyIndex.hashKey(key), row);
     size++;
@@ -80,20 +88,15 @@ public final class LongTable {
   }
 
   public void setValue(int row, int column, long value) {
-    addToValue(row, column, value - getValue(row, column));
+    cursor.moveTo(row).setValue(column, value);
   }
 
   public void addToValue(int row, int column, long difference) {
-    capture.recordChange(row);
-    rows.addToValue(row, column, difference);
-    contentHash += hasher.hashValue(rows.getKey(row), column, difference);
+    cursor.moveTo(row).addToValue(column, difference);
   }
 
   public void removeRow(int row) {
-    capture.recordChange(row);
-    contentHash -= hasher.hashRow(rows.getSlab(row), rows.getOffset(row));
-    index.removeRow(KeyIndex.hashKey(rows.getKey(row)), row);
-    rows.clearKey(row);
+    index.removeRow(KeyIndex.hashKey(cursor.moveTo(row).vacateRow()), row);
     allocator.releaseRow(row);
     size--;
   }
@@ -103,7 +106,7 @@ public final class LongTable {
     allocator.clear();
     index.reset(0);
     size = 0;
-    contentHash = 0;
+    contentHash.addTerm(-getContentHash());
   }
 
   /**
@@ -117,7 +120,7 @@ public final class LongTable {
     long[] segmentHashes = new long[segmentCount];
     for (int segment = 0; segment < segmentCount; segment++) {
       segmentHashes[segment] = adoptLoadedSegment(segment, prefetcher);
-      contentHash += segmentHashes[segment];
+      contentHash.addTerm(segmentHashes[segment]);
     }
     return segmentHashes;
   }
@@ -144,7 +147,7 @@ public final class LongTable {
   }
 
   void beginCapture() {
-    capture.begin(new TableSummary(allocator.getSegmentCount(), size, contentHash));
+    capture.begin(new TableSummary(allocator.getSegmentCount(), size, getContentHash()));
   }
 
   List<Slabs> listSlabs() {
@@ -168,6 +171,6 @@ public final class LongTable {
   }
 
   long getContentHash() {
-    return contentHash;
+    return contentHash.getValue();
   }
 }

@@ -4,7 +4,6 @@ import static dev.orderpipe.stages.table.Rows.OCCUPIED_MASK;
 import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Tracks which rows are occupied, and allocates the lowest vacant one. That depends on nothing but
@@ -19,7 +18,12 @@ final class RowAllocator {
   /** One bit per segment, set if it has a vacant row. */
   private long[] vacancyWords = new long[1];
 
-  private final BitSet nonZeroVacancyWords = new BitSet();
+  /** One bit per element of {@link #vacancyWords}, set if that is not 0. */
+  private long[] summaryWords = new long[1];
+
+  /** All earlier summary words are 0. */
+  private int firstSummaryIndex;
+
   private int segmentCount;
 
   RowAllocator(Rows rows, TableCapture capture) {
@@ -32,17 +36,17 @@ final class RowAllocator {
   }
 
   int allocateRow() {
-    if (nonZeroVacancyWords.isEmpty()) {
-      addVacantSegment();
+    if (summaryWords[firstSummaryIndex] == 0) {
+      findOrAddVacancy();
     }
-    int word = nonZeroVacancyWords.nextSetBit(0);
-    int segment = word * Long.SIZE + Long.numberOfTrailingZeros(vacancyWords[word]);
+    int word = findFirstBit(summaryWords, firstSummaryIndex);
+    int segment = findFirstBit(vacancyWords, word);
     long occupiedMask = rows.getHeaderField(segment, OCCUPIED_MASK);
     int row = Rows.getFirstRow(segment, ~occupiedMask);
-    rows.setHeaderField(segment, OCCUPIED_MASK, occupiedMask | (1L << row));
-    if ((occupiedMask | (1L << row)) == ALL_ROWS) {
-      toggleVacancy(segment);
-    }
+    occupiedMask |= 1L << row;
+    rows.setHeaderField(segment, OCCUPIED_MASK, occupiedMask);
+    vacancyWords[word] ^= testZero(~occupiedMask) << segment;
+    summaryWords[firstSummaryIndex] ^= testZero(vacancyWords[word]) << word;
     return row;
   }
 
@@ -50,9 +54,7 @@ final class RowAllocator {
     int segment = Rows.getSegment(row);
     long occupiedMask = rows.getHeaderField(segment, OCCUPIED_MASK);
     rows.setHeaderField(segment, OCCUPIED_MASK, occupiedMask & ~(1L << row));
-    if (occupiedMask == ALL_ROWS) {
-      toggleVacancy(segment);
-    }
+    markVacancy(segment);
   }
 
   int findOccupiedRow(int fromRow) {
@@ -71,17 +73,18 @@ final class RowAllocator {
   void clear() {
     segmentCount = 0;
     Arrays.fill(vacancyWords, 0);
-    nonZeroVacancyWords.clear();
+    Arrays.fill(summaryWords, 0);
   }
 
   /** Appends a segment that has memory, and whose keys agree with {@code occupiedMask}. */
   void addSegment(long occupiedMask) {
     if (segmentCount == vacancyWords.length * Long.SIZE) {
       vacancyWords = Arrays.copyOf(vacancyWords, 2 * vacancyWords.length);
+      summaryWords = Arrays.copyOf(summaryWords, Math.ceilDiv(vacancyWords.length, Long.SIZE));
     }
     rows.setHeaderField(segmentCount, OCCUPIED_MASK, occupiedMask);
     if (occupiedMask != ALL_ROWS) {
-      toggleVacancy(segmentCount);
+      markVacancy(segmentCount);
     }
     segmentCount++;
   }
@@ -90,15 +93,34 @@ final class RowAllocator {
     rows.requireSegment(segmentCount);
     capture.includeSegment(segmentCount);
     for (int row = segmentCount * SEGMENT_ROWS; row < (segmentCount + 1) * SEGMENT_ROWS; row++) {
-      capture.recordChange(row);
+      capture.recordChange(rows.getSlab(row), row);
       rows.clearKey(row);
     }
     addSegment(0);
   }
 
-  private void toggleVacancy(int segment) {
+  private void findOrAddVacancy() {
+    while (summaryWords[firstSummaryIndex] == 0 && firstSummaryIndex < summaryWords.length - 1) {
+      firstSummaryIndex++;
+    }
+    if (summaryWords[firstSummaryIndex] == 0) {
+      addVacantSegment();
+    }
+  }
+
+  private void markVacancy(int segment) {
     int word = segment / Long.SIZE;
-    vacancyWords[word] ^= 1L << segment;
-    nonZeroVacancyWords.set(word, vacancyWords[word] != 0);
+    vacancyWords[word] |= 1L << segment;
+    summaryWords[word / Long.SIZE] |= 1L << word;
+    firstSummaryIndex = Math.min(firstSummaryIndex, word / Long.SIZE);
+  }
+
+  private static int findFirstBit(long[] words, int wordIndex) {
+    return wordIndex * Long.SIZE + Long.numberOfTrailingZeros(words[wordIndex]);
+  }
+
+  /** Returns 1 if {@code value} is 0, and otherwise 0. A branch on it would be mispredicted. */
+  private static long testZero(long value) {
+    return ((value - 1) & ~value) >>> (Long.SIZE - 1);
   }
 }

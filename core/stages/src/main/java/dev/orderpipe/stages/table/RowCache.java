@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.table;
 
-import java.nio.IntBuffer;
 
 /**
  * Finds the rows of small keys without hashing, through an array of row indexes. Its table must
@@ -9,12 +8,17 @@ import java.nio.IntBuffer;
 public final class RowCache {
   private static final int SLOT_BITS = 17;
 
+  /** Keeps each array within the size limit of {@link Slabs}. */
+  private static final int CHUNK_BITS = 15;
+
+  private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
+
   private final LongTable table;
   private final Rows rows;
   private final RowPrefetcher missPrefetcher;
 
   /** A row index plus 1. */
-  private final IntBuffer slots = KeyIndex.allocateDirectory(SLOT_BITS);
+  private final int[][] slots = new int[1 << (SLOT_BITS - CHUNK_BITS)][1 << CHUNK_BITS];
 
   private final long[] keys = new long[RowPrefetcher.GROUP_SIZE];
   private final int[] cachedRows = new int[RowPrefetcher.GROUP_SIZE];
@@ -29,16 +33,11 @@ public final class RowCache {
     missPrefetcher = new RowPrefetcher(table, RowPrefetcher.Operation.FIND);
   }
 
-  /** Like {@link LongTable#findRow}, for a key other than 0. */
-  public int findRow(long key) {
-    int row = getCachedRow(key);
-    if (row == LongTable.ABSENT || rows.getKey(row) != key) {
-      row = table.findRow(key);
-      if (hasSlot(key)) {
-        slots.put((int) key, row + 1);
-      }
-    }
-    return row;
+  /** Moves {@code cursor} to the row of {@code key}, which must not be 0, and returns it. */
+  public RowCursor findRow(long key, RowCursor cursor) {
+    return cursor.moveTo(getCachedRow(key)).getKey() == key
+        ? cursor
+        : cursor.moveTo(findAndCacheRow(key));
   }
 
   /** Like {@link RowPrefetcher#addKey}. */
@@ -64,8 +63,16 @@ public final class RowCache {
     missPrefetcher.prefetchRows();
   }
 
+  private int findAndCacheRow(long key) {
+    int row = table.findRow(key);
+    if (hasSlot(key)) {
+      slots[(int) key >>> CHUNK_BITS][(int) key & CHUNK_MASK] = row + 1;
+    }
+    return row;
+  }
+
   private int getCachedRow(long key) {
-    return hasSlot(key) ? slots.get((int) key) - 1 : LongTable.ABSENT;
+    return hasSlot(key) ? slots[(int) key >>> CHUNK_BITS][(int) key & CHUNK_MASK] - 1 : LongTable.ABSENT;
   }
 
   private static boolean hasSlot(long key) {

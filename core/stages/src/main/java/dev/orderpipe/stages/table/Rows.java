@@ -112,10 +112,6 @@ final class Rows {
     return getSlab(row)[getOffset(row) + 1 + column];
   }
 
-  void addToValue(int row, int column, long difference) {
-    getSlab(row)[getOffset(row) + 1 + column] += difference;
-  }
-
   /** Reads all that a change of {@code row} accesses. The result only keeps the loads alive. */
   long prefetchRow(int row) {
     long[] slab = getSlab(row);
@@ -138,7 +134,7 @@ final class Rows {
     return segment >>> (SLAB_SHIFT - SEGMENT_SHIFT);
   }
 
-  private static int getHeaderOffset(int segment, int field) {
+  static int getHeaderOffset(int segment, int field) {
     return (segment & (SLAB_SEGMENTS - 1)) * HEADER_LENGTH + field;
   }
 }

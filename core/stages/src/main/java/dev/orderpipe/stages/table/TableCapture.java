@@ -47,15 +47,19 @@ final class TableCapture {
     rows.setHeaderField(segment, changedMaskField, 0);
   }
 
-  /** Must precede every change of {@code row}, also of a vacant one. */
-  void recordChange(int row) {
+  /** Must precede every change of {@code row}, which is in {@code slab}, also of a vacant one. */
+  void recordChange(long[] slab, int row) {
+    int offset = Rows.getHeaderOffset(Rows.getSegment(row), changedMaskField);
+    if ((slab[offset] & (1L << row)) == 0) {
+      slab[offset] |= 1L << row;
+      saveRowIfPending(row);
+    }
+  }
+
+  private void saveRowIfPending(int row) {
     int segment = Rows.getSegment(row);
-    long changedMask = rows.getHeaderField(segment, changedMaskField);
-    if ((changedMask & (1L << row)) == 0) {
-      rows.setHeaderField(segment, changedMaskField, changedMask | (1L << row));
-      if (segment >= firstPendingSegment && segment < summary.segmentCount()) {
-        undoLog.saveRow(row);
-      }
+    if (segment >= firstPendingSegment && segment < summary.segmentCount()) {
+      undoLog.saveRow(row);
     }
   }
 

@@ -18,6 +18,7 @@ public final class TableSet implements Agent, AutoCloseable {
   private final Worker allocator;
   private final List<LongTable> tables = new ArrayList<>();
   private final List<Slabs> allSlabs = new ArrayList<>();
+  private final HashSum.Total contentHash = new HashSum.Total();
   private long checkpointNumber;
   private long snapshotNumber;
   private boolean isAllocating;
@@ -37,7 +38,7 @@ public final class TableSet implements Agent, AutoCloseable {
 
   /** Adds a table. The order of the calls is part of the snapshot format. */
   public LongTable createTable(int columnCount) {
-    LongTable table = new LongTable(tables.size(), columnCount);
+    LongTable table = new LongTable(tables.size(), columnCount, contentHash);
     tables.add(table);
     chain.addTable(table);
     allSlabs.addAll(table.listSlabs());
@@ -45,11 +46,7 @@ public final class TableSet implements Agent, AutoCloseable {
   }
 
   public long getContentHash() {
-    long hash = 0;
-    for (int i = 0; i < tables.size(); i++) {
-      hash += tables.get(i).getContentHash();
-    }
-    return hash;
+    return contentHash.getValue();
   }
 
   /** Replaces all rows by those of {@code snapshot}, unless that is empty. Blocking. */

@@ -10,7 +10,7 @@ class TableCaptureTest {
   private static final int COLUMN_COUNT = 5;
   private static final int KEY_COUNT = 2000;
 
-  private final LongTable table = new LongTable(0, COLUMN_COUNT);
+  private final LongTable table = new LongTable(0, COLUMN_COUNT, new HashSum.Total());
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test

@@ -174,7 +174,8 @@ class TableSetTest {
   @Test
   void snapshotDetectsARowThatDiffersFromTheHash() {
     table.setValue(1, 1);
-    table.getTable().getRows().addToValue(0, 0, 1);
+    Rows rows = table.getTable().getRows();
+    rows.getSlab(0)[rows.getOffset(0) + 1]++;
 
     assertThatThrownBy(() -> writeSnapshot(table, () -> {}))
         .hasCauseInstanceOf(CorruptFileException.class);

@@ -2,22 +2,12 @@ package dev.orderpipe.benchmarks.storage;
 
 import static dev.orderpipe.benchmarks.storage.LoggedTraffic.BATCH_SIZE;
 import static dev.orderpipe.benchmarks.storage.LoggedTraffic.CHECKPOINT_INTERVAL;
-import dev.orderpipe.io.system.SystemClock;
-import dev.orderpipe.workload.generator.Range;
-import dev.orderpipe.workload.generator.TrafficProfile;
-import dev.orderpipe.workload.generator.Workload;
-import java.util.ArrayList;
-import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
-import java.util.function.Supplier;
-import picocli.CommandLine;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -31,11 +21,22 @@ import dev.orderpipe.stages.reply.ReplyStateMachine;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.TrafficProfile;
+import dev.orderpipe.workload.generator.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** Times each of the three state machines, on one thread and without a network. */
 @Command(name = "StageBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
@@ -193,7 +194,8 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
             batchNs.getValueAtPercentile(50) / BATCH_SIZE,
             (double) outputBytes / CHECKPOINT_INTERVAL,
             batchNs.getValueAtPercentile(99) / 1000,
- batchNs.getMaxValue() / 1000, snapshotNs / 1_000_000);
+            batchNs.getMaxValue() / 1000,
+            snapshotNs / 1_000_000);
         batchNs.reset();
         outputBytes = 0;
       }

@@ -55,9 +55,22 @@ public final class OrderStateMachine implements StateMachine {
   public static OrderStateMachine load(
       Environment environment, FileStore store, StorageSettings settings, List<StoredFile> snapshot)
       throws IOException {
+    return load(
+        environment,
+        store,
+        RequestIndex.preload(environment, store, settings, List.of()),
+        snapshot);
+  }
+
+  /** Loads {@code snapshot}, whose index comes from {@code indexLoader}. Blocking. */
+  public static OrderStateMachine load(
+      Environment environment,
+      FileStore store,
+      RequestIndex.Loader indexLoader,
+      List<StoredFile> snapshot)
+      throws IOException {
     OrderStageState state = OrderStageState.read(store, snapshot);
-    return new OrderStateMachine(
-        environment, store, RequestIndex.load(environment, store, settings, snapshot), state);
+    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), state);
   }
 
   /** Returns this machine with the prefetcher of the replica in {@code slot}. */

@@ -1,11 +1,11 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.CLOSED_DAY_COUNT;
 
 import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCache;
+import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The rows of the accounts that have had a deposit or a fill, with a cursor on the account that was
@@ -123,11 +123,7 @@ final class Accounts {
         row = table.findNextRow(row + 1)) {
       if (cursor.moveTo(row).getKey() > 0) {
         visitor.visitAccount(
-            cursor.getKey(),
-            getBalance(),
-            getExposure(),
-            getFilledExposure(),
-            getOpenOrderCount());
+            cursor.getKey(), getBalance(), getExposure(), getFilledExposure(), getOpenOrderCount());
       }
     }
   }

@@ -85,9 +85,10 @@ final class Controls {
     }
     int firmRow = table.findRow(FIRM_KEY);
     int accountRow = table.findRow(account);
-    if (engagedSwitchCount > 0 && (isKilled(firmRow)
-        || isKilled(accountRow)
-        || isKilled(table.findRow(getGatewayKey(sessionId))))) {
+    if (engagedSwitchCount > 0
+        && (isKilled(firmRow)
+            || isKilled(accountRow)
+            || isKilled(table.findRow(getGatewayKey(sessionId))))) {
       return Reason.KILL_SWITCH;
     }
     if (exceedsLimit(order.getQuantity(), MAX_QUANTITY, accountRow, firmRow)) {

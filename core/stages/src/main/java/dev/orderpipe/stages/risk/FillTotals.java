@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.FILL_TOTALS_INCOMPLETE;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 
@@ -8,6 +7,7 @@ import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The sums of the current day's fills, by order. They are only reported, so a full table omits
@@ -37,7 +37,8 @@ final class FillTotals {
   }
 
   void addFill(OrderKey key, long quantity, long value, boolean closesOrder, long sequence) {
-    if (key.findRow(table, cursor).isAbsent() && !(hasCapacity() && key.tryInsertRow(table, cursor))) {
+    if (key.findRow(table, cursor).isAbsent()
+        && !(hasCapacity() && key.tryInsertRow(table, cursor))) {
       settings.setValue(FILL_TOTALS_INCOMPLETE, 1);
       return;
     }

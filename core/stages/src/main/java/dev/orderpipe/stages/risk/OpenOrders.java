@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.MIGRATED_ORDER_SWEEP_ROW;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.ORDER_SWEEP_ROW;
@@ -11,6 +10,7 @@ import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The open orders by key, with a cursor on the one that {@link #selectOrder} found last. An order
@@ -202,13 +202,11 @@ final class OpenOrders {
 
   private boolean isStale(int orderRow) {
     return accounts.isMassCancelled(
-        OrderKey.getAccount(orders, orderRow),
-        orders.getValue(orderRow, SEQUENCE));
+        OrderKey.getAccount(orders, orderRow), orders.getValue(orderRow, SEQUENCE));
   }
 
   private boolean isStaleMigrated(int orderRow) {
     return accounts.isMassCancelled(
-        migratedOrders.getValue(orderRow, MIGRATED_ACCOUNT),
-        migratedOrders.getKey(orderRow));
+        migratedOrders.getValue(orderRow, MIGRATED_ACCOUNT), migratedOrders.getKey(orderRow));
   }
 }

@@ -1,11 +1,12 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.RowCursor;
 import static dev.orderpipe.stages.risk.RiskSettings.Column.HAS_KEY_COLLISION;
+
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.NewOrderDecoder;
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The reusable account and 96-bit key of an order, and its row in a table of 64-bit keys. The row's

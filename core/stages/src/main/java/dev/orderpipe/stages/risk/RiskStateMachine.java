@@ -70,7 +70,19 @@ public final class RiskStateMachine implements StateMachine {
   /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
   public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
+    return preload(environment, store, List.of()).load(files);
+  }
+
+  /** Reads {@code localFiles}, and returns a loader for one snapshot that probably follows them. */
+  public static Stage.Loader preload(
+      Environment environment, FileStore store, List<StoredFile> localFiles) {
     RiskStateMachine machine = new RiskStateMachine(environment, store);
+    machine.tableSet.preload(localFiles);
+    return files -> completeLoad(machine, files);
+  }
+
+  private static Stage completeLoad(RiskStateMachine machine, List<StoredFile> files)
+      throws IOException {
     machine.tableSet.load(files);
     machine.settings.readValues();
     machine.tables.controls.countEngagedSwitches();

@@ -1,14 +1,14 @@
 package dev.orderpipe.stages.risk;
 
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCache;
 import dev.orderpipe.stages.table.RowPrefetcher;
 import dev.orderpipe.stages.table.RowPrefetcher.Operation;
 import dev.orderpipe.stages.table.TableSet;
+import org.jspecify.annotations.Nullable;
 
 /** The risk stage's tables, and the prefetching of the rows that a batch needs. */
 final class RiskTables {

@@ -84,9 +84,10 @@ final class KeyIndex {
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
-    long[] bucket;
-    while ((bucket = getBucket(hash))[SIZE] == MAX_BUCKET_SIZE) {
+    long[] bucket = getBucket(hash);
+    while (bucket[SIZE] == MAX_BUCKET_SIZE) {
       splitBucket(hash);
+      bucket = getBucket(hash);
     }
     addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L));
   }
@@ -141,7 +142,8 @@ final class KeyIndex {
     }
     int upperPrefix = getPrefix(hash, depth) | 1;
     int spanBits = directoryDepth - depth;
-    Arrays.fill(directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, addBucket(depth));
+    Arrays.fill(
+        directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, addBucket(depth));
     // From a vacant entry on, no entry is reinserted after its former index.
     int start = findVacancy(bucket, 0);
     bucket[SIZE] = 0;
@@ -185,7 +187,7 @@ final class KeyIndex {
    * equal shares all would split at about the same size of the table.
    */
   private static int getPrefix(int hash, int depth) {
-    long fraction = hash >>> ENTRY_BITS;
+    long fraction = Integer.toUnsignedLong(hash) >>> ENTRY_BITS;
     return (int)
         ((fraction * ((2L << FRACTION_BITS) + fraction) * ONE_THIRD) >>> (PREFIX_BITS - depth));
   }

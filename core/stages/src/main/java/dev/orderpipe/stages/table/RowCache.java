@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.table;
 
-
 /**
  * Finds the rows of small keys without hashing, through an array of row indexes. Its table must
  * never be cleared or loaded after the first call.
@@ -72,7 +71,9 @@ public final class RowCache {
   }
 
   private int getCachedRow(long key) {
-    return hasSlot(key) ? slots[(int) key >>> CHUNK_BITS][(int) key & CHUNK_MASK] - 1 : LongTable.ABSENT;
+    return hasSlot(key)
+        ? slots[(int) key >>> CHUNK_BITS][(int) key & CHUNK_MASK] - 1
+        : LongTable.ABSENT;
   }
 
   private static boolean hasSlot(long key) {

@@ -49,6 +49,13 @@ public final class TableSet implements Agent, AutoCloseable {
     return contentHash.getValue();
   }
 
+  /** Prepares the one {@link #load} that must follow, of this or another snapshot. Blocking. */
+  public void preload(List<StoredFile> localSnapshot) {
+    if (!isFormat2(localSnapshot)) {
+      chain.preloadFiles(localSnapshot);
+    }
+  }
+
   /** Replaces all rows by those of {@code snapshot}, unless that is empty. Blocking. */
   public void load(List<StoredFile> snapshot) throws IOException {
     if (isFormat2(snapshot)) {

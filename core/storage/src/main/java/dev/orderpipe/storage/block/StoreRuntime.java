@@ -53,11 +53,15 @@ public final class StoreRuntime {
   /** Runs {@code loader}, and releases what it acquired if it fails. Blocking. */
   public static <T> T load(String name, Environment environment, FileStore store, Loader<T> loader)
       throws IOException {
-    StoreRuntime runtime = new StoreRuntime(name, environment, store);
+    return new StoreRuntime(name, environment, store).runLoader(loader);
+  }
+
+  /** Like {@link #load}, for a later step of the load. */
+  public <T> T runLoader(Loader<T> loader) throws IOException {
     try {
-      return loader.load(runtime);
+      return loader.load(this);
     } catch (IOException e) {
-      runtime.releaseResources();
+      releaseResources();
       throw e;
     }
   }

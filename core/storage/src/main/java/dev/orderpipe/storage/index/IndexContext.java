@@ -10,6 +10,7 @@ record IndexContext(
     RecentMemoryPool recentPool,
     RunWriter runWriter,
     SegmentPool segmentPool,
+    SegmentLoader segmentLoader,
     LocatorMaintenance maintenance) {
 
   static IndexContext create(StoreRuntime runtime, StorageSettings settings) {
@@ -22,6 +23,7 @@ record IndexContext(
         new RecentMemoryPool(runtime, layout),
         new RunWriter(runtime, layout),
         segmentPool,
+        new SegmentLoader(runtime.getFiles(), layout, segmentPool),
         new LocatorMaintenance(runtime, layout, segmentPool));
   }
 }

@@ -53,11 +53,29 @@ public final class RequestIndex implements AutoCloseable {
   public static RequestIndex load(
       Environment environment, FileStore store, StorageSettings settings, List<StoredFile> snapshot)
       throws IOException {
-    return StoreRuntime.load(
-        "index",
-        environment,
-        store,
-        runtime -> new RequestIndex(IndexContext.create(runtime, settings), snapshot));
+    return preload(environment, store, settings, List.of()).load(snapshot);
+  }
+
+  /** Loads one snapshot. */
+  public interface Loader {
+    RequestIndex load(List<StoredFile> snapshot) throws IOException;
+  }
+
+  /** Reads the locators of {@code localSnapshot}, most of which a later one shares. Blocking. */
+  public static Loader preload(
+      Environment environment,
+      FileStore store,
+      StorageSettings settings,
+      List<StoredFile> localSnapshot)
+      throws IOException {
+    IndexContext context =
+        StoreRuntime.load(
+            "index", environment, store, runtime -> IndexContext.create(runtime, settings));
+    context.segmentLoader().preloadSegments(localSnapshot);
+    return snapshot -> {
+      context.segmentLoader().releaseSegmentsNotIn(snapshot);
+      return context.runtime().runLoader(_ -> new RequestIndex(context, snapshot));
+    };
   }
 
   /**

@@ -313,7 +313,8 @@
   <sbe:message name="AccountState" id="45">
     <field name="balance" id="1" type="int64"/>
     <field name="exposure" id="2" type="int64"/>
-    <field name="openOrderCount" id="3" type="int64"/>
+    <field name="openOrderCount" id="3" type="int32"/>
+    <field name="tradingDay" id="5" type="int32"/>
     <field name="filledExposure" id="4" type="int64"/>
   </sbe:message>
 

@@ -37,7 +37,7 @@ final class ReplyDetails {
       case DATED_DECISION ->
           result.setTradingDay(decision.wrap(buffer, offset, length, VERSION).tradingDay());
       case ACCOUNT_STATE -> {
-        account.wrap(buffer, offset, length, VERSION);
+        result.setTradingDay(account.wrap(buffer, offset, length, VERSION).tradingDay());
         result.setAccountState(
             account.balance(),
             account.exposure(),

@@ -74,13 +74,17 @@ public final class StageChain implements AutoCloseable {
 
   /** Returns balance, exposure, filled exposure and open order count. */
   public List<Long> queryAccount(long account) {
+    AccountStateDecoder state = queryAccountState(account);
+    long filledExposure =
+        riskOutput.getBodyLength() == AccountStateDecoder.BLOCK_LENGTH ? state.filledExposure() : 0;
+    return List.of(
+        state.balance(), state.exposure(), filledExposure, (long) state.openOrderCount());
+  }
+
+  public AccountStateDecoder queryAccountState(long account) {
     assertThat(decideRecord(LoggedRecord.createAccountQuery(account))).isEqualTo("ok");
-    int length = riskOutput.getBodyLength();
-    var state =
-        new AccountStateDecoder()
-            .wrap(riskOutput.getBuffer(), riskOutput.getBodyOffset(), length, 0);
-    long filledExposure = length == AccountStateDecoder.BLOCK_LENGTH ? state.filledExposure() : 0;
-    return List.of(state.balance(), state.exposure(), filledExposure, state.openOrderCount());
+    return new AccountStateDecoder()
+        .wrap(riskOutput.getBuffer(), riskOutput.getBodyOffset(), riskOutput.getBodyLength(), 0);
   }
 
   /** Returns the status, open quantity and filled quantity by the risk stage, or a rejection. */

@@ -46,7 +46,8 @@ final class RiskQueries {
         .wrap(output.getBuffer(), output.getBodyOffset())
         .balance(accounts.getBalance())
         .exposure(accounts.getExposure())
-        .openOrderCount(accounts.getOpenOrderCount())
+        .openOrderCount((int) accounts.getOpenOrderCount())
+        .tradingDay((int) tables.settings.getTradingDay())
         .filledExposure(accounts.getFilledExposure());
     output.endRecord(
         AccountStateEncoder.TEMPLATE_ID,

@@ -40,6 +40,13 @@ class RequestIdentityTest {
   }
 
   @Test
+  void accountStateNamesTheDayOnWhichItWasRead() {
+    assertThat(chain.queryAccountState(1).tradingDay()).isEqualTo(1);
+    assertDecision(createEndOfDay(1), "ok");
+    assertThat(chain.queryAccountState(1).tradingDay()).isEqualTo(2);
+  }
+
+  @Test
   void anotherNamedClientsUseOfAnIdIsAConflict() {
     for (LoggedRecord request :
         List.of(

@@ -29,7 +29,10 @@ public record OrderState(
   /** Returns false if {@code filledQuantity} is 0 although the order may have fills. */
   public boolean hasFillTotals() {
     return filledQuantity > 0
-        || (status != OrderStatus.CLOSED && status != OrderStatus.PARTIALLY_FILLED);
+        || switch (status) {
+          case OPEN, FILLED, CANCELLED -> true;
+          case PARTIALLY_FILLED, REJECTED, CLOSED -> false;
+        };
   }
 
   /** Returns false for an order that is open since an upgrade, and has only its value stored. */

@@ -7,6 +7,10 @@ import dev.orderpipe.protocol.record.RecordType;
 public final class LibraryInternals {
   private LibraryInternals() {}
 
+  public static void setOrderState(Result result, OrderState order) {
+    result.setOrderState(order);
+  }
+
   public static int getTradingDay(Request request) {
     return request.getTradingDay();
   }

@@ -25,6 +25,9 @@ final class ReportBuilder {
   private final StringBuilder scratchText = new StringBuilder();
   private final SessionOutput output;
 
+  /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
+  private final StringBuilder placeholderNames = new StringBuilder();
+
   /** A restored cluster reuses sequence numbers, but has a new ID. */
   private final String execIdSuffix;
 
@@ -37,6 +40,7 @@ final class ReportBuilder {
 
   void beginReport(char type, boolean isRepeated) {
     message = output.beginMessage(type);
+    placeholderNames.setLength(0);
     if (isRepeated) {
       addField(FIX44Tags.PossResend).setBoolean(true);
     }
@@ -103,8 +107,7 @@ final class ReportBuilder {
     if (order == null) {
       addRequestedOrder(request);
     } else if (order.symbol() == null) {
-      addText(FIX44Tags.Symbol, NO_SYMBOL);
-      addField(FIX44Tags.Side).setChar(SideValues.Undisclosed);
+      addUndisclosedOrder();
     } else {
       addText(FIX44Tags.Symbol, order.symbol());
       addField(FIX44Tags.Side).setChar(order.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
@@ -115,12 +118,23 @@ final class ReportBuilder {
     }
   }
 
+  void addUndisclosedOrder() {
+    addText(FIX44Tags.Symbol, NO_SYMBOL);
+    addField(FIX44Tags.Side).setChar(SideValues.Undisclosed);
+  }
+
   void addRecordedQuantities(FixAnswer answer) {
     addField(FIX44Tags.LeavesQty).setInt(answer.order == null ? 0 : answer.order.openQuantity());
+    if (answer.order != null && !answer.order.hasOpenQuantity()) {
+      placeholderNames.append(" LeavesQty(151)");
+    }
     addFillTotals(answer);
   }
 
   void addFillTotals(FixAnswer answer) {
+    if (answer.filledQuantity == Result.NOT_STORED) {
+      placeholderNames.append(" CumQty(14) AvgPx(6)");
+    }
     if (answer.filledQuantity <= 0) {
       addField(FIX44Tags.CumQty).setInt(0);
       addField(FIX44Tags.AvgPx).setInt(0);
@@ -136,17 +150,16 @@ final class ReportBuilder {
     addText(FIX44Tags.AvgPx, averagePrice.stripTrailingZeros().toPlainString());
   }
 
-  /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
-  void addPlaceholderNames(FixAnswer answer) {
+  /** Adds Text(58), after the quantities. {@code cause} may be empty. */
+  void addExplanation(String cause) {
     scratchText.setLength(0);
-    if (answer.order != null && !answer.order.hasOpenQuantity()) {
-      scratchText.append(" LeavesQty(151)");
+    scratchText.append(cause);
+    if (!placeholderNames.isEmpty()) {
+      scratchText
+          .append(cause.isEmpty() ? "" : "; ")
+          .append("not stored:")
+          .append(placeholderNames);
     }
-    if (answer.filledQuantity == Result.NOT_STORED) {
-      scratchText.append(" CumQty(14) AvgPx(6)");
-    }
-    if (!scratchText.isEmpty()) {
-      addText(FIX44Tags.Text, scratchText.insert(0, "not stored:"));
-    }
+    addText(FIX44Tags.Text, scratchText);
   }
 }

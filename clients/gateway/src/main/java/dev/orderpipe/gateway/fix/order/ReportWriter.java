@@ -35,13 +35,13 @@ final class ReportWriter {
   void sendReport(FixRequest request, FixAnswer answer) {
     if (answer.pendingText != null) {
       buildPendingReport(request, answer);
-      report.addText(FIX44Tags.Text, answer.pendingText);
+      report.addExplanation(answer.pendingText);
     } else if (answer.isRejected()) {
       buildRejection(request, answer);
-      report.addText(FIX44Tags.Text, answer.getRejectionText());
+      report.addExplanation(answer.getRejectionText());
     } else {
       buildAcceptance(request, answer);
-      report.addPlaceholderNames(answer);
+      report.addExplanation(request.type == RequestType.STATUS_QUERY ? getStatusCause(answer) : "");
     }
     output.sendMessage();
   }
@@ -81,7 +81,12 @@ final class ReportWriter {
     report.addOrderId(request, answer, isDecided);
     report.addExecId(answer);
     report.addStatus(status, status);
-    report.addRequestedOrder(request);
+    if (status == OrdStatusValues.Canceled && answer.isDuplicate) {
+      // The original may have had no symbol and side, and then those of this request are unchecked.
+      report.addUndisclosedOrder();
+    } else {
+      report.addRequestedOrder(request);
+    }
     report.addText(FIX44Tags.LeavesQty, openQuantity);
     report.addFillTotals(answer);
   }
@@ -114,10 +119,14 @@ final class ReportWriter {
     report.addRecordedQuantities(answer);
     if (answer.order == null) {
       report.addField(FIX44Tags.OrdRejReason).setInt(OrdRejReasonValues.UnknownOrder);
-      report.addText(FIX44Tags.Text, Reason.NOT_FOUND.toString());
-    } else if (answer.order.status() == OrderStatus.REJECTED) {
-      report.addText(FIX44Tags.Text, answer.order.decision().toString());
     }
+  }
+
+  private static String getStatusCause(FixAnswer answer) {
+    if (answer.order == null) {
+      return Reason.NOT_FOUND.toString();
+    }
+    return answer.order.status() == OrderStatus.REJECTED ? answer.order.decision().toString() : "";
   }
 
   private void beginOrderReport(char type, FixRequest request, FixAnswer answer) {

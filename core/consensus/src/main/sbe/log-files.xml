@@ -54,7 +54,7 @@
     <field name="durableIndex" id="5" type="int64"/>
   </sbe:message>
 
-  <!-- The position at which the log is read after a restart. A snapshot follows. -->
+  <!-- A position from which the log can be read. A snapshot follows. -->
   <sbe:message name="Base" id="5">
     <field name="segmentNumber" id="1" type="int64"/>
     <field name="segmentOffset" id="2" type="int32"/>
@@ -68,5 +68,11 @@
   <sbe:message name="SnapshotHeader" id="6">
     <field name="index" id="1" type="int64"/>
     <field name="digest" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Adjacent frames. Their start follows, in the layout of Base. One record holds many extents. -->
+  <sbe:message name="Extent" id="7">
+    <field name="endOffset" id="1" type="int32"/>
+    <field name="lastIndex" id="2" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

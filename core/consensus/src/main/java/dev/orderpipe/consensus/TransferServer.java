@@ -35,11 +35,26 @@ final class TransferServer implements Network.BulkHandler {
             .wrap(new Buffer(request), 0, request.length, TransferRequestDecoder.SCHEMA_VERSION);
     Snapshot base = snapshots.getBase();
     if (range.firstIndex() <= base.getIndex()) {
-      response.append(Transfer.SNAPSHOT_TAG);
-      response.append(base.encode());
-    } else {
+      appendSnapshot(base, response);
+      return;
+    }
+    int headerLength = response.getLength();
+    try {
       response.append(Transfer.ENTRIES_TAG);
       reader.readEntries(range.firstIndex(), range.maxIndex(), response);
+    } catch (IOException e) {
+      // No restart repairs a corrupt entry before the resume point, and no peer may hold it.
+      Snapshot resumeSnapshot = snapshots.getResumeSnapshot();
+      if (range.firstIndex() > resumeSnapshot.getIndex()) {
+        throw e;
+      }
+      response.trim(0, response.getLength() - headerLength);
+      appendSnapshot(resumeSnapshot, response);
     }
+  }
+
+  private static void appendSnapshot(Snapshot snapshot, BulkMessage response) {
+    response.append(Transfer.SNAPSHOT_TAG);
+    response.append(snapshot.encode());
   }
 }

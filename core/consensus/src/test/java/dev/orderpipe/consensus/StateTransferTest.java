@@ -125,6 +125,19 @@ class StateTransferTest extends GroupScenario {
   }
 
   @Test
+  void onlyDonorSendsItsResumePointInsteadOfCorruptEntries() throws IOException {
+    third.crash();
+    group.commitEntries(400);
+    for (int block = 0; block < 32; block++) {
+      leader.dataDisk.flipBit("log-000000000001.segment", block * 4096L + 200);
+    }
+    second.crash();
+    third.start();
+    assertGroupCommits();
+    assertThat(third.getCount(INSTALLS)).isEqualTo(1);
+  }
+
+  @Test
   void trimmedEntriesCannotBeRead() {
     group.commitEntries(900);
     group.runForMillis(20);

@@ -9,14 +9,14 @@ import java.io.IOException;
  * @param lostRank an upper bound of the log that the disk is known to have lost, if any
  * @param proven whether the disk holds everything that the member ever told its peers about
  */
-record DiskCheck(Vote vote, LogBase base, LogScan scan, LogRank lostRank, boolean proven) {
+record DiskCheck(Vote vote, BaseFile baseFile, LogScan scan, LogRank lostRank, boolean proven) {
   /** Blocking; changes nothing on the disks. */
   static DiskCheck inspectDisks(Disk dataDisk, Disk proofDisk, StoreSettings settings)
       throws IOException {
     Vote storedVote = VoteFile.read(dataDisk);
-    LogBase storedBase = LogBase.read(dataDisk);
+    BaseFile storedBase = BaseFile.read(dataDisk);
     Vote vote = storedVote == null ? Vote.INITIAL : storedVote;
-    LogBase base = storedBase == null ? LogBase.createInitial(dataDisk) : storedBase;
+    BaseFile base = storedBase == null ? new BaseFile(LogBase.createInitial(dataDisk)) : storedBase;
     LogScan scan = new LogScan(dataDisk, settings, base);
     LogRank lostRank =
         storedVote == null || storedBase == null ? LogRank.UNKNOWN : scan.getLostRank(vote);
@@ -47,14 +47,15 @@ record DiskCheck(Vote vote, LogBase base, LogScan scan, LogRank lostRank, boolea
   }
 
   /** Returns a durable base from which the intact frames lead to the end of the log. */
-  LogBase repairBase(Disk dataDisk) throws IOException {
+  BaseFile repairBase(Disk dataDisk) throws IOException {
     if (!isDamaged()) {
-      return base;
+      return baseFile;
     }
-    LogBase repaired = base;
-    if (scan.getEnd().index() < base.snapshot().getIndex()) {
-      scan.restartAfter(base.snapshot());
-      repaired = new LogBase(base.snapshot(), scan.getEnd());
+    BaseFile repaired = baseFile;
+    Snapshot snapshot = baseFile.resumePoint().snapshot();
+    if (scan.getEnd().index() < snapshot.getIndex()) {
+      scan.restartAfter(snapshot);
+      repaired = new BaseFile(new LogBase(snapshot, scan.getEnd()));
     }
     repaired.write(dataDisk);
     return repaired;

@@ -1,6 +1,7 @@
 package dev.orderpipe.consensus.store;
 
 import dev.orderpipe.consensus.store.codec.FrameHeaderDecoder;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,8 +23,9 @@ final class ExtentIndex {
   private int openEndOffset;
   private long openLastIndex;
 
-  ExtentIndex(StoreSettings settings) {
+  ExtentIndex(StoreSettings settings, List<Extent> knownExtents) {
     extentBytes = settings.getReadBytes();
+    knownExtents.forEach(extent -> closedExtents.put(extent.start().index(), extent));
   }
 
   synchronized void addFrame(Frame frame) {
@@ -45,6 +47,10 @@ final class ExtentIndex {
     }
     Map.Entry<Long, Extent> candidate = closedExtents.lowerEntry(index);
     return candidate == null ? null : candidate.getValue();
+  }
+
+  synchronized List<Extent> listExtents(LogPosition start, LogPosition end) {
+    return List.copyOf(closedExtents.subMap(start.index(), end.index()).values());
   }
 
   synchronized void removeBefore(LogPosition start) {

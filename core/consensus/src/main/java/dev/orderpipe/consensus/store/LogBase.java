@@ -9,15 +9,9 @@ import java.util.Arrays;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The content of the base file: the snapshot with which the log begins, and a position at or before
- * the entry that follows it.
- */
+/** A snapshot, and a position at or before the entry that follows it. */
 record LogBase(Snapshot snapshot, LogPosition start) {
-  static final String FILE_NAME = "log-base";
-
-  private static final String TEMPORARY_NAME = "log-base.tmp";
-  private static final int SNAPSHOT_OFFSET = RecordFormat.BODY_OFFSET + BaseEncoder.BLOCK_LENGTH;
+  private static final int SNAPSHOT_OFFSET = RecordFormat.BODY_OFFSET + LogPosition.ENCODED_BYTES;
 
   /** Returns an empty log that begins after all segments on {@code disk}. */
   static LogBase createInitial(Disk disk) throws IOException {
@@ -26,48 +20,22 @@ record LogBase(Snapshot snapshot, LogPosition start) {
     return new LogBase(Snapshot.createInitial(), LogPosition.createInitial(segmentNumber));
   }
 
-  /** Returns null if the file is missing or corrupt. */
-  static @Nullable LogBase read(Disk disk) throws IOException {
-    Buffer buffer =
-        RecordFormat.readFile(disk, FILE_NAME, Snapshot.MAX_STATE_BYTES + Disk.BLOCK_SIZE);
-    if (!RecordFormat.isIntact(buffer, 0, buffer.capacity(), BaseDecoder.TEMPLATE_ID)) {
+  /** Returns null if there is no intact record at {@code offset}. */
+  static @Nullable LogBase decode(Buffer buffer, int offset) throws IOException {
+    if (!RecordFormat.isIntact(buffer, offset, buffer.capacity(), BaseDecoder.TEMPLATE_ID)) {
       return null;
     }
-    BaseDecoder base =
-        new BaseDecoder()
-            .wrap(
-                buffer,
-                RecordFormat.BODY_OFFSET,
-                BaseDecoder.BLOCK_LENGTH,
-                BaseDecoder.SCHEMA_VERSION);
-    int limit = RecordFormat.BODY_OFFSET + RecordFormat.getBodyLength(buffer, 0);
+    int bodyOffset = offset + RecordFormat.BODY_OFFSET;
+    int limit = bodyOffset + RecordFormat.getBodyLength(buffer, offset);
     return new LogBase(
-        Snapshot.decode(Arrays.copyOfRange(buffer.byteArray(), SNAPSHOT_OFFSET, limit)),
-        new LogPosition(
-            base.segmentNumber(),
-            base.segmentOffset(),
-            base.frameNumber(),
-            base.checksum(),
-            base.index(),
-            base.digest()));
+        Snapshot.decode(Arrays.copyOfRange(buffer.byteArray(), offset + SNAPSHOT_OFFSET, limit)),
+        LogPosition.decode(buffer, bodyOffset));
   }
 
-  /** Replaces the file atomically and durably. */
-  void write(Disk disk) throws IOException {
-    disk.replaceFile(FILE_NAME, TEMPORARY_NAME, encode());
-  }
-
-  private byte[] encode() {
+  byte[] encode() {
     byte[] snapshotBytes = snapshot.encode();
     Buffer buffer = new Buffer(SNAPSHOT_OFFSET + snapshotBytes.length);
-    new BaseEncoder()
-        .wrap(buffer, RecordFormat.BODY_OFFSET)
-        .segmentNumber(start.segmentNumber())
-        .segmentOffset(start.segmentOffset())
-        .frameNumber(start.frameNumber())
-        .checksum(start.checksum())
-        .index(start.index())
-        .digest(start.digest());
+    start.encode(buffer, RecordFormat.BODY_OFFSET);
     buffer.putBytes(SNAPSHOT_OFFSET, snapshotBytes, 0, snapshotBytes.length);
     RecordFormat.sealRecord(
         buffer, BaseEncoder.TEMPLATE_ID, buffer.capacity() - RecordFormat.BODY_OFFSET);

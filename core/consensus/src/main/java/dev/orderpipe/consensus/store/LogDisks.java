@@ -34,7 +34,7 @@ public final class LogDisks {
     if (isFormatted(dataDisk)) {
       throw new IOException("the data directory already holds a log");
     }
-    base.write(dataDisk);
+    new BaseFile(base).write(dataDisk);
     try (VoteFile file = new VoteFile(dataDisk)) {
       file.write(Vote.INITIAL);
     }

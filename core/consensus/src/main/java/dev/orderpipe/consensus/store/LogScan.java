@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.util.NavigableSet;
 
 /**
- * Reads the log at start-up: the intact frames from the base onwards, and then every later frame
- * header, to tell a torn write from corruption. Blocking; it changes nothing on the disk.
+ * Reads the log at start-up: the intact frames from the resume point onwards, and then every later
+ * frame header, to tell a torn write from corruption. Blocking; it changes nothing on the disk.
  */
 final class LogScan {
   private final Disk disk;
@@ -23,13 +23,13 @@ final class LogScan {
   private long highestIndex;
   private long acknowledgedFrameNumber;
 
-  LogScan(Disk disk, StoreSettings settings, LogBase base) throws IOException {
+  LogScan(Disk disk, StoreSettings settings, BaseFile baseFile) throws IOException {
     this.disk = disk;
     segmentNumbers = SegmentNames.listNumbers(disk);
     cache = new EntryCache(settings);
-    extents = new ExtentIndex(settings);
-    end = base.start();
-    commitIndex = base.snapshot().getIndex();
+    extents = new ExtentIndex(settings, baseFile.skippedExtents());
+    end = baseFile.resumePoint().start();
+    commitIndex = baseFile.resumePoint().snapshot().getIndex();
     cache.reset(end.index(), end.digest());
     readIntactFrames(end.segmentNumber(), end.segmentOffset());
     for (long number = end.segmentNumber(); number == end.segmentNumber(); number++) {

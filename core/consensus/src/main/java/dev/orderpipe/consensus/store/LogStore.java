@@ -36,7 +36,7 @@ public final class LogStore implements Closeable {
     VoteFile voteFile = new VoteFile(dataDisk);
     votes =
         new VoteStore(environment, voteFile, found.writeVote(voteFile, diskId, found.lostRank()));
-    LogBase base = found.repairBase(dataDisk);
+    BaseFile base = found.repairBase(dataDisk);
     LogScan scan = found.scan();
     proofFile = new ProofFile(proofDisk);
     segments = new SegmentPool(environment, dataDisk, settings, scan.getEnd().segmentNumber());

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The base snapshot and its successors. Only the base is written to disk: a restart derives the
- * later ones again from the base and the log.
+ * The base snapshot and its successors. Only the base and the resume point are written to disk: a
+ * restart derives the later snapshots again from the resume point and the log.
  */
 public final class SnapshotStore {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
@@ -32,23 +32,30 @@ public final class SnapshotStore {
   private final ExtentIndex extents;
   private final Worker worker;
   private final Metrics metrics;
-  private volatile LogBase base;
+  private volatile BaseFile file;
   private @Nullable Snapshot nextBase;
+  private @Nullable Snapshot nextResumePoint;
   private boolean writing;
 
   SnapshotStore(
-      Environment environment, Disk disk, LocalLog log, ExtentIndex extents, LogBase base) {
+      Environment environment, Disk disk, LocalLog log, ExtentIndex extents, BaseFile file) {
     this.disk = disk;
     this.log = log;
     this.extents = extents;
-    this.base = base;
+    this.file = file;
+    addSnapshot(getResumeSnapshot());
     worker = environment.createWorker("log-base", Environment.Priority.BACKGROUND);
     metrics = environment.getMetrics();
   }
 
   /** Thread-safe. */
   public Snapshot getBase() {
-    return base.snapshot();
+    return file.base().snapshot();
+  }
+
+  /** Returns the snapshot that a restart restores. Thread-safe. */
+  public Snapshot getResumeSnapshot() {
+    return file.resumePoint().snapshot();
   }
 
   public void addSnapshot(Snapshot snapshot) {
@@ -64,13 +71,17 @@ public final class SnapshotStore {
     return Math.max(index == null ? 0 : index, getBase().getIndex());
   }
 
-  /** Makes the newest snapshot at or before {@code index} the base, once its entry is durable. */
+  /**
+   * Makes the newest snapshot at or before {@code index} the base, and the newest of all the resume
+   * point, once their entries are durable.
+   */
   public void trim(long index) {
     Map.Entry<Long, Snapshot> newest = pendingSnapshots.floorEntry(index);
     if (newest != null) {
       nextBase = newest.getValue();
       pendingSnapshots.headMap(newest.getKey()).clear();
     }
+    nextResumePoint = pendingSnapshots.lastEntry().getValue();
   }
 
   /**
@@ -83,7 +94,7 @@ public final class SnapshotStore {
     }
     LogBase newBase = new LogBase(snapshot, log.freezeFor(snapshot));
     writeBase(
-        newBase,
+        new BaseFile(newBase),
         () -> log.restartAt(newBase.start()),
         failure -> {
           throw new UncheckedIOException("installing a snapshot of the log failed", failure);
@@ -92,20 +103,26 @@ public final class SnapshotStore {
   }
 
   long getFirstRequiredSegment() {
-    return base.start().segmentNumber();
+    return file.base().start().segmentNumber();
   }
 
   void doWork() {
-    Snapshot snapshot = nextBase;
-    if (snapshot == null || writing || snapshot.getIndex() > log.getDurableIndex()) {
+    if (writing || !(isDurable(nextBase) || isDurable(nextResumePoint))) {
       return;
     }
-    nextBase = null;
-    if (snapshot.getIndex() > getBase().getIndex()) {
-      LogPosition start = requireNonNull(extents.findExtent(snapshot.getIndex())).start();
+    LogBase base = advanceTo(file.base(), nextBase);
+    LogBase resumePoint = advanceTo(advanceTo(file.resumePoint(), nextBase), nextResumePoint);
+    nextBase = isDurable(nextBase) ? null : nextBase;
+    nextResumePoint = isDurable(nextResumePoint) ? null : nextResumePoint;
+    boolean trims = base.snapshot().getIndex() > getBase().getIndex();
+    if (trims) {
       metrics.register("log_trims_total").incrementAndGet();
+    }
+    if (trims || resumePoint.snapshot().getIndex() > getResumeSnapshot().getIndex()) {
       writeBase(
-          new LogBase(snapshot, start), () -> extents.removeBefore(start), this::onTrimFailure);
+          new BaseFile(base, resumePoint, extents.listExtents(base.start(), resumePoint.start())),
+          () -> extents.removeBefore(base.start()),
+          this::onTrimFailure);
     }
   }
 
@@ -113,7 +130,18 @@ public final class SnapshotStore {
     worker.close();
   }
 
-  private void writeBase(LogBase newBase, Runnable onDurable, Consumer<IOException> onFailure) {
+  private boolean isDurable(@Nullable Snapshot snapshot) {
+    return snapshot != null && snapshot.getIndex() <= log.getDurableIndex();
+  }
+
+  /** Returns {@code current} unless {@code next} is newer and durable. */
+  private LogBase advanceTo(LogBase current, @Nullable Snapshot next) {
+    return next != null && isDurable(next) && next.getIndex() > current.snapshot().getIndex()
+        ? new LogBase(next, requireNonNull(extents.findExtent(next.getIndex())).start())
+        : current;
+  }
+
+  private void writeBase(BaseFile newBase, Runnable onDurable, Consumer<IOException> onFailure) {
     writing = true;
     worker.submit(
         () -> {
@@ -122,7 +150,7 @@ public final class SnapshotStore {
         },
         written -> {
           writing = false;
-          base = written;
+          file = written;
           onDurable.run();
         },
         onFailure);

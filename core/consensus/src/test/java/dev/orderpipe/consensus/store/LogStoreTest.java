@@ -116,17 +116,70 @@ class LogStoreTest {
 
   @Test
   void baseThatPrecedesAnInstalledSnapshotIsDamage() throws IOException {
-    Buffer oldBase = RecordFormat.readFile(dataDisk, LogBase.FILE_NAME, Disk.BLOCK_SIZE);
+    Buffer oldBase = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
     assertThat(store.getSnapshots().tryInstall(new Snapshot(50, 7, new byte[0]))).isTrue();
     simulation.runFor(Duration.ofMillis(50));
     commitEntries(1);
-    try (DiskFile file = dataDisk.open(LogBase.FILE_NAME, Disk.Mode.WRITE)) {
+    try (DiskFile file = dataDisk.open(BaseFile.FILE_NAME, Disk.Mode.WRITE)) {
       file.write(0, oldBase.byteArray(), 0, oldBase.capacity());
       file.sync();
     }
     reopenAfterPowerLoss();
     assertThat(log.getLastIndex()).isZero();
     assertThat(getLostRank()).isEqualTo(new LogRank(0, 51));
+  }
+
+  @Test
+  void restartSkipsTheEntriesBeforeTheResumePointButServesThem() throws IOException {
+    trimWithResumePoint(20, 70);
+    dataDisk.flipBit(FIRST_SEGMENT, 25L * Disk.BLOCK_SIZE + 500);
+    reopenAfterPowerLoss();
+    awaitWrites();
+
+    assertThat(getLostRank()).isEqualTo(LogRank.NONE);
+    assertThat(log.getLastIndex()).isEqualTo(80);
+    assertThat(store.getSnapshots().getBase().getIndex()).isEqualTo(20);
+    assertThat(store.getSnapshots().getDurableIndex()).isEqualTo(70);
+    assertThatThrownBy(() -> store.getReader().readEntries(25, 25, new BulkMessage()))
+        .hasMessageContaining("corrupt");
+    BulkMessage entries = new BulkMessage();
+    for (int index = 26; index <= 80; index++) {
+      store.getReader().readEntries(index, index, entries);
+    }
+    assertThat(entries.getLength()).isEqualTo(55 * SETTINGS.getMaxEntryBytes());
+  }
+
+  @Test
+  void resumePointBecomesTheBaseAfterARestart() throws IOException {
+    trimWithResumePoint(20, 70);
+    reopenAfterPowerLoss();
+    store.getSnapshots().trim(70);
+    simulation.runFor(Duration.ofMillis(200));
+    reopenAfterPowerLoss();
+    assertThat(store.getSnapshots().getBase().getIndex()).isEqualTo(70);
+    assertThat(log.getLastIndex()).isEqualTo(80);
+  }
+
+  @Test
+  void corruptResumePointIsIgnored() throws IOException {
+    trimWithResumePoint(20, 70);
+    int length = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE).capacity();
+    dataDisk.flipBit(BaseFile.FILE_NAME, length - 1);
+    reopenAfterPowerLoss();
+    assertThat(store.getSnapshots().getResumeSnapshot().getIndex()).isEqualTo(20);
+    assertThat(log.getLastIndex()).isEqualTo(80);
+    assertThat(getLostRank()).isEqualTo(LogRank.NONE);
+  }
+
+  @Test
+  void missingSegmentOfTheResumePointIsDamage() throws IOException {
+    trimWithResumePoint(20, 70);
+    process.crash();
+    dataDisk.delete(SegmentNames.getName(3));
+    openStore();
+    assertThat(getLostRank()).isNotEqualTo(LogRank.NONE);
+    assertThat(store.getSnapshots().getBase().getIndex()).isEqualTo(70);
+    assertThat(log.getLastIndex()).isEqualTo(70);
   }
 
   @Test
@@ -175,10 +228,10 @@ class LogStoreTest {
   @Test
   void unknownFormatVersionIsRefused() throws IOException {
     process.crash();
-    Buffer content = RecordFormat.readFile(dataDisk, LogBase.FILE_NAME, Disk.BLOCK_SIZE);
+    Buffer content = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
     content.putShort(RecordFormat.VERSION_OFFSET, (short) 2);
     content.putLong(0, RecordFormat.computeChecksum(content, 0));
-    try (DiskFile file = dataDisk.open(LogBase.FILE_NAME, Disk.Mode.WRITE)) {
+    try (DiskFile file = dataDisk.open(BaseFile.FILE_NAME, Disk.Mode.WRITE)) {
       file.write(0, content.byteArray(), 0, content.capacity());
     }
     assertThatThrownBy(this::openStore).hasMessageContaining("format version 2");
@@ -214,6 +267,17 @@ class LogStoreTest {
 
   private LogRank getLostRank() {
     return store.getVotes().getVote().lostRank();
+  }
+
+  private void trimWithResumePoint(long baseIndex, long resumeIndex) {
+    for (long index = 1; index <= 80; index++) {
+      commitEntries(1);
+      if (index == baseIndex || index == resumeIndex) {
+        store.getSnapshots().addSnapshot(new Snapshot(index, log.getLastDigest(), new byte[0]));
+      }
+    }
+    store.getSnapshots().trim(baseIndex);
+    simulation.runFor(Duration.ofMillis(200));
   }
 
   private void appendEntries(int count) {

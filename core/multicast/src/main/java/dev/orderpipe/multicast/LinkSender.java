@@ -122,6 +122,11 @@ public final class LinkSender implements Agent, MessageHandler {
     Arrays.fill(sentIndexes, highestIndex);
   }
 
+  /** Removes the batches before {@code index} from the ring. */
+  public void discardBefore(long index) {
+    ring.slideTo(Math.clamp(index, ring.getFirstIndex(), highestIndex + 1));
+  }
+
   /** Forwards the matched marks of the link from whose batches this stream is computed. */
   public void setUpstreamMarks(LinkReceiver input) {
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
@@ -186,7 +191,7 @@ public final class LinkSender implements Agent, MessageHandler {
       return 0;
     }
     if (nowNs - lastChangeNs > RING_RELEASE_DELAY_NS) {
-      ring.slideTo(Math.clamp(stableCheckpointIndex + 1, ring.getFirstIndex(), highestIndex + 1));
+      discardBefore(stableCheckpointIndex + 1);
     }
     for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
       int slot = (self.slot() + i) % NodeId.GROUP_SIZE;

@@ -159,6 +159,10 @@ public final class Emitter implements EntryHandler, Agent {
     if (!enabled || !progressKnown || isApplied(index)) {
       link.withholdBatches();
     }
+    if (!enabled) {
+      // Two order replicas are within the flow window, so a longer ring only costs page faults.
+      link.discardBefore(index - maxBatchesBehind);
+    }
   }
 
   private boolean isApplied(long index) {

@@ -23,14 +23,10 @@ final class LocalCheckpoint {
   private int waitStepCount;
   private @Nullable CheckpointId checkpoint;
 
-  /** Blocking. */
-  LocalCheckpoint(ReplicaContext context, ClusterView view, LinkReceiver link) throws IOException {
+  LocalCheckpoint(@Nullable CheckpointId checkpoint, ClusterView view, LinkReceiver link) {
     this.view = view;
     this.link = link;
-    checkpoint =
-        context.snapshots().listCheckpoints().stream()
-            .max(Comparator.comparingLong(CheckpointId::index))
-            .orElse(null);
+    this.checkpoint = checkpoint;
   }
 
   /**

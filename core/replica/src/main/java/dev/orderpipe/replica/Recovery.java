@@ -1,5 +1,9 @@
 package dev.orderpipe.replica;
 
+import dev.orderpipe.replica.snapshot.StagePreloader;
+import dev.orderpipe.io.Environment;
+import java.util.Comparator;
+import java.util.Optional;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Metrics;
@@ -65,7 +69,7 @@ final class Recovery implements Agent {
 
   Recovery(
       ReplicaContext context,
-      Stage.Loader stageLoader,
+      StagePreloader preloader,
       LinkReceiver link,
       ClusterView view,
       Worker worker,
@@ -76,9 +80,13 @@ final class Recovery implements Agent {
     self = context.self();
     clock = context.environment().getClock();
     Metrics metrics = context.getMetrics();
-    localCheckpoint = new LocalCheckpoint(context, view, link);
+    
     sources = new RecoverySources(self, view);
-    loader = new SnapshotLoader(context.snapshots(), worker, stageLoader, metrics);
+    Worker loadWorker = context.environment().createWorker("loader", Environment.Priority.LATENCY_CRITICAL);
+loader = new SnapshotLoader(context.snapshots(), worker, loadWorker, preloader, metrics);
+Optional<CheckpointId> newest = context.snapshots().listCheckpoints().stream().max(Comparator.comparingLong(CheckpointId::index));
+newest.ifPresent(loader::preloadSnapshot);
+localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
     transfer =
         new SnapshotTransfer(
             context.snapshots(),

@@ -1,5 +1,6 @@
 package dev.orderpipe.replica;
 
+import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
@@ -56,7 +57,7 @@ public final class ReplicaService implements NodeService {
   private boolean diverged;
 
   /** Also starts to serve snapshots to its peers, until the process ends. */
-  public ReplicaService(ReplicaContext context, Stage.Loader stageLoader) throws IOException {
+  public ReplicaService(ReplicaContext context, StagePreloader preloader) throws IOException {
     this.context = context;
     Environment environment = context.environment();
     Role role = context.self().role();
@@ -68,7 +69,7 @@ public final class ReplicaService implements NodeService {
     // Requests wait for the load during a rewind, and a starved rejoin never catches up.
     snapshotWorker = environment.createWorker("snapshot", Environment.Priority.LATENCY_CRITICAL);
     throttle = new RecoveryThrottle(context.settings().transfer());
-    recovery = new Recovery(context, stageLoader, link, view, snapshotWorker, throttle);
+    recovery = new Recovery(context, preloader, link, view, snapshotWorker, throttle);
     cleaner = new SnapshotCleaner(context.snapshots(), snapshotWorker);
     DiskSpaceMonitor diskSpace =
         new DiskSpaceMonitor(

@@ -1,5 +1,6 @@
 package dev.orderpipe.node;
 
+import dev.orderpipe.storage.index.RequestIndex;
 import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
@@ -84,21 +85,25 @@ record ServiceFactory(
             self, settings.replica(), environment, transport, snapshots, hooks.getApplyObserver());
     return new ReplicaService(
         context,
-        files -> {
-          Stage stage = loadStage(snapshots.getFileStore(), files);
-          return new Stage(
-              hooks.decorateStateMachine(stage.machine()), stage.responder(), stage.prefetcher());
+        localFiles -> {
+          Stage.Loader loader = preloadStage(snapshots.getFileStore(), localFiles);
+          return files -> decorateStage(loader.load(files));
         });
   }
 
-  private Stage loadStage(FileStore store, List<StoredFile> files) throws IOException {
+  private Stage decorateStage(Stage stage) {
+    return new Stage(hooks.decorateStateMachine(stage.machine()), stage.responder(), stage.prefetcher());
+  }
+
+  private Stage.Loader preloadStage(FileStore store, List<StoredFile> localFiles) throws IOException {
     StorageSettings storage = settings.storage();
     return switch (self.role()) {
-      case ORDER ->
-          OrderStateMachine.load(environment, store, storage, files)
-              .createStage(transport, self.slot());
-      case RISK -> RiskStateMachine.load(environment, store, files);
-      case REPLY ->
+      case ORDER -> {
+        RequestIndex.Loader index = RequestIndex.preload(environment, store, storage, localFiles);
+        yield files -> OrderStateMachine.load(environment, store, index, files).createStage(transport, self.slot());
+      }
+      case RISK -> RiskStateMachine.preload(environment, store, localFiles);
+      case REPLY -> files ->
           ReplyStateMachine.load(environment, store, storage, files).createStage(transport);
       case SEQUENCER -> throw new IllegalStateException(self + " is not a stage replica");
     };

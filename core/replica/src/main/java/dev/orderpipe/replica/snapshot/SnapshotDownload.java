@@ -120,7 +120,7 @@ final class SnapshotDownload implements Agent {
 
   /** Frees disk space only now, because the manifest tells which of the old files are reusable. */
   private Manifest prepareCopies(Manifest manifest, Retention retention) throws IOException {
-    manifest.files().forEach(store.getFileStore()::pin);
+    store.pinFiles(manifest);
     try {
       if (store.hasDamagedSnapshot()) {
         store.deleteCorruptFiles(manifest);

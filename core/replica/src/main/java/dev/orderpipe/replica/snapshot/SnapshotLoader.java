@@ -1,5 +1,8 @@
 package dev.orderpipe.replica.snapshot;
 
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.replica.stage.Stage;
@@ -12,72 +15,113 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Creates a stage from a snapshot on the local disk, on the snapshot worker. */
+/** Creates a stage from a snapshot on the local disk. */
 public final class SnapshotLoader {
 
-  private record Result(LoadedStage loaded, long expectedStateHash) {}
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
+
+
 
   private final SnapshotStore store;
   private final Worker worker;
-  private final Stage.Loader stageLoader;
+  private final Worker loadWorker;
+ private final StagePreloader preloader;
   private final AtomicLong corruptSnapshots;
 
-  public SnapshotLoader(
-      SnapshotStore store, Worker worker, Stage.Loader stageLoader, Metrics metrics) {
+  /** Only {@link #loadWorker} accesses it. */
+  private Stage.@Nullable Loader preloaded;
+
+  public SnapshotLoader(SnapshotStore store, Worker worker, Stage.Loader stageLoader, Metrics metrics) {
+    this(store, worker, worker, _ -> stageLoader, metrics);
+  }
+
+  /** {@code worker} finds missing files, which must not wait for a preload on {@code loadWorker}. */
+  public SnapshotLoader(SnapshotStore store, Worker worker, Worker loadWorker, StagePreloader preloader, Metrics metrics) {
     this.store = store;
     this.worker = worker;
-    this.stageLoader = stageLoader;
+    this.loadWorker = loadWorker;
+    this.preloader = preloader;
     corruptSnapshots = metrics.register("replica_corrupt_snapshots_total");
+  }
+
+  /** Shortens the next load, if that is of {@code checkpoint} or of a slightly later one. */
+  public void preloadSnapshot(CheckpointId checkpoint) {
+    loadWorker.submit(
+        () -> preloaded = preloadFiles(store.readManifest(checkpoint)),
+        _ -> LOG.info("Preloaded {}", checkpoint),
+        failure -> LOG.warn("Cannot preload {}: {}", checkpoint, failure.toString()));
   }
 
   /** Loads the state at {@code checkpoint}. One of the callbacks follows. */
   public void loadSnapshot(
       CheckpointId checkpoint, Consumer<LoadedStage> onSuccess, Consumer<IOException> onFailure) {
-    worker.submit(
-        () ->
-            checkpoint.index() == 0
-                ? createInitialState()
-                : readState(store.readManifest(checkpoint)),
-        result -> {
-          StateMachine machine = result.loaded().stage().machine();
-          if (machine.getStateHash() == result.expectedStateHash()) {
-            onSuccess.accept(result.loaded());
+    if (checkpoint.index() == 0) {
+      loadWorker.submit(this::createInitialState, onSuccess, onFailure);
+    } else {
+      worker.submit(() -> readCompleteManifest(checkpoint), manifest -> loadManifest(manifest, onSuccess, onFailure), onFailure);
+    }
+  }
+
+  private void loadManifest(Manifest manifest, Consumer<LoadedStage> onSuccess, Consumer<IOException> onFailure) {
+    loadWorker.submit(
+        () -> readState(manifest),
+        loaded -> {
+          StateMachine machine = loaded.stage().machine();
+          if (machine.getStateHash() == manifest.stateHash()) {
+            onSuccess.accept(loaded);
           } else {
             machine.close();
             corruptSnapshots.incrementAndGet();
-            reportHashMismatch(checkpoint, onFailure);
+            reportHashMismatch(manifest, onFailure);
           }
         },
         onFailure);
   }
 
   /** A load checks only part of a file, so it can accept one that has another's content. */
-  private void reportHashMismatch(CheckpointId checkpoint, Consumer<IOException> onFailure) {
+  private void reportHashMismatch(Manifest manifest, Consumer<IOException> onFailure) {
     worker.submit(
         () -> {
-          store.deleteCorruptFiles(store.readManifest(checkpoint));
-          return new IOException("the state hash of " + checkpoint + " differs from its manifest");
+          store.deleteCorruptFiles(manifest);
+          return new IOException("the state hash of " + manifest.getCheckpoint() + " differs from its manifest");
         },
         onFailure,
         onFailure);
   }
 
-  private Result createInitialState() throws IOException {
-    Stage stage = stageLoader.load(List.of());
-    return new Result(
-        new LoadedStage(stage, StreamPosition.INITIAL, List.of()), stage.machine().getStateHash());
+  private LoadedStage createInitialState() throws IOException {
+    preloaded = null;
+    return new LoadedStage(takeLoader().load(List.of()), StreamPosition.INITIAL, List.of());
   }
 
-  private Result readState(Manifest manifest) throws IOException {
+  private Stage.Loader preloadFiles(Manifest manifest) throws IOException {
+    store.pinFiles(manifest);
+    try {
+      return preloader.preload(manifest.files());
+    } finally {
+      store.unpinFiles(manifest);
+    }
+  }
+
+  private Stage.Loader takeLoader() throws IOException {
+    Stage.Loader loader = preloaded == null ? preloader.preload(List.of()) : preloaded;
+    preloaded = null;
+    return loader;
+  }
+
+  private Manifest readCompleteManifest(CheckpointId checkpoint) throws IOException {
+    Manifest manifest = store.readManifest(checkpoint);
     List<StoredFile> missingFiles = store.findMissingFiles(manifest);
     if (!missingFiles.isEmpty()) {
       throw new FileNotFoundException(
           missingFiles.size() + " files are missing, such as " + missingFiles.getFirst());
     }
+    return manifest;
+  }
+
+  private LoadedStage readState(Manifest manifest) throws IOException {
     try {
-      Stage stage = stageLoader.load(manifest.files());
-      return new Result(
-          new LoadedStage(stage, manifest.position(), manifest.files()), manifest.stateHash());
+      return new LoadedStage(takeLoader().load(manifest.files()), manifest.position(), manifest.files());
     } catch (IOException e) {
       corruptSnapshots.incrementAndGet();
       store.deleteCorruptFiles(manifest);

@@ -88,7 +88,11 @@ public final class SnapshotStore {
     }
   }
 
-  void unpinFiles(Manifest manifest) {
+  void pinFiles(Manifest manifest) {
+ manifest.files().forEach(fileStore::pin);
+}
+
+void unpinFiles(Manifest manifest) {
     manifest.files().forEach(fileStore::unpin);
   }
 

@@ -48,17 +48,11 @@ final class LocatorLoader {
   }
 
   private Locator loadLocator(RunRange runs) throws IOException {
-    FileScope files = context.runtime().getFiles();
-    SegmentPool pool = context.segmentPool();
+    
     Locator locator = new Locator(names, runs);
     for (int i = 0; i < runs.getCount(); i++) {
       StoredFile storedFile = seriesByLevel.get(runs.level()).getFile(runs.first() + i);
-      BlockFile file = BlockFile.open(files, storedFile, context.layout().getSegmentBlockCount());
-      locator.setSegment(
-          i,
-          pool.getAvailableCount() > 0
-              ? Segment.load(context.layout(), file, pool.takeBuffer())
-              : new Segment(null, file));
+      locator.setSegment(i, context.segmentLoader().loadSegment(storedFile));
     }
     return locator;
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import java.nio.ByteBuffer;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.FileScope;
@@ -71,12 +72,19 @@ final class SegmentLoader {
   private void preloadSeries(FileSeries series) throws IOException {
     for (long number : series.getNumbers().reversed()) {
       if (pool.getAvailableCount() > 0) {
-        try (BlockFile file = openFile(series.getFile(number))) {
-          preloadedSegments.put(file.getFile(), Segment.load(layout, file, pool.takeBuffer()));
-        }
-      }
-    }
+        preloadSegment(series.getFile(number));
+}}}
+
+private void preloadSegment(StoredFile storedFile) throws IOException {
+  ByteBuffer memory = pool.takeBuffer();
+  try (BlockFile file = openFile(storedFile)) {
+    Segment.load(layout, file, memory);
+  } catch (IOException e) {
+    pool.releaseMemory(new Segment(memory, null));
+    throw e;
   }
+  preloadedSegments.put(storedFile, new Segment(memory, null));
+}
 
   private BlockFile openFile(StoredFile file) throws IOException {
     return BlockFile.open(files, file, layout.getSegmentBlockCount());

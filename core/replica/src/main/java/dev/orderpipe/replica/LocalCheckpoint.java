@@ -2,8 +2,6 @@ package dev.orderpipe.replica;
 
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.replica.snapshot.CheckpointId;
-import java.io.IOException;
-import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,8 @@
 package dev.orderpipe.replica;
 
-import dev.orderpipe.replica.snapshot.StagePreloader;
-import dev.orderpipe.io.Environment;
-import java.util.Comparator;
-import java.util.Optional;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.multicast.LinkReceiver;
@@ -16,9 +13,11 @@ import dev.orderpipe.replica.snapshot.LoadedStage;
 import dev.orderpipe.replica.snapshot.RecoveryThrottle;
 import dev.orderpipe.replica.snapshot.SnapshotLoader;
 import dev.orderpipe.replica.snapshot.SnapshotTransfer;
+import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.snapshot.TransferSource;
-import dev.orderpipe.replica.stage.Stage;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -80,13 +79,16 @@ final class Recovery implements Agent {
     self = context.self();
     clock = context.environment().getClock();
     Metrics metrics = context.getMetrics();
-    
+
     sources = new RecoverySources(self, view);
-    Worker loadWorker = context.environment().createWorker("loader", Environment.Priority.LATENCY_CRITICAL);
-loader = new SnapshotLoader(context.snapshots(), worker, loadWorker, preloader, metrics);
-Optional<CheckpointId> newest = context.snapshots().listCheckpoints().stream().max(Comparator.comparingLong(CheckpointId::index));
-newest.ifPresent(loader::preloadSnapshot);
-localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
+    Worker loadWorker =
+        context.environment().createWorker("loader", Environment.Priority.LATENCY_CRITICAL);
+    loader = new SnapshotLoader(context.snapshots(), worker, loadWorker, preloader, metrics);
+    Optional<CheckpointId> newest =
+        context.snapshots().listCheckpoints().stream()
+            .max(Comparator.comparingLong(CheckpointId::index));
+    newest.ifPresent(loader::preloadSnapshot);
+    localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
     transfer =
         new SnapshotTransfer(
             context.snapshots(),
@@ -113,7 +115,12 @@ localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
     }
     if (request.isPending(nowNs)) {
       awaitCheckpoint();
-      return 0;
+      return transfer.doWork(nowNs);
+    }
+    awaitingCheckpoint = false;
+    if (transfer.isRunning()) {
+      transfer.stopPrefetch();
+      return transfer.doWork(nowNs);
     }
     startAttempt(view.getNewestCheckpoint());
     return 1;
@@ -122,11 +129,12 @@ localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
   @Override
   public long getNextDeadlineNs() {
     if (awaitingCheckpoint && request != null) {
-      return request.getDeadlineNs();
+      return Math.min(request.getDeadlineNs(), transfer.getNextDeadlineNs());
     }
-    return view.getEpoch() == 0
-        ? localCheckpoint.getDeadlineNs()
-        : Math.min(getAttemptTimeNs(), transfer.getNextDeadlineNs());
+    if (transfer.isRunning()) {
+      return transfer.getNextDeadlineNs();
+    }
+    return view.getEpoch() == 0 ? localCheckpoint.getDeadlineNs() : getAttemptTimeNs();
   }
 
   /**
@@ -177,11 +185,14 @@ localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
       awaitingCheckpoint = true;
       activity = "waiting for a new checkpoint";
       link.clearPosition();
+      if (!transfer.isRunning()) {
+        transfer.prefetchSnapshot(
+            view.getStableCheckpoint(), sources.getFirstSource(), view.createRetention());
+      }
     }
   }
 
   private void startAttempt(CheckpointId checkpoint) {
-    awaitingCheckpoint = false;
     targetUnobtainable &= isTargetCurrent();
     target = checkpoint;
     nextAttemptNs = NO_DEADLINE;
@@ -207,6 +218,7 @@ localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
     LOG.info(
         "{} has fetched {} in {} ms", self, target, TimeUnit.NANOSECONDS.toMillis(nowNs - startNs));
     if (request != null && request.tryRenewAfterTransfer(startIndex, nowNs - startNs, nowNs)) {
+      loader.preloadSnapshot(target);
       nextAttemptNs = 0;
     } else {
       loadTarget();

@@ -27,16 +27,21 @@ final class RecoverySources {
    * local manifest comes last: peers that skipped the checkpoint still have most of its files.
    */
   void startAttempt() {
+    List<NodeId> peers = getFirstSource().fileDonors();
+    failures.clear();
+    untriedSources.clear();
+    untriedSources.add(getFirstSource());
+    peers.reversed().forEach(peer -> untriedSources.add(new TransferSource(peer, List.of(peer))));
+    untriedSources.add(new TransferSource(/* manifestDonor= */ null, peers));
+  }
+
+  TransferSource getFirstSource() {
     // An ejected peer is probably silent, and would cost a timeout.
     List<NodeId> peers =
         Stream.of(self.getPeer(0), self.getPeer(1))
             .sorted(Comparator.comparing(view::isEjected))
             .toList();
-    failures.clear();
-    untriedSources.clear();
-    untriedSources.add(new TransferSource(peers.getFirst(), peers));
-    peers.reversed().forEach(peer -> untriedSources.add(new TransferSource(peer, List.of(peer))));
-    untriedSources.add(new TransferSource(/* manifestDonor= */ null, peers));
+    return new TransferSource(peers.getFirst(), peers);
   }
 
   boolean isExhausted() {

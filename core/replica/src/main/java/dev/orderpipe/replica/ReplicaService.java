@@ -1,6 +1,5 @@
 package dev.orderpipe.replica;
 
-import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
@@ -20,7 +19,7 @@ import dev.orderpipe.replica.snapshot.LoadedStage;
 import dev.orderpipe.replica.snapshot.RecoveryThrottle;
 import dev.orderpipe.replica.snapshot.SnapshotCleaner;
 import dev.orderpipe.replica.snapshot.SnapshotServer;
-import dev.orderpipe.replica.stage.Stage;
+import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.BackgroundTurns;
 import java.io.IOException;

@@ -73,6 +73,23 @@ final class RejoinTest {
   }
 
   @Test
+  void filesOfTheStableCheckpointAreFetchedDuringTheWaitForANewOne() {
+    replica.crash();
+    replica.disk.erase();
+    restartFarBehindTheStableCheckpoint();
+    pipeline.sendBatchesUntil(() -> replica.getFetchedBytes() == SNAPSHOT_BYTES);
+    assertThat(pipeline.getReport(replica).state()).isEqualTo(ReplicaState.EMPTY);
+
+    long index = pipeline.createStableCheckpoint();
+    pipeline.assertConverges();
+
+    assertThat(replica.loadedIndexes).containsExactly(index);
+    assertThat(replica.getFetchedBytes())
+        .isEqualTo(
+            index / SummingMachine.SEGMENT_RECORDS * SummingMachine.SEGMENT_BYTES + 2 * SUM_BYTES);
+  }
+
+  @Test
   void stableCheckpointIsLoadedIfNoNewOneBecomesStable() {
     restartFarBehindTheStableCheckpoint();
     pipeline.waitUntil(() -> !replica.loadedIndexes.isEmpty());

@@ -69,7 +69,8 @@ final class TestReplica implements ApplyObserver {
               /* plansOnSecondThread= */ true);
       ReplicaContext context =
           new ReplicaContext(id, settings, process, node.transport(), snapshots, this);
-      service = new ReplicaService(context, _ -> files -> loadStage(snapshots.getFileStore(), files));
+      service =
+          new ReplicaService(context, _ -> files -> loadStage(snapshots.getFileStore(), files));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

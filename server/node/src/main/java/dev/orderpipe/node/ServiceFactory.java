@@ -1,6 +1,5 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.storage.index.RequestIndex;
 import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
@@ -24,6 +23,7 @@ import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.index.RequestIndex;
 import java.io.IOException;
 import java.util.List;
 
@@ -92,19 +92,24 @@ record ServiceFactory(
   }
 
   private Stage decorateStage(Stage stage) {
-    return new Stage(hooks.decorateStateMachine(stage.machine()), stage.responder(), stage.prefetcher());
+    return new Stage(
+        hooks.decorateStateMachine(stage.machine()), stage.responder(), stage.prefetcher());
   }
 
-  private Stage.Loader preloadStage(FileStore store, List<StoredFile> localFiles) throws IOException {
+  private Stage.Loader preloadStage(FileStore store, List<StoredFile> localFiles)
+      throws IOException {
     StorageSettings storage = settings.storage();
     return switch (self.role()) {
       case ORDER -> {
         RequestIndex.Loader index = RequestIndex.preload(environment, store, storage, localFiles);
-        yield files -> OrderStateMachine.load(environment, store, index, files).createStage(transport, self.slot());
+        yield files ->
+            OrderStateMachine.load(environment, store, index, files)
+                .createStage(transport, self.slot());
       }
       case RISK -> RiskStateMachine.preload(environment, store, localFiles);
-      case REPLY -> files ->
-          ReplyStateMachine.load(environment, store, storage, files).createStage(transport);
+      case REPLY ->
+          files ->
+              ReplyStateMachine.load(environment, store, storage, files).createStage(transport);
       case SEQUENCER -> throw new IllegalStateException(self + " is not a stage replica");
     };
   }

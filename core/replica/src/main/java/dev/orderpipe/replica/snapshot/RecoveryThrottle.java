@@ -17,7 +17,7 @@ public final class RecoveryThrottle {
   /** A chunk leaves its donor as one burst, so it shrinks with the rate. */
   private static final int MIN_CHUNKS_PER_SECOND = 100;
 
-  private static final int INITIAL_GROWTH_PER_SECOND = 4;
+  private static final int INITIAL_GROWTH_PER_SECOND = 12;
 
   /** Three times the growth of the index, and well below what a request sends between machines. */
   private static final long MIN_BYTES_PER_REQUEST = 100;

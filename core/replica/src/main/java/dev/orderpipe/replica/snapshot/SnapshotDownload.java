@@ -29,6 +29,7 @@ final class SnapshotDownload implements Agent {
   private boolean hasCopiedFile;
 
   private boolean throttled;
+  private boolean stopping;
 
   /** Takes ownership of {@code streams}. */
   SnapshotDownload(
@@ -55,6 +56,11 @@ final class SnapshotDownload implements Agent {
           streams.forEach(DonorStream::close);
           onFailure.accept(cause);
         });
+  }
+
+  /** Makes it fail once the files in progress are complete, unless those are the last. */
+  void requestStop() {
+    stopping = true;
   }
 
   boolean hasCopiedFile() {
@@ -99,7 +105,7 @@ final class SnapshotDownload implements Agent {
     for (DonorStream stream : List.copyOf(streams)) {
       stream.writeChunkIfNext();
       FileCopy copy = stream.getState() == State.IDLE ? stream.selectFile(copies) : null;
-      if (copy == null) {
+      if (copy == null || (stopping && !copy.isStarted())) {
         continue;
       }
       int maxBytes = throttle.admitChunk(nowNs);

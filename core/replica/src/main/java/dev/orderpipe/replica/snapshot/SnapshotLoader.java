@@ -1,8 +1,5 @@
 package dev.orderpipe.replica.snapshot;
 
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.replica.stage.Stage;
@@ -14,29 +11,38 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates a stage from a snapshot on the local disk. */
 public final class SnapshotLoader {
 
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotLoader.class);
 
-
-
   private final SnapshotStore store;
   private final Worker worker;
   private final Worker loadWorker;
- private final StagePreloader preloader;
+  private final StagePreloader preloader;
   private final AtomicLong corruptSnapshots;
 
   /** Only {@link #loadWorker} accesses it. */
   private Stage.@Nullable Loader preloaded;
 
-  public SnapshotLoader(SnapshotStore store, Worker worker, Stage.Loader stageLoader, Metrics metrics) {
+  public SnapshotLoader(
+      SnapshotStore store, Worker worker, Stage.Loader stageLoader, Metrics metrics) {
     this(store, worker, worker, _ -> stageLoader, metrics);
   }
 
-  /** {@code worker} finds missing files, which must not wait for a preload on {@code loadWorker}. */
-  public SnapshotLoader(SnapshotStore store, Worker worker, Worker loadWorker, StagePreloader preloader, Metrics metrics) {
+  /**
+   * {@code worker} finds missing files, which must not wait for a preload on {@code loadWorker}.
+   */
+  public SnapshotLoader(
+      SnapshotStore store,
+      Worker worker,
+      Worker loadWorker,
+      StagePreloader preloader,
+      Metrics metrics) {
     this.store = store;
     this.worker = worker;
     this.loadWorker = loadWorker;
@@ -44,11 +50,14 @@ public final class SnapshotLoader {
     corruptSnapshots = metrics.register("replica_corrupt_snapshots_total");
   }
 
-  /** Shortens the next load, if that is of {@code checkpoint} or of a slightly later one. */
+  /**
+   * Shortens the next load, if that is of {@code checkpoint} or of a slightly later one. A second
+   * call before that load has no effect.
+   */
   public void preloadSnapshot(CheckpointId checkpoint) {
     loadWorker.submit(
-        () -> preloaded = preloadFiles(store.readManifest(checkpoint)),
-        _ -> LOG.info("Preloaded {}", checkpoint),
+        () -> preloaded == null ? preloadFiles(store.readManifest(checkpoint)) : preloaded,
+        _ -> {},
         failure -> LOG.warn("Cannot preload {}: {}", checkpoint, failure.toString()));
   }
 
@@ -58,11 +67,15 @@ public final class SnapshotLoader {
     if (checkpoint.index() == 0) {
       loadWorker.submit(this::createInitialState, onSuccess, onFailure);
     } else {
-      worker.submit(() -> readCompleteManifest(checkpoint), manifest -> loadManifest(manifest, onSuccess, onFailure), onFailure);
+      worker.submit(
+          () -> readCompleteManifest(checkpoint),
+          manifest -> loadManifest(manifest, onSuccess, onFailure),
+          onFailure);
     }
   }
 
-  private void loadManifest(Manifest manifest, Consumer<LoadedStage> onSuccess, Consumer<IOException> onFailure) {
+  private void loadManifest(
+      Manifest manifest, Consumer<LoadedStage> onSuccess, Consumer<IOException> onFailure) {
     loadWorker.submit(
         () -> readState(manifest),
         loaded -> {
@@ -83,7 +96,8 @@ public final class SnapshotLoader {
     worker.submit(
         () -> {
           store.deleteCorruptFiles(manifest);
-          return new IOException("the state hash of " + manifest.getCheckpoint() + " differs from its manifest");
+          return new IOException(
+              "the state hash of " + manifest.getCheckpoint() + " differs from its manifest");
         },
         onFailure,
         onFailure);
@@ -97,7 +111,10 @@ public final class SnapshotLoader {
   private Stage.Loader preloadFiles(Manifest manifest) throws IOException {
     store.pinFiles(manifest);
     try {
-      return preloader.preload(manifest.files());
+      Stage.Loader loader = preloader.preload(manifest.files());
+      preloaded = loader;
+      LOG.info("Preloaded {}", manifest.getCheckpoint());
+      return loader;
     } finally {
       store.unpinFiles(manifest);
     }
@@ -121,7 +138,8 @@ public final class SnapshotLoader {
 
   private LoadedStage readState(Manifest manifest) throws IOException {
     try {
-      return new LoadedStage(takeLoader().load(manifest.files()), manifest.position(), manifest.files());
+      return new LoadedStage(
+          takeLoader().load(manifest.files()), manifest.position(), manifest.files());
     } catch (IOException e) {
       corruptSnapshots.incrementAndGet();
       store.deleteCorruptFiles(manifest);

@@ -89,10 +89,10 @@ public final class SnapshotStore {
   }
 
   void pinFiles(Manifest manifest) {
- manifest.files().forEach(fileStore::pin);
-}
+    manifest.files().forEach(fileStore::pin);
+  }
 
-void unpinFiles(Manifest manifest) {
+  void unpinFiles(Manifest manifest) {
     manifest.files().forEach(fileStore::unpin);
   }
 

@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.transport.BulkTransport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,20 +54,35 @@ public final class SnapshotTransfer implements Agent {
       Retention retention,
       Runnable onSuccess,
       Consumer<IOException> onFailure) {
-    Invariants.check(download == null, "at most one snapshot transfer runs");
-    throttle.restart();
-    download = new SnapshotDownload(store, worker, createStreams(source.fileDonors()), throttle);
-    download.start(
-        () -> readManifest(checkpoint, source.manifestDonor()),
+    startDownload(
+        checkpoint,
+        source,
         retention,
         () -> {
-          endTransfer(completedTransfers);
+          completedTransfers.incrementAndGet();
+          throttle.restart();
           onSuccess.run();
         },
         failure -> {
-          endTransfer(failedTransfers);
+          failedTransfers.incrementAndGet();
+          throttle.restart();
           onFailure.accept(failure);
         });
+  }
+
+  /** Copies files of {@code checkpoint} that the next one will share, and ignores a failure. */
+  public void prefetchSnapshot(
+      CheckpointId checkpoint, TransferSource source, Retention retention) {
+    startDownload(checkpoint, source, retention, () -> {}, _ -> {});
+  }
+
+  /** Lets the running prefetch start no further file. */
+  public void stopPrefetch() {
+    Objects.requireNonNull(download).requestStop();
+  }
+
+  public boolean isRunning() {
+    return download != null;
   }
 
   /** Returns whether a transfer is running and has completed a file. */
@@ -103,8 +119,24 @@ public final class SnapshotTransfer implements Agent {
     return streams;
   }
 
-  private void endTransfer(AtomicLong counter) {
-    counter.incrementAndGet();
-    download = null;
+  private void startDownload(
+      CheckpointId checkpoint,
+      TransferSource source,
+      Retention retention,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    Invariants.check(download == null, "at most one snapshot transfer runs");
+    download = new SnapshotDownload(store, worker, createStreams(source.fileDonors()), throttle);
+    download.start(
+        () -> readManifest(checkpoint, source.manifestDonor()),
+        retention,
+        () -> {
+          download = null;
+          onSuccess.run();
+        },
+        failure -> {
+          download = null;
+          onFailure.accept(failure);
+        });
   }
 }

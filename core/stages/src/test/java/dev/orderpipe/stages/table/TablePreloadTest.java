@@ -2,6 +2,9 @@ package dev.orderpipe.stages.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.FileHeader;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
@@ -12,9 +15,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import dev.orderpipe.simulatedio.SimulatedDisk;
-import dev.orderpipe.simulatedio.SimulatedProcess;
-import dev.orderpipe.simulatedio.Simulation;
 
 class TablePreloadTest {
   private static final int KEY_COUNT = 5000;

@@ -2,8 +2,6 @@ package dev.orderpipe.storage.index;
 
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.block.BlockFile;
-import dev.orderpipe.storage.block.FileScope;
 import dev.orderpipe.storage.block.FileSeries;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,7 +46,7 @@ final class LocatorLoader {
   }
 
   private Locator loadLocator(RunRange runs) throws IOException {
-    
+
     Locator locator = new Locator(names, runs);
     for (int i = 0; i < runs.getCount(); i++) {
       StoredFile storedFile = seriesByLevel.get(runs.level()).getFile(runs.first() + i);

@@ -1,11 +1,11 @@
 package dev.orderpipe.storage.index;
 
-import java.nio.ByteBuffer;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.FileScope;
 import dev.orderpipe.storage.block.FileSeries;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,18 +73,20 @@ final class SegmentLoader {
     for (long number : series.getNumbers().reversed()) {
       if (pool.getAvailableCount() > 0) {
         preloadSegment(series.getFile(number));
-}}}
-
-private void preloadSegment(StoredFile storedFile) throws IOException {
-  ByteBuffer memory = pool.takeBuffer();
-  try (BlockFile file = openFile(storedFile)) {
-    Segment.load(layout, file, memory);
-  } catch (IOException e) {
-    pool.releaseMemory(new Segment(memory, null));
-    throw e;
+      }
+    }
   }
-  preloadedSegments.put(storedFile, new Segment(memory, null));
-}
+
+  private void preloadSegment(StoredFile storedFile) throws IOException {
+    ByteBuffer memory = pool.takeBuffer();
+    try (BlockFile file = openFile(storedFile)) {
+      Segment.load(layout, file, memory);
+    } catch (IOException e) {
+      pool.releaseMemory(new Segment(memory, null));
+      throw e;
+    }
+    preloadedSegments.put(storedFile, new Segment(memory, null));
+  }
 
   private BlockFile openFile(StoredFile file) throws IOException {
     return BlockFile.open(files, file, layout.getSegmentBlockCount());

@@ -56,14 +56,15 @@ final class CheckedIndex {
 
   void load(List<StoredFile> snapshot, Map<DayKey, Long> snapshotModel) throws IOException {
     load(preload(List.of()), snapshot, snapshotModel);
-}
+  }
 
-RequestIndex.Loader preload(List<StoredFile> snapshot) throws IOException {
- return RequestIndex.preload(host.getProcess(), host.getStore(), settings, snapshot);
-}
+  RequestIndex.Loader preload(List<StoredFile> snapshot) throws IOException {
+    return RequestIndex.preload(host.getProcess(), host.getStore(), settings, snapshot);
+  }
 
-void load(RequestIndex.Loader loader, List<StoredFile> snapshot, Map<DayKey, Long> snapshotModel) throws IOException {
- index = loader.load(snapshot);
+  void load(RequestIndex.Loader loader, List<StoredFile> snapshot, Map<DayKey, Long> snapshotModel)
+      throws IOException {
+    index = loader.load(snapshot);
     model = new LinkedHashMap<>(snapshotModel);
   }
 

@@ -65,7 +65,10 @@ class IndexPreloadTest {
   }
 
   private static StoredFile findSegment(List<StoredFile> snapshot) {
-    return snapshot.stream().filter(file -> file.name().contains("locator")).findFirst().orElseThrow();
+    return snapshot.stream()
+        .filter(file -> file.name().contains("locator"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<StoredFile> addRunsAndTakeSnapshot(int runCount) throws IOException {
@@ -76,7 +79,8 @@ class IndexPreloadTest {
     return checked.takeSnapshot();
   }
 
-  private void reloadAndFindAllKeys(RequestIndex.Loader loader, List<StoredFile> snapshot) throws IOException {
+  private void reloadAndFindAllKeys(RequestIndex.Loader loader, List<StoredFile> snapshot)
+      throws IOException {
     checked.getIndex().close();
     checked.load(loader, snapshot, checked.copyModel());
     checked.applyBatch(checked.listKeys());

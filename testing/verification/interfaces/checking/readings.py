@@ -37,8 +37,6 @@ def describe_account(model: PartitionModel, number: int) -> Fields:
 
 def describe_order(model: PartitionModel, order: Original) -> Fields:
     request, answer = order.request, order.answer
-    if request.type != "order":
-        return NOT_FOUND
     open_quantity = 0
     if answer.outcome == "rejected":
         status = "rejected"
@@ -69,10 +67,11 @@ def answer_query(model: PartitionModel, query: Query) -> Fields:
     if 0 < query.day < model.day - 1:
         return {"reason": "day_expired"}
     for day in [query.day] if query.day else [model.day, model.day - 1]:
-        if original := model.originals.get((day, query.account, query.id)):
-            if query.subject == "order":
-                return describe_order(model, original)
+        original = model.originals.get((day, query.account, query.id))
+        if original and query.subject == "decision":
             return original.answer._replace(duplicate=True)._asdict()
+        if original and original.request.type == "order":
+            return describe_order(model, original)
     return NOT_FOUND
 
 

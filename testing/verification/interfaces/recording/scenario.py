@@ -85,6 +85,8 @@ class Scenario:
         provisioning.restore_cluster(self._restored, self._backup_directory)
         with self._run_cluster(self._restored):
             operators.read_controls(self._restored)
+            # The backup may have been taken while this switch was engaged.
+            operators.set_control(self._restored, "kill-switch", "firm", "released", "release")
             time.sleep(RESTORED_TRAFFIC_SECONDS)
 
     def delete_data(self) -> None:

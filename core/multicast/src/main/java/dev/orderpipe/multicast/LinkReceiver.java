@@ -126,9 +126,9 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return confirmation.isOutvoted();
   }
 
-  /** Returns whether a sender has evicted the batch after {@code index}. */
+  /** Returns whether a sender has evicted the batch after {@code index}, and none has it. */
   public boolean hasLeftRings(long index) {
-    return rings.countEvictions(index + 1) > 0;
+    return rings.countEvictions(index + 1) > 0 && !rings.containsInAnySlot(index + 1);
   }
 
   /** Returns whether no live sender can supply the first missing batch any more. */

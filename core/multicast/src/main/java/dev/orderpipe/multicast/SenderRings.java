@@ -46,6 +46,10 @@ final class SenderRings {
     return index >= oldestIndexes[slot] && index <= highestIndexes[slot];
   }
 
+  boolean containsInAnySlot(long index) {
+    return contains(0, index) || contains(1, index) || contains(2, index);
+  }
+
   long getHighestIndex(int slot) {
     return highestIndexes[slot];
   }

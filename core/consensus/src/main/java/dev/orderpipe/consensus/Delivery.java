@@ -50,7 +50,7 @@ final class Delivery implements AutoCloseable {
   }
 
   int doWork(LogListener listener) {
-    int count = restoreSnapshot(context.store().getSnapshots().getBase(), listener);
+    int count = restoreSnapshot(context.store().getSnapshots().getResumeSnapshot(), listener);
     count += deliverReadResult(listener);
     for (;
         count < MAX_ENTRIES_PER_CYCLE && deliveredIndex < log.getCommitIndex() && !isReplaying();

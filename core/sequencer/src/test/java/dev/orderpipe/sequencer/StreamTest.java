@@ -9,6 +9,9 @@ import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.sequencer.FakeChain.Stamp;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 
 class StreamTest {
@@ -91,8 +94,9 @@ class StreamTest {
     assertThat(stamps).hasSize(REQUEST_COUNT + 1);
   }
 
-  @Test
-  void replaysOnlyRetainedLogAfterRestartWithOldRewindEntry() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysOnlyRetainedLogAfterRestartWithOldRewindEntry(boolean hasResumePoint) throws IOException {
     cluster.simulation.runFor(TestCluster.SETTINGS.checkpointInterval());
     cluster.waitUntil(() -> chains.getFirst().checkpointIndex > 0);
     long trimIndex = chains.getFirst().checkpointIndex;
@@ -103,6 +107,10 @@ class StreamTest {
 
     for (NodeId member : NodeId.getGroup(Role.SEQUENCER)) {
       cluster.getMember(member).process().crash();
+      if (!hasResumePoint) {
+        SimulatedDisk disk = cluster.getMember(member).data();
+        disk.flipBit("log-base", disk.readFileIfExists("log-base", 1 << 20).orElseThrow().length - 1);
+      }
       cluster.restartMember(member);
     }
     gateway.target = cluster.waitForLeader();
@@ -117,7 +125,7 @@ class StreamTest {
                 .getMetrics()
                 .getValues()
                 .get("sequencer_replayed_batches_total"))
-        .isEqualTo(lastIndex - trimIndex);
+        .isEqualTo(hasResumePoint ? 0 : lastIndex - trimIndex);
   }
 
   @Test

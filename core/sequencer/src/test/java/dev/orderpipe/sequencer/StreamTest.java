@@ -7,12 +7,12 @@ import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.sequencer.FakeChain.Stamp;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.orderpipe.simulatedio.SimulatedDisk;
-import org.junit.jupiter.api.Test;
 
 class StreamTest {
   /** One batch each, which is several times the capacity of the ring. */
@@ -96,7 +96,8 @@ class StreamTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replaysOnlyRetainedLogAfterRestartWithOldRewindEntry(boolean hasResumePoint) throws IOException {
+  void replaysOnlyRetainedLogAfterRestartWithOldRewindEntry(boolean hasResumePoint)
+      throws IOException {
     cluster.simulation.runFor(TestCluster.SETTINGS.checkpointInterval());
     cluster.waitUntil(() -> chains.getFirst().checkpointIndex > 0);
     long trimIndex = chains.getFirst().checkpointIndex;
@@ -109,7 +110,8 @@ class StreamTest {
       cluster.getMember(member).process().crash();
       if (!hasResumePoint) {
         SimulatedDisk disk = cluster.getMember(member).data();
-        disk.flipBit("log-base", disk.readFileIfExists("log-base", 1 << 20).orElseThrow().length - 1);
+        disk.flipBit(
+            "log-base", disk.readFileIfExists("log-base", 1 << 20).orElseThrow().length - 1);
       }
       cluster.restartMember(member);
     }

@@ -109,6 +109,7 @@ public final class Main {
     List<Class<?>> matches =
         COMMANDS.stream()
             .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .limit(1)
             .toList();
     CommandLine commandLine = new CommandLine(new Main());
     (matches.isEmpty() ? COMMANDS : matches).forEach(commandLine::addSubcommand);

@@ -25,7 +25,12 @@ public final class JavaCommands {
 
   /** Returns the command line of a process that handles no stream of requests. */
   public static ProcessBuilder createToolCommand(List<String> arguments) throws IOException {
-    return createCommand(readOptions("tool"), MAIN_CLASS, arguments);
+    return createToolCommand(MAIN_CLASS, arguments);
+  }
+
+  static ProcessBuilder createToolCommand(String mainClass, List<String> arguments)
+      throws IOException {
+    return createCommand(readOptions("tool"), mainClass, arguments);
   }
 
   static ProcessBuilder createNodeCommand(

@@ -166,7 +166,13 @@ public final class NodeRunner {
         node.name(),
         node.formatAddress(),
         ProcessHandle.current().pid());
-    LOG.info("{} selects {}", HostInspector.THIS_HOST, profile);
+    LOG.info(
+        "Using the {} profile on {} cores, with the JVM option files {}",
+        profile.name(),
+        HostInspector.THIS_HOST.coreCount(),
+        profile.jvmOptionFiles());
+    // Linking the toString methods of these records takes a tenth of the start.
+    LOG.debug("{} selects {}", HostInspector.THIS_HOST, profile);
   }
 
   /** The kernel closes the parent's end of the pipe however the parent ends. */

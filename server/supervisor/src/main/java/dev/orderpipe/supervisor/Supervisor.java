@@ -36,7 +36,6 @@ public final class Supervisor {
 
   /** Runs until the PID file is deleted. Fails if the host has a supervisor. */
   public void superviseNodes() throws IOException {
-    ChildProcess.detachFromParent();
     Optional<Closeable> lock = getPidFile().tryAcquire(LaunchMode.BACKGROUND);
     if (lock.isEmpty()) {
       throw CommandException.forFailure(
@@ -71,12 +70,11 @@ public final class Supervisor {
 
   ChildProcess startProcess(boolean sharesSession, Map<String, String> variables)
       throws IOException {
-    List<String> arguments =
-        List.of("supervise", cluster.directory().path().toString(), host.getHostAddress());
+    List<String> arguments = ChildSupervisorMain.createArguments(cluster.directory(), host);
     return ChildProcess.start(
         cluster.directory(),
         getName(),
-        JavaCommands.createToolCommand(arguments),
+        JavaCommands.createToolCommand(ChildSupervisorMain.class.getName(), arguments),
         sharesSession,
         variables);
   }

@@ -422,7 +422,7 @@ The check above sees only `replay`, and it passed while FIX, HTTP, the commands 
 | Take the audit as the claimed order, and verify the claim | Chosen. The model must reproduce every row, every answer must have a row, and every row a sender. 6 s for 42,000 attempts |
 
 The model follows the manual. The product's source was read for the output formats and for precedences that the manual omits,
-such as `overflow` before `kill_switch`, so the model is not independent there. Reading also predicted the findings of run 1.
+such as `overflow` before `kill_switch`, so the model is not independent there. Findings 1 to 4 were already known from reading when run 1 showed them.
 
 ### Runs
 
@@ -434,8 +434,15 @@ One 8-core VM held all 24 nodes, the gateways and the clients, and was saturated
 | 2 | 2 | 58fa76eb | 136 | | None: the workload sent a FIX cancel without a symbol |
 | 3 | 3 | 24d53a3a | | | None: stopped, because it had the same defect |
 | 4 | 2 | a57faa45 | 195 | 40,260 | `fail`: findings 5 to 7 |
+| 5 | 3 | a57faa45 | 185 | 40,321 | `fail`: findings 5 to 9 |
+| 6 | 4 | 4e7ee314 | 193 | 38,183 | `fail`: findings 5 and 8 |
+| 7 | 5 | 4e7ee314 | 164 | 37,452 | `fail`: findings 5, 7 and 9 |
+| 8 | 3 | af5e5f81 | 175 | 41,963 | `fail`: finding 9, and no accepted order after the restore |
+| 9 | 2 | af5e5f81 | 186 | 39,794 | `fail`: the same |
 
-From run 4 on, one day always closes while a clock is wrong.
+From run 4 on, one day always closes while a clock is wrong. Runs 6 and 7 did not count finding 6 apart from 5.
+Finding 9 appeared when runs 4 to 9 were checked again with a corrected model. That model also has a later rule for
+retries with an assumed day, and rejects 8 more `replay` answers of run 5, whose build lacks the rule. They were not traced.
 
 ### Findings
 
@@ -445,14 +452,18 @@ From run 4 on, one day always closes while a clock is wrong.
 | 2 | Within 2 minutes of a close, a FIX resend with today's TransactTime got yesterday's decision | 6 | Fixed |
 | 3 | A FIX report of a cancelled order with fills had CumQty 0 | 58 | Fixed |
 | 4 | The status of an order that got `day_closed` was `not_found` | 34 | Fixed |
-| 5 | A rejected order's late fills were reported on its day, and as 0 on the next | 10 | Open |
-| 6 | A FIX `id_conflict` with a filled order of the previous day had CumQty 0, without `not stored` | 1 | Open |
-| 7 | A FIX cancel that repeated an HTTP cancel was reported with its own, wrong, symbol | 1 | Open |
+| 5 | A rejected order's late fills were reported on its day, and as 0 on the next | 10 | Fixed |
+| 6 | A FIX `id_conflict` with a filled order of the previous day had CumQty 0, without `not stored` | 1 | Fixed |
+| 7 | A FIX cancel that repeated an HTTP cancel was reported with its own, wrong, symbol | 1 | Fixed |
+| 8 | An account query just after a close had the new day's state and the old day's number | 1 | Fixed |
+| 9 | FIX reports no such order for yesterday's order, if a request of another type has its ID today | 2 | Open |
 
 Finding 1 makes the model diverge, so run 1 was checked again without that comparison to see the others.
 
 ### Mistakes in the checker
 
 - A wrong reading after the last decision passed, because its window had no end. Three corruption tests showed that.
+- The model had finding 9 itself, so it accepted the wrong FIX answers and rejected two right HTTP answers of run 7.
+- Run 8 restored an engaged kill switch of the firm, so no order was accepted afterwards. The operator now releases it.
 - Run 1 saw only 6 partially filled orders. Queries and cancels now prefer orders with fills, which gave 48.
 - `decisions.py` needed Python 3.11, although the README says 3.10.

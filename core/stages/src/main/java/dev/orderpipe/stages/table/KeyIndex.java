@@ -18,6 +18,9 @@ final class KeyIndex {
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
   private static final int MAX_BUCKET_SIZE = (3 << ENTRY_BITS) / 4;
 
+  /** Few searches go further. */
+  private static final int PREFETCH_DISTANCE = 4;
+
   private static final int FRACTION_BITS = Integer.SIZE - ENTRY_BITS;
   private static final int PREFIX_BITS = Long.SIZE - 1;
   private static final long ONE_THIRD = (1L << (PREFIX_BITS - 2 * FRACTION_BITS)) / 3;
@@ -27,7 +30,7 @@ final class KeyIndex {
   private static final int DEPTH = 1;
   private static final int FIRST_ENTRY_OFFSET = 2;
 
-  private final Slabs slabs = new Slabs(FIRST_ENTRY_OFFSET + (1 << ENTRY_BITS));
+  private final Slabs slabs = new Slabs(FIRST_ENTRY_OFFSET + (1 << ENTRY_BITS) + PREFETCH_DISTANCE);
   private final Rows rows;
 
   private long[][] directory = {};
@@ -76,10 +79,12 @@ final class KeyIndex {
     return getRow(bucket[getOffset(findCandidate(bucket, hash, hash))]);
   }
 
-  /** Like {@link Rows#prefetchRow}, for the first entries of a search. */
-  long prefetchSearch(int hash) {
-    long[] bucket = getBucket(hash);
-    return bucket[getOffset(hash)] + bucket[getOffset(hash + 4)];
+  /** Loads the first entries that the searches for {@code count} of {@code hashes} read. */
+  void prefetchSearches(int[] hashes, int count, SlabLoads loads) {
+    for (int i = 0; i < count; i++) {
+      loads.addLocation(getPrefix(hashes[i], directoryDepth), getOffset(hashes[i]));
+    }
+    loads.loadLocations(directory, PREFETCH_DISTANCE);
   }
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */

@@ -21,10 +21,8 @@ public final class RowCache {
 
   private final long[] keys = new long[RowPrefetcher.GROUP_SIZE];
   private final int[] cachedRows = new int[RowPrefetcher.GROUP_SIZE];
+  private final SlabLoads loads = new SlabLoads();
   private int keyCount;
-
-  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
-  private long sink;
 
   public RowCache(LongTable table) {
     this.table = table;
@@ -51,13 +49,15 @@ public final class RowCache {
     for (int i = 0; i < keyCount; i++) {
       cachedRows[i] = getCachedRow(keys[i]);
     }
+    int hitCount = 0;
     for (int i = 0; i < keyCount; i++) {
       if (cachedRows[i] == LongTable.ABSENT) {
         missPrefetcher.addKey(keys[i]);
       } else {
-        sink += rows.prefetchRow(cachedRows[i]);
+        cachedRows[hitCount++] = cachedRows[i];
       }
     }
+    rows.prefetchRows(cachedRows, hitCount, loads);
     keyCount = 0;
     missPrefetcher.prefetchRows();
   }

@@ -18,10 +18,8 @@ public final class RowPrefetcher {
   private final Operation operation;
   private final int[] hashes = new int[GROUP_SIZE];
   private final int[] candidateRows = new int[GROUP_SIZE];
+  private final SlabLoads loads = new SlabLoads();
   private int keyCount;
-
-  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
-  private long sink;
 
   public RowPrefetcher(LongTable table, Operation operation) {
     this.operation = operation;
@@ -38,19 +36,11 @@ public final class RowPrefetcher {
 
   /** Loads the memory for the keys that were added since the last call. */
   public void prefetchRows() {
-    sink = prefetchEntries();
+    index.prefetchSearches(hashes, keyCount, loads);
     if (operation == Operation.FIND) {
-      sink += prefetchCandidateRows(collectCandidateRows());
+      rows.prefetchRows(candidateRows, collectCandidateRows(), loads);
     }
     keyCount = 0;
-  }
-
-  private long prefetchEntries() {
-    long sum = 0;
-    for (int i = 0; i < keyCount; i++) {
-      sum += index.prefetchSearch(hashes[i]);
-    }
-    return sum;
   }
 
   private int collectCandidateRows() {
@@ -62,13 +52,5 @@ public final class RowPrefetcher {
       }
     }
     return count;
-  }
-
-  private long prefetchCandidateRows(int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += rows.prefetchRow(candidateRows[i]);
-    }
-    return sum;
   }
 }

@@ -112,13 +112,14 @@ final class Rows {
     return getSlab(row)[getOffset(row) + 1 + column];
   }
 
-  /** Reads all that a change of {@code row} accesses. The result only keeps the loads alive. */
-  long prefetchRow(int row) {
-    long[] slab = getSlab(row);
-    int offset = getOffset(row);
-    return slab[offset]
-        + slab[offset + width - 1]
-        + slab[getHeaderOffset(getSegment(row), EVEN_CHANGED_MASK)];
+  /** Loads all that a change of the first {@code count} of {@code rows} accesses. */
+  void prefetchRows(int[] rows, int count, SlabLoads loads) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      loads.addLocation(row >>> SLAB_SHIFT, getOffset(row));
+      loads.addLocation(row >>> SLAB_SHIFT, getHeaderOffset(getSegment(row), OCCUPIED_MASK));
+    }
+    loads.loadLocations(slabs.getAllSlabs(), width - 1);
   }
 
   long[] getSlab(int row) {

@@ -10,6 +10,9 @@ final class Slabs {
   /** Doubling this reaches 30,720 references before the array exceeds 256 KB. */
   private static final int INITIAL_CAPACITY = 15;
 
+  /** They last for over 50 ms at 400,000 requests/s, and take at most 4 MB. */
+  private static final int MAX_SPARE_COUNT = 32;
+
   private final int slabLength;
   private long[][] slabs = new long[INITIAL_CAPACITY][];
   private volatile long[][] publishedSlabs = slabs;
@@ -24,6 +27,10 @@ final class Slabs {
     return slabs[index];
   }
 
+  long[][] getAllSlabs() {
+    return slabs;
+  }
+
   /** Like {@link #getSlab}, for a worker. */
   long[] getPublishedSlab(int index) {
     return publishedSlabs[index];
@@ -33,18 +40,27 @@ final class Slabs {
   void requireSlab(int index) {
     requiredCount = Math.max(requiredCount, index + 1);
     while (allocatedCount < requiredCount) {
-      addSlab(allocateSlab());
+      addSlab(new long[slabLength]);
     }
   }
 
-  /** Returns whether the next growth would have to allocate. */
-  boolean needsSpareSlab() {
-    return allocatedCount == requiredCount;
+  /**
+   * Returns how many spare slabs to add now, so that growth does not allocate. They are at most a
+   * quarter of the required ones.
+   */
+  int countMissingSpares() {
+    int targetCount = Math.clamp(requiredCount / 4, 1, MAX_SPARE_COUNT);
+    int missingCount = requiredCount + targetCount - allocatedCount;
+    return missingCount > targetCount / 4 ? missingCount : 0;
   }
 
-  /** Thread-safe. The page faults take up to 0.5 ms on a virtual machine. */
-  long[] allocateSlab() {
-    return new long[slabLength];
+  /** Thread-safe. When the heap grows, a slab takes up to 20 ms on a virtual machine. */
+  long[][] allocateSlabs(int count) {
+    long[][] spares = new long[count][];
+    for (int i = 0; i < count; i++) {
+      spares[i] = new long[slabLength];
+    }
+    return spares;
   }
 
   void addSlab(long[] slab) {

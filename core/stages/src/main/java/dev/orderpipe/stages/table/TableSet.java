@@ -86,8 +86,8 @@ public final class TableSet implements Agent, AutoCloseable {
   @Override
   public int doWork(long nowNs) {
     for (int i = 0; i < allSlabs.size() && !isAllocating && !isClosed; i++) {
-      if (allSlabs.get(i).needsSpareSlab()) {
-        allocateSpareSlab(allSlabs.get(i));
+      if (allSlabs.get(i).countMissingSpares() > 0) {
+        allocateSpareSlabs(allSlabs.get(i));
       }
     }
     return 0;
@@ -115,12 +115,15 @@ public final class TableSet implements Agent, AutoCloseable {
     allocator.close();
   }
 
-  private void allocateSpareSlab(Slabs slabs) {
+  private void allocateSpareSlabs(Slabs slabs) {
     isAllocating = true;
+    int count = slabs.countMissingSpares();
     allocator.submit(
-        slabs::allocateSlab,
-        slab -> {
-          slabs.addSlab(slab);
+        () -> slabs.allocateSlabs(count),
+        spares -> {
+ for (long[] slab : spares) {
+ slabs.addSlab(slab);
+}
           isAllocating = false;
         },
         _ -> isAllocating = false);

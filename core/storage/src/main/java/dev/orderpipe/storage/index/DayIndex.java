@@ -120,7 +120,7 @@ final class DayIndex {
   void insert(Lookup key, long sequence, long fingerprint, long tags) {
     long entry = recent.add(key.getKeyHigh());
     IndexEntry.write(entry, key, sequence, fingerprint, tags);
-    activeRun.countEntry(IndexEntry.hash(entry));
+    activeRun.countEntry(IndexEntry.hash(key, sequence, fingerprint, tags));
     if (activeRun.isFull()) {
       startFlush();
     }

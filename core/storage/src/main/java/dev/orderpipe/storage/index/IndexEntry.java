@@ -58,9 +58,14 @@ final class IndexEntry {
    * 2.
    */
   static long hash(long address) {
-    return BatchDigest.HASHER.hashLongLongLongToLong(
-        getKeyHigh(address) + getKeyLow(address),
-        getSequence(address) + Long.reverseBytes(getTags(address)),
-        getFingerprint(address));
+    return hash(getKeyHigh(address) + getKeyLow(address), getSequence(address), getFingerprint(address), getTags(address));
+  }
+
+  static long hash(Lookup key, long sequence, long fingerprint, long tags) {
+    return hash(key.getKeyHigh() + key.getKeyLow(), sequence, fingerprint, tags);
+  }
+
+  private static long hash(long keySum, long sequence, long fingerprint, long tags) {
+    return BatchDigest.HASHER.hashLongLongLongToLong(keySum, sequence + Long.reverseBytes(tags), fingerprint);
   }
 }

@@ -2,10 +2,6 @@ package dev.orderpipe.stages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.stages.order.OrderStateMachine;
-import dev.orderpipe.stages.reply.ReplyStateMachine;
-import dev.orderpipe.stages.risk.RiskStateMachine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -23,19 +19,20 @@ class ExhaustiveDispatchTest {
   @TempDir private Path outputDirectory;
 
   @ParameterizedTest
-  @ValueSource(classes = {OrderStateMachine.class, RiskStateMachine.class, ReplyStateMachine.class})
-  void stageDoesNotCompileWithAnUnhandledRecordType(Class<?> stage) throws IOException {
+  @ValueSource(strings = {"order/OrderOutput", "risk/RiskStateMachine", "reply/ReplyStateMachine"})
+  void stageDoesNotCompileWithAnUnhandledRecordType(String stage) throws IOException {
     String extendedEnum =
-        Files.readString(getSourceFile("protocol", RecordType.class))
+        Files.readString(getSourceFile("protocol", "record/RecordType"))
             .replace(ENUM_HEADER, ENUM_HEADER + "UNHANDLED(255, 0, Sender.CLIENT),");
     Path enumFile = Files.writeString(outputDirectory.resolve("RecordType.java"), extendedEnum);
 
     assertThat(compileSources(enumFile, getSourceFile("stages", stage)))
-        .containsPattern(stage.getSimpleName() + "\\.java:.*compiler\\.err\\.not\\.exhaustive");
+        .containsPattern(
+            Path.of(stage).getFileName() + "\\.java:.*compiler\\.err\\.not\\.exhaustive");
   }
 
-  private static Path getSourceFile(String module, Class<?> type) {
-    return Path.of("..", module, "src/main/java", type.getName().replace('.', '/') + ".java");
+  private static Path getSourceFile(String module, String classPath) {
+    return Path.of("..", module, "src/main/java/dev/orderpipe", module, classPath + ".java");
   }
 
   /** Returns the diagnostics of both files, as message keys that do not depend on the locale. */

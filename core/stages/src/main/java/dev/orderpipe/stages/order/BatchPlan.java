@@ -2,8 +2,12 @@ package dev.orderpipe.stages.order;
 
 import static dev.orderpipe.stages.order.PlannedRecord.NO_LOOKUP;
 
+import dev.orderpipe.protocol.AccountNumbers;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.storage.block.ReadMode;
@@ -12,7 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 
-/** The validation results, hashes and index lookups of one batch, computed before it is applied. */
+/**
+ * All that one batch needs apart from the index, computed before it is applied: validation results,
+ * hashes, the keys to look up, and the output of each request in case it is new.
+ */
 final class BatchPlan {
   /** Learns which session's lookup reads a file. */
   interface SessionReadListener {
@@ -20,6 +27,9 @@ final class BatchPlan {
   }
 
   private final RecordValidator validator = new RecordValidator();
+  private final OrderOutput encoder = new OrderOutput();
+  private final BatchWriter output;
+  private final boolean isForPrefetch;
   private final LookupBatch lookups;
   private final IntArrayList lookupSessionIds = new IntArrayList();
 
@@ -33,7 +43,10 @@ final class BatchPlan {
 
   private long firstSequence;
 
-  BatchPlan(SessionReadListener listener) {
+  /** A plan for a prefetch has no output, so its batch may be of any size. */
+  BatchPlan(SessionReadListener listener, boolean isForPrefetch) {
+    this.isForPrefetch = isForPrefetch;
+    output = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
     lookups =
         new LookupBatch(
             (index, mode) -> listener.onReadStarted(lookupSessionIds.getInt(index), index, mode));
@@ -51,6 +64,8 @@ final class BatchPlan {
     undatedRequests.clear();
     OrderStageState state = initialState;
     hasher = hasher.withKeyOf(state.hasher());
+    output.beginBatch(firstSequence, 0);
+    output.beginRun(Sessions.SEQUENCER, 0, 0);
     batch.reset();
     for (int index = 0; batch.next(); index++) {
       if (index == records.size()) {
@@ -58,13 +73,19 @@ final class BatchPlan {
       }
       PlannedRecord record = records.get(index);
       record.sessionId = batch.getSessionId();
+      record.type = batch.getRecordType();
       record.validationResult = validator.validate(batch);
-      if (record.validationResult == Reason.OK && batch.getRecordType().hasRequestId()) {
-        hasher.hashRequest(batch, validator.getRequest(), record);
-        addLookups(validator.getRequest(), state, record);
-      } else if (record.validationResult == Reason.OK) {
+      if (record.validationResult != Reason.OK) {
+        continue;
+      }
+      if (record.type.hasRequestId()) {
+        planRequest(batch, state, record);
+      } else {
         state = state.applyRecord(batch);
         hasher = hasher.withKeyOf(state.hasher());
+      }
+      if (!isForPrefetch) {
+        encodeOutput(batch, record);
       }
     }
     addPreviousDayLookups();
@@ -77,6 +98,26 @@ final class BatchPlan {
 
   PlannedRecord getRecord(BatchReader input) {
     return records.get((int) (input.getSequence() - firstSequence));
+  }
+
+  /** Appends the planned output of {@code record} to {@code target}. */
+  void copyOutput(PlannedRecord record, BatchWriter target) {
+    target.appendRecords(1, output.getBuffer(), record.outputOffset, record.outputLength);
+  }
+
+  private void planRequest(BatchReader input, OrderStageState state, PlannedRecord record) {
+    RequestReader request = validator.getRequest();
+    record.account = AccountNumbers.narrow(request.getAccount(), record.sessionId);
+    record.tradingDay = request.getTradingDay();
+    hasher.hashRequest(input, request, record);
+    addLookups(request, state, record);
+  }
+
+  private void encodeOutput(BatchReader input, PlannedRecord record) {
+    record.outputOffset = output.getLength();
+    encoder.appendForwardedRecord(
+        input, validator.getRequest(), record, null, hasher.getKeyHash(), output);
+    record.outputLength = output.getLength() - record.outputOffset;
   }
 
   private void addLookups(RequestReader request, OrderStageState state, PlannedRecord record) {

@@ -33,7 +33,7 @@ final class BatchPlanner implements AutoCloseable {
     this.environment = environment;
     this.readListener = readListener;
     plannedAheadCount = environment.getMetrics().register("order_batches_planned_ahead_total");
-    currentPlan = new BatchPlan(readListener);
+    currentPlan = new BatchPlan(readListener, /* isForPrefetch= */ false);
   }
 
   /** Starts planning a later batch, whose plan is used if {@code state} lasts until then. */
@@ -76,7 +76,7 @@ final class BatchPlanner implements AutoCloseable {
   private final class PlanJob implements Worker.Job {
     private final Buffer payload = new Buffer(0);
     private final BatchReader reader = new BatchReader();
-    private BatchPlan plan = new BatchPlan(readListener);
+    private BatchPlan plan = new BatchPlan(readListener, /* isForPrefetch= */ false);
     private @Nullable OrderStageState assumedState;
     private long firstSequence;
     private boolean isSubmitted;

@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.order;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DatedDecisionEncoder;
 import dev.orderpipe.protocol.record.NewCancelEncoder;
@@ -24,22 +25,82 @@ final class OrderOutput {
   private final RetryEncoder retry = new RetryEncoder();
   private final DatedDecisionEncoder datedDecision = new DatedDecisionEncoder();
 
-  void appendNewOrder(int account, RequestReader request, PlannedRecord plan, BatchWriter output) {
-    putOrderKey(account, plan, output);
-    output.endRecord(
-        NewOrderEncoder.TEMPLATE_ID,
-        OrderFields.writeOrder(request, output.getBuffer(), output.getBodyOffset()));
-  }
-
-  /** {@code order} is the order's index entry if the order may be migrated. */
-  void appendNewCancel(
-      int account,
+  /**
+   * Appends the output for a new request, or for a valid record without an ID.
+   *
+   * @param request the view of {@code input}'s record, if that has an ID
+   * @param order the index entry of the order that it names, if that order may be migrated
+   */
+  void appendForwardedRecord(
+      BatchReader input,
       RequestReader request,
       PlannedRecord plan,
       @Nullable Lookup order,
       long fingerprintKey,
       BatchWriter output) {
-    putOrderKey(account, plan, output);
+    // With a case for null the compiler requires one for every type.
+    switch (plan.type) {
+      case ORDER -> appendNewOrder(request, plan, output);
+      case CANCEL -> appendNewCancel(request, plan, order, fingerprintKey, output);
+      case FILL -> appendNewFill(request, plan, order, output);
+      case DEPOSIT -> appendAccountRequest(RecordType.NEW_DEPOSIT, request, plan, output);
+      case WITHDRAWAL -> appendAccountRequest(RecordType.NEW_WITHDRAWAL, request, plan, output);
+      case SETTLEMENT -> appendAccountRequest(RecordType.NEW_SETTLEMENT, request, plan, output);
+      case MASS_CANCEL -> appendAccountRequest(RecordType.NEW_MASS_CANCEL, request, plan, output);
+      case ACCOUNT_QUERY,
+          END_OF_DAY,
+          CONFIGURE,
+          KILL_SWITCH,
+          ORDER_LIMIT,
+          CONTROL_QUERY,
+          RESIZE,
+          SESSION_OPENED,
+          SESSION_CLOSED,
+          MEMBERSHIP_CHANGED,
+          CHECKPOINT,
+          CHECKPOINT_STABLE,
+          REWIND,
+          SLOT_REPLACED,
+          OPEN_ORDER_LIMIT,
+          TEST_CLUSTER,
+          DAY_STARTED ->
+          output.copyRecord(input);
+      case DECISION_QUERY, ORDER_STATUS_QUERY -> {}
+      case NEW_ORDER,
+          NEW_CANCEL,
+          NEW_FILL,
+          ORDER_LOOKUP,
+          NEW_DEPOSIT,
+          NEW_WITHDRAWAL,
+          NEW_SETTLEMENT,
+          NEW_MASS_CANCEL,
+          RETRY,
+          DATED_DECISION,
+          DECISION,
+          ACCOUNT_STATE,
+          ORDER_STATE,
+          CONTROL_STATE,
+          REPLY,
+          UNKNOWN ->
+          throw input.createUnexpectedTypeError();
+      case null -> throw input.createUnexpectedTypeError();
+    }
+  }
+
+  private void appendNewOrder(RequestReader request, PlannedRecord plan, BatchWriter output) {
+    putOrderKey(plan, output);
+    output.endRecord(
+        NewOrderEncoder.TEMPLATE_ID,
+        OrderFields.writeOrder(request, output.getBuffer(), output.getBodyOffset()));
+  }
+
+  private void appendNewCancel(
+      RequestReader request,
+      PlannedRecord plan,
+      @Nullable Lookup order,
+      long fingerprintKey,
+      BatchWriter output) {
+    putOrderKey(plan, output);
     int length = OrderFields.writeCancel(request, output.getBuffer(), output.getBodyOffset());
     if (order != null) {
       length =
@@ -49,13 +110,9 @@ final class OrderOutput {
     output.endRecord(NewCancelEncoder.TEMPLATE_ID, length);
   }
 
-  void appendNewFill(
-      int account,
-      RequestReader request,
-      PlannedRecord plan,
-      @Nullable Lookup order,
-      BatchWriter output) {
-    putOrderKey(account, plan, output);
+  private void appendNewFill(
+      RequestReader request, PlannedRecord plan, @Nullable Lookup order, BatchWriter output) {
+    putOrderKey(plan, output);
     fill.wrap(output.getBuffer(), output.getBodyOffset())
         .orderSequence(order == null ? 0 : order.getSequence())
         .orderDay(request.getOrderDay() == 0 ? plan.currentDay : request.getOrderDay())
@@ -65,17 +122,17 @@ final class OrderOutput {
   }
 
   /** {@code type} has the fields of {@code NewDeposit}, or only the account. */
-  void appendAccountRequest(
-      RecordType type, int account, RequestReader request, BatchWriter output) {
+  private void appendAccountRequest(
+      RecordType type, RequestReader request, PlannedRecord plan, BatchWriter output) {
     amount
         .wrap(output.getBuffer(), output.getBodyOffset())
-        .account(account)
+        .account(plan.account)
         .amount(request.getAmount());
     output.endRecord(type);
   }
 
-  void appendOrderLookup(int account, PlannedRecord plan, Lookup entry, BatchWriter output) {
-    putOrderKey(account, plan, output);
+  void appendOrderLookup(PlannedRecord plan, Lookup entry, BatchWriter output) {
+    putOrderKey(plan, output);
     orderLookup
         .wrap(output.getBuffer(), output.getBodyOffset())
         .orderSequence(entry.getSequence())
@@ -100,10 +157,10 @@ final class OrderOutput {
   }
 
   /** Every record that names an order starts with the fields of {@code NewOrder}. */
-  private void putOrderKey(int account, PlannedRecord plan, BatchWriter output) {
+  private void putOrderKey(PlannedRecord plan, BatchWriter output) {
     orderKey
         .wrap(output.getBuffer(), output.getBodyOffset())
-        .account(account)
+        .account(plan.account)
         .keyHigh(plan.orderKeyHigh)
         .keyLow(plan.orderKeyLow);
   }

@@ -2,7 +2,6 @@ package dev.orderpipe.stages.order;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
-import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
@@ -47,7 +46,7 @@ public final class OrderStateMachine implements StateMachine {
     BatchPlan.SessionReadListener listener =
         (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
     planner = new BatchPlanner(environment, listener);
-    prefetchPlan = new BatchPlan(listener);
+    prefetchPlan = new BatchPlan(listener, /* isForPrefetch= */ true);
     plan = prefetchPlan;
   }
 
@@ -99,12 +98,16 @@ public final class OrderStateMachine implements StateMachine {
   @Override
   public void applyRecord(BatchReader input, BatchWriter output) {
     PlannedRecord record = plan.getRecord(input);
-    RecordType type = input.getRecordType();
     budgets.recordRequest(record.sessionId);
     if (record.validationResult != Reason.OK) {
       output.appendDecision(record.validationResult);
-    } else if (!type.hasRequestId() || classifyRequest(input, record, output)) {
-      forwardRecord(input, record, output);
+    } else if (record.type == RecordType.END_OF_DAY) {
+      applyEndOfDay(input, output);
+    } else if (!record.type.hasRequestId()) {
+      state = state.applyRecord(input);
+      plan.copyOutput(record, output);
+    } else if (classifyRequest(input, record, output)) {
+      forwardRequest(input, record, output);
     }
   }
 
@@ -128,14 +131,14 @@ public final class OrderStateMachine implements StateMachine {
 
   /** Returns true for a new request of the current day. Otherwise it appends the output. */
   private boolean classifyRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
-    int day = request.wrap(input).getTradingDay();
+    int day = record.tradingDay;
     Lookup lookup = selectLookup(record);
-    if (day < 1 || Math.max(day, request.getOrderDay()) > state.tradingDay()) {
+    if (day < 1 || Math.max(day, record.orderDay) > state.tradingDay()) {
       output.appendDecision(Reason.MALFORMED);
     } else if (lookup.getDay() < state.tradingDay() - 1) {
       output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (isQuery()) {
-      answerQuery(lookup, input, record, output);
+    } else if (isQuery(record)) {
+      answerQuery(lookup, record, output);
     } else if (index.find(lookup)) {
       appendRetryOrConflict(lookup, record, output);
     } else if (record.previousDayLookupIndex != PlannedRecord.NO_LOOKUP) {
@@ -163,13 +166,12 @@ public final class OrderStateMachine implements StateMachine {
     return isExecuted ? lookup : nextDayEntry;
   }
 
-  private boolean isSameRequest(Lookup entry, PlannedRecord record) {
-    return isQuery() || Fingerprints.matches(entry, record);
+  private static boolean isSameRequest(Lookup entry, PlannedRecord record) {
+    return isQuery(record) || Fingerprints.matches(entry, record);
   }
 
-  private boolean isQuery() {
-    return request.getType() == RecordType.DECISION_QUERY
-        || request.getType() == RecordType.ORDER_STATUS_QUERY;
+  private static boolean isQuery(PlannedRecord record) {
+    return record.type == RecordType.DECISION_QUERY || record.type == RecordType.ORDER_STATUS_QUERY;
   }
 
   /** Like {@link #classifyRequest}, for an ID that the current day lacks. */
@@ -180,9 +182,9 @@ public final class OrderStateMachine implements StateMachine {
     boolean isRepeated = isInPreviousDay && Fingerprints.matches(previous, record);
     if (isRepeated && !state.isAfterClose(previous.getSequence())) {
       encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, previous.getDay(), output);
-    } else if (request.getTradingDay() == state.tradingDay()) {
+    } else if (record.tradingDay == state.tradingDay()) {
       return insertRequest(plan.getLookups().get(record.lookupIndex), input, record, output);
-    } else if (request.getTradingDay() < previous.getDay()) {
+    } else if (record.tradingDay < previous.getDay()) {
       output.appendDecision(Reason.DAY_EXPIRED);
     } else if (isRepeated) {
       encoder.appendRetry(previous, output);
@@ -206,7 +208,7 @@ public final class OrderStateMachine implements StateMachine {
     if (lookup.getDay() == state.tradingDay()) {
       return true;
     }
-    if (request.getType() == RecordType.ORDER) {
+    if (record.type == RecordType.ORDER) {
       output.appendOrderDecision(Reason.DAY_CLOSED);
     } else {
       output.appendDecision(Reason.DAY_CLOSED);
@@ -217,91 +219,33 @@ public final class OrderStateMachine implements StateMachine {
   private void appendRetryOrConflict(Lookup entry, PlannedRecord record, BatchWriter output) {
     if (Fingerprints.matches(entry, record)) {
       encoder.appendRetry(entry, output);
-    } else if (entry.getDay() == request.getTradingDay()) {
+    } else if (entry.getDay() == record.tradingDay) {
       output.appendDecision(Reason.ID_CONFLICT);
     } else {
       encoder.appendDatedDecision(Reason.ID_CONFLICT, entry.getDay(), output);
     }
   }
 
-  private void answerQuery(
-      Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
+  private void answerQuery(Lookup lookup, PlannedRecord record, BatchWriter output) {
     Lookup entry = index.find(lookup) ? lookup : findEntry(record.previousDayLookupIndex);
     if (entry == null) {
       encoder.appendDatedDecision(Reason.NOT_FOUND, lookup.getDay(), output);
-    } else if (request.getType() == RecordType.DECISION_QUERY) {
+    } else if (record.type == RecordType.DECISION_QUERY) {
       encoder.appendRetry(entry, output);
     } else {
-      encoder.appendOrderLookup(getAccount(input), record, entry, output);
+      encoder.appendOrderLookup(record, entry, output);
     }
   }
 
-  /** Handles a new request, or a valid record without an ID. */
-  private void forwardRecord(BatchReader input, PlannedRecord record, BatchWriter output) {
-    // With a case for null the compiler requires one for every type.
-    switch (input.getRecordType()) {
-      case ORDER -> encoder.appendNewOrder(getAccount(input), request, record, output);
-      case CANCEL ->
-          encoder.appendNewCancel(
-              getAccount(input),
-              request,
-              record,
-              findEntry(record.orderLookupIndex),
-              state.hasher().getKeyHash(),
-              output);
-      case FILL ->
-          encoder.appendNewFill(
-              getAccount(input), request, record, findEntry(record.orderLookupIndex), output);
-      case DEPOSIT -> forwardAccountRequest(RecordType.NEW_DEPOSIT, input, output);
-      case WITHDRAWAL -> forwardAccountRequest(RecordType.NEW_WITHDRAWAL, input, output);
-      case SETTLEMENT -> forwardAccountRequest(RecordType.NEW_SETTLEMENT, input, output);
-      case MASS_CANCEL -> forwardAccountRequest(RecordType.NEW_MASS_CANCEL, input, output);
-      case END_OF_DAY -> applyEndOfDay(input, output);
-      case CONFIGURE -> {
-        state = state.applyRecord(input);
-        output.copyRecord(input);
-      }
-      case ACCOUNT_QUERY,
-          KILL_SWITCH,
-          ORDER_LIMIT,
-          CONTROL_QUERY,
-          RESIZE,
-          SESSION_OPENED,
-          SESSION_CLOSED,
-          MEMBERSHIP_CHANGED,
-          CHECKPOINT,
-          CHECKPOINT_STABLE,
-          REWIND,
-          SLOT_REPLACED,
-          OPEN_ORDER_LIMIT,
-          TEST_CLUSTER,
-          DAY_STARTED ->
-          output.copyRecord(input);
-      case DECISION_QUERY,
-          ORDER_STATUS_QUERY,
-          NEW_ORDER,
-          NEW_CANCEL,
-          NEW_FILL,
-          ORDER_LOOKUP,
-          NEW_DEPOSIT,
-          NEW_WITHDRAWAL,
-          NEW_SETTLEMENT,
-          NEW_MASS_CANCEL,
-          RETRY,
-          DATED_DECISION,
-          DECISION,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
-          throw input.createUnexpectedTypeError();
-      case null -> throw input.createUnexpectedTypeError();
+  /** The planned output assumes that no migrated order is named. */
+  private void forwardRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
+    Lookup order = findEntry(record.orderLookupIndex);
+    if (order == null) {
+      plan.copyOutput(record, output);
+    } else {
+      encoder.appendForwardedRecord(
+          input, request.wrap(input), record, order, state.hasher().getKeyHash(), output);
     }
-  }
-
-  private void forwardAccountRequest(RecordType type, BatchReader input, BatchWriter output) {
-    encoder.appendAccountRequest(type, getAccount(input), request, output);
   }
 
   private void applyEndOfDay(BatchReader input, BatchWriter output) {
@@ -313,10 +257,6 @@ public final class OrderStateMachine implements StateMachine {
     } else {
       output.appendDecision(result);
     }
-  }
-
-  private int getAccount(BatchReader input) {
-    return AccountNumbers.narrow(request.getAccount(), input.getSessionId());
   }
 
   private @Nullable Lookup findEntry(int lookupIndex) {

@@ -1,15 +1,26 @@
 package dev.orderpipe.stages.order;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
 
 /** What a {@link BatchPlan} has computed for one record. It is reused. */
 final class PlannedRecord {
   static final int NO_LOOKUP = -1;
 
   int sessionId;
+  RecordType type = RecordType.UNKNOWN;
   Reason validationResult = Reason.OK;
 
+  // The output of a valid record that is forwarded, in the plan's buffer.
+  int outputOffset;
+  int outputLength;
+
   // The other fields are set only for a valid record with a request ID.
+
+  /** In the form of {@link dev.orderpipe.protocol.AccountNumbers#narrow}. */
+  int account;
+
+  int tradingDay;
 
   /** The key of the request ID. */
   long keyHigh;

@@ -121,9 +121,9 @@ public final class TableSet implements Agent, AutoCloseable {
     allocator.submit(
         () -> slabs.allocateSlabs(count),
         spares -> {
- for (long[] slab : spares) {
- slabs.addSlab(slab);
-}
+          for (long[] slab : spares) {
+            slabs.addSlab(slab);
+          }
           isAllocating = false;
         },
         _ -> isAllocating = false);

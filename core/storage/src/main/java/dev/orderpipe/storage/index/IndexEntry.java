@@ -58,7 +58,11 @@ final class IndexEntry {
    * 2.
    */
   static long hash(long address) {
-    return hash(getKeyHigh(address) + getKeyLow(address), getSequence(address), getFingerprint(address), getTags(address));
+    return hash(
+        getKeyHigh(address) + getKeyLow(address),
+        getSequence(address),
+        getFingerprint(address),
+        getTags(address));
   }
 
   static long hash(Lookup key, long sequence, long fingerprint, long tags) {
@@ -66,6 +70,7 @@ final class IndexEntry {
   }
 
   private static long hash(long keySum, long sequence, long fingerprint, long tags) {
-    return BatchDigest.HASHER.hashLongLongLongToLong(keySum, sequence + Long.reverseBytes(tags), fingerprint);
+    return BatchDigest.HASHER.hashLongLongLongToLong(
+        keySum, sequence + Long.reverseBytes(tags), fingerprint);
   }
 }

@@ -13,6 +13,8 @@ import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.MassCancelRequestType;
+import quickfix.field.Side;
+import quickfix.field.Symbol;
 import quickfix.field.TransactTime;
 import quickfix.fix44.OrderMassCancelRequest;
 
@@ -94,6 +96,8 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
 
     Message original = trader.requestReport(cancel);
     assertFields(original, "150=4", "151=0", "14=4", "6=0.5");
+    original.setField(new Symbol("[N/A]"));
+    original.setField(new Side(Side.UNDISCLOSED));
     FixTestClient.assertSameDecision(trader.requestReport(cancel), original);
   }
 

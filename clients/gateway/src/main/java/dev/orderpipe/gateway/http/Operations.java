@@ -9,6 +9,7 @@ import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.gateway.dispatch.Answer.Decided;
 import dev.orderpipe.gateway.dispatch.BlockingPipeline;
+import dev.orderpipe.gateway.dispatch.OrderQueries;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.input.JsonFields;
 import dev.orderpipe.protocol.Reason;
@@ -57,26 +58,20 @@ record Operations(BlockingPipeline pipeline, Client client) {
         : createDecisionResponse(answer);
   }
 
-  /** The cluster skips the previous day if a request of another type has the ID today. */
   private Answer searchOrder(Request query, int tradingDay) {
     Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
     if (answer instanceof Decided(Result result)
-        && answer.reason() == Reason.NOT_FOUND
-        && coversTwoDays(tradingDay, result)) {
+        && OrderQueries.needsPreviousDay(tradingDay, result)) {
       Answer earlier = pipeline.awaitAnswer(query.setTradingDay(result.getTradingDay() - 1));
       return earlier.reason() == Reason.NOT_FOUND ? answer : earlier;
     }
     return answer;
   }
 
-  private static boolean coversTwoDays(int requestedDay, Result result) {
-    return requestedDay == Request.CURRENT_TRADING_DAY && result.getTradingDay() > 1;
-  }
-
   private static void checkFound(Answer answer, int tradingDay, String subject) {
     if (answer instanceof Decided(Result result) && answer.reason() == Reason.NOT_FOUND) {
       int lastDay = result.getTradingDay();
-      boolean coversTwoDays = coversTwoDays(tradingDay, result);
+      boolean coversTwoDays = OrderQueries.needsPreviousDay(tradingDay, result);
       throw new HttpError(
           HTTP_NOT_FOUND,
           subject

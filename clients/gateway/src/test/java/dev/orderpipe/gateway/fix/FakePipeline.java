@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.LibraryInternals;
+import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -28,6 +30,14 @@ final class FakePipeline implements Pipeline {
     Call call = calls.remove();
     assertThat(call.tradingDay).as("the submitted day").isEqualTo(expectedDay);
     call.listener.onResult(Result.create(reason, 0, resultDay, 7, isDuplicate));
+  }
+
+  /** Answers the oldest submission with an order of day 2 that has no stored fields. */
+  void answerStatusQuery(OrderStatus status, Reason decision) {
+    Result result = Result.create(Reason.OK, 0, 2, 8, false);
+    LibraryInternals.setOrderState(
+        result, new OrderState(status, 5, decision, null, null, 0, 0, 0, 0));
+    calls.remove().listener.onResult(result);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.orderpipe.gateway.fix.FixFixture.NOW;
 import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -104,6 +105,38 @@ class FixRequestTest {
     connection.sendMessage('H', 4, "1=3|11=A|55=IBM|54=1");
     connection.expectMessage("35=j", "380=6");
     assertThat(pipeline.calls).isEmpty();
+  }
+
+  @Test
+  void namesTheUnknownFillTotalsBesideAReason() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerCall(2, Reason.ID_CONFLICT, 2, false);
+    pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
+    connection.expectMessage("150=8", "58=id_conflict; not stored: CumQty(14) AvgPx(6)");
+
+    connection.sendMessage('H', 3, "1=1|11=A|55=IBM|54=1");
+    pipeline.answerStatusQuery(OrderStatus.REJECTED, Reason.OVERFLOW);
+    connection.expectMessage("150=I", "58=overflow; not stored: CumQty(14) AvgPx(6)");
+  }
+
+  @Test
+  void findsYesterdaysOrderAlthoughAnotherRequestHasItsIdToday() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1");
+    pipeline.answerCall(0, Reason.NOT_FOUND, 3, false);
+    assertThat(pipeline.calls.element().tradingDay()).isEqualTo(2);
+    pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
+    connection.expectMessage("150=I", "39=3", "37=2-1-A");
+  }
+
+  @Test
+  void aRepeatedCancelDoesNotConfirmItsSymbol() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('F', 2, "97=Y|" + CANCEL);
+    pipeline.answerCall(0, Reason.OK, 2, true);
+    pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
+    connection.expectMessage("150=4", "55=[N/A]", "54=7");
   }
 
   @Test

@@ -40,6 +40,10 @@ public final class NodeWarmUp implements Agent {
   private static final long MIN_BUSY_DATAGRAMS_PER_STEP = 80;
 
   private static final int MIN_LOAD_STEPS = 4;
+
+  /** A node that recovers under load can receive nothing for several steps. */
+  private static final int MIN_QUIET_STEPS = 10;
+
   private static final int MAX_BUSY_STEPS = 50;
   private static final Duration SERVICE_UNTIL_WARM = Duration.ofSeconds(10);
 
@@ -56,8 +60,9 @@ public final class NodeWarmUp implements Agent {
   private long warmDeadlineNs = Long.MAX_VALUE;
   private long nextSampleNs;
   private long datagramCount;
+  private int quietStepCount;
   private volatile boolean busy;
-  private volatile boolean serving;
+  private volatile boolean idle;
   private volatile boolean threadAlive;
   private volatile boolean warmedUp;
 
@@ -90,7 +95,7 @@ public final class NodeWarmUp implements Agent {
   public static boolean awaitEnd(Cluster cluster, List<NodeConfig> nodes, Duration timeout)
       throws IOException {
     // A node that has just started samples its load before it begins.
-    Polling.sleep(STEP.multipliedBy(2 * MIN_LOAD_STEPS));
+    Polling.sleep(STEP.multipliedBy(MIN_LOAD_STEPS + MIN_QUIET_STEPS));
     return Polling.waitUntil(
         timeout,
         () ->
@@ -138,7 +143,10 @@ public final class NodeWarmUp implements Agent {
     busy = node.getDatagramCount() - datagramCount >= MIN_BUSY_DATAGRAMS_PER_STEP;
     datagramCount = node.getDatagramCount();
     NodeStatus status = node.getStatus();
-    serving = status.caughtUp() && status.available();
+    boolean serving = status.caughtUp() && status.available();
+    // An ejected node may be recovering on this machine, and needs its cores.
+    quietStepCount = busy || !status.ejections().isEmpty() ? 0 : quietStepCount + 1;
+    idle = serving && (isNewNode || quietStepCount >= MIN_QUIET_STEPS);
     warmDeadlineNs =
         serving ? Math.min(warmDeadlineNs, nowNs + SERVICE_UNTIL_WARM.toNanos()) : Long.MAX_VALUE;
     if (!threadAlive && ((warmedUp && serving) || nowNs >= warmDeadlineNs)) {
@@ -178,7 +186,7 @@ public final class NodeWarmUp implements Agent {
   /** Returns false if the node has been busy for so long that it is warm. */
   private boolean awaitIdleNode() throws IOException {
     int busyStepCount = 0;
-    while (busy || !(serving || (isNewNode && busyStepCount < MIN_LOAD_STEPS))) {
+    while (busy || !(idle || (isNewNode && busyStepCount < MIN_LOAD_STEPS))) {
       if (busy && ++busyStepCount == MAX_BUSY_STEPS) {
         return false;
       }

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.history;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.BitUtil;
 
@@ -10,14 +11,19 @@ import org.agrona.BitUtil;
 public final class History {
   public static final int BYTES_PER_ANSWER = 2 * Long.BYTES;
 
+  /** Makes {@link #reservation} larger than any count, so that it stays as it is. */
+  private static final long ENDED_BIT = 1L << 62;
+
   private final int capacity;
 
   /** Two words per entry. The first is 0 until the answer is recorded. */
   private final AtomicLongArray words;
 
+  /** The reserved count. It has no lock, so a preempted sender does not delay the others. */
+  private final AtomicLong reservation = new AtomicLong();
+
   // releasedCount <= reservedCount <= requestCount, and reservedCount <= releasedCount + capacity.
   private volatile long releasedCount;
-  private volatile long reservedCount;
   private volatile long requestCount;
 
   /** Senders may be about {@code maxWindow} requests ahead of the oldest unanswered one. */
@@ -32,15 +38,14 @@ public final class History {
    * them may be sent now. The checker relies on this: a request that is not yet reserved will be
    * ordered after every answer known now.
    */
-  public synchronized long reserveNumbers(long count) {
+  public long reserveNumbers(long count) {
     long grantedCount = Math.min(count, Math.min(requestCount, releasedCount + capacity));
-    reservedCount = Math.max(reservedCount, grantedCount);
-    return grantedCount;
+    return Math.min(grantedCount, reservation.accumulateAndGet(grantedCount, Math::max) & ~ENDED_BIT);
   }
 
   /** Ends the history after the requests that are already reserved. */
-  public synchronized void endEarly() {
-    requestCount = reservedCount;
+  public void endEarly() {
+    requestCount = reservation.updateAndGet(count -> count | ENDED_BIT) & ~ENDED_BIT;
   }
 
   public void recordAnswer(long number, Answer answer) {
@@ -59,7 +64,7 @@ public final class History {
   }
 
   public long getReservedCount() {
-    return reservedCount;
+    return reservation.get() & ~ENDED_BIT;
   }
 
   public long getReleasedCount() {

@@ -14,22 +14,31 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /** The recent long cycles of a cluster's nodes, by second. */
 public final class LongCycleReport {
   private static final int MAX_ENTRIES_PER_SECOND = 5;
 
+  /** The slowest request of one second of a run. */
+  public record SlowRequest(Instant sendTime, Duration latency) {}
+
   private record Entry(String node, LongCycle cycle) {
-    long getSecondsSince(Instant start) {
-      return Duration.between(start, Instant.EPOCH.plus(cycle.endMicros(), ChronoUnit.MICROS))
-          .toSeconds();
+    Instant getEndTime() {
+      return Instant.EPOCH.plus(cycle.endMicros(), ChronoUnit.MICROS);
+    }
+
+    boolean overlapsPeriod(Instant start, Duration duration) {
+      return getEndTime().isAfter(start)
+          && getEndTime()
+              .minus(cycle.durationMicros(), ChronoUnit.MICROS)
+              .isBefore(start.plus(duration));
     }
 
     String formatText() {
@@ -53,10 +62,9 @@ public final class LongCycleReport {
       if (summary.report() == null) {
         silentNodes.add(name);
       } else {
-        summary.report().longCycles().forEach(cycle -> entries.add(new Entry(name, cycle)));
+        addCycles(name, summary.report().longCycles());
       }
     }
-    entries.sort(Comparator.comparingInt(entry -> -entry.cycle().durationMicros()));
   }
 
   /** Asks all nodes for their longest cycles of the last {@code period}. */
@@ -65,24 +73,53 @@ public final class LongCycleReport {
     return new LongCycleReport(cluster.queryStatus(cluster.config().getNodes(), content));
   }
 
+  public void addCycles(String name, Collection<LongCycle> cycles) {
+    cycles.forEach(cycle -> entries.add(new Entry(name, cycle)));
+  }
+
   /** Labels each second with its time of day. */
   public void printText(PrintWriter output) {
-    printSeconds(
-        Instant.EPOCH, entries, second -> Instant.ofEpochSecond(second).toString(), output);
+    Map<Instant, List<Entry>> entriesBySecond =
+        entries.stream()
+            .collect(
+                groupingBy(
+                    entry -> entry.getEndTime().truncatedTo(ChronoUnit.SECONDS),
+                    TreeMap::new,
+                    Collectors.toList()));
+    List<String> lines = new ArrayList<>();
+    entriesBySecond.forEach((second, group) -> lines.add(second + "  " + formatLongest(group)));
+    printLines(lines, entries, output);
   }
 
   /**
    * Labels the seconds like the progress lines of a run that was measured from {@code start} on.
+   * {@code slowestRequests} has one element per second.
    */
-  public void printRun(Instant start, int secondCount, PrintWriter output) {
-    List<Entry> duringRun =
-        entries.stream().filter(entry -> entry.getSecondsSince(start) < secondCount).toList();
-    printSeconds(
-        start, duringRun, second -> String.format(Locale.ROOT, "%5d s", second + 1), output);
+  public void printRun(Instant start, List<SlowRequest> slowestRequests, PrintWriter output) {
+    List<String> lines = new ArrayList<>();
+    for (int second = 0; second < slowestRequests.size(); second++) {
+      SlowRequest request = slowestRequests.get(second);
+      List<Entry> duringRequest = selectEntries(request.sendTime(), request.latency());
+      List<Entry> others =
+          new ArrayList<>(selectEntries(start.plusSeconds(second), Duration.ofSeconds(1)));
+      others.removeAll(duringRequest);
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%5d s  during the slowest request (%.1f): %s; others: %s",
+              second + 1,
+              request.latency().toNanos() / 1e6,
+              formatLongest(duringRequest),
+              formatLongest(others)));
+    }
+    printLines(lines, selectEntries(start, Duration.ofSeconds(slowestRequests.size())), output);
   }
 
-  private void printSeconds(
-      Instant start, List<Entry> entries, LongFunction<String> formatSecond, PrintWriter output) {
+  private List<Entry> selectEntries(Instant start, Duration duration) {
+    return entries.stream().filter(entry -> entry.overlapsPeriod(start, duration)).toList();
+  }
+
+  private void printLines(List<String> lines, List<Entry> entries, PrintWriter output) {
     if (!silentNodes.isEmpty()) {
       output.println("No answer from " + String.join(", ", silentNodes) + ".");
     }
@@ -91,12 +128,7 @@ public final class LongCycleReport {
       return;
     }
     output.println("The longest delays of each second: node, cause, maximum in ms, count");
-    entries.stream()
-        .collect(
-            groupingBy(entry -> entry.getSecondsSince(start), TreeMap::new, Collectors.toList()))
-        .forEach(
-            (second, longest) ->
-                output.println(formatSecond.apply(second) + "  " + formatEntries(longest)));
+    lines.forEach(output::println);
     Map<LongCycle.Cause, Integer> counts = new TreeMap<>();
     entries.forEach(
         entry -> counts.merge(entry.cycle().cause(), entry.cycle().count(), Integer::sum));
@@ -107,10 +139,13 @@ public final class LongCycleReport {
                 .collect(joining(", ")));
   }
 
-  private static String formatEntries(List<Entry> longest) {
-    return longest.stream()
-        .limit(MAX_ENTRIES_PER_SECOND)
-        .map(Entry::formatText)
-        .collect(joining(", "));
+  private static String formatLongest(List<Entry> entries) {
+    return entries.isEmpty()
+        ? "none"
+        : entries.stream()
+            .sorted(Comparator.comparingInt(entry -> -entry.cycle().durationMicros()))
+            .limit(MAX_ENTRIES_PER_SECOND)
+            .map(Entry::formatText)
+            .collect(joining(", "));
   }
 }

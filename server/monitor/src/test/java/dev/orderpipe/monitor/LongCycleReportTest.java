@@ -3,6 +3,7 @@ package dev.orderpipe.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.LongCycle;
+import dev.orderpipe.monitor.LongCycleReport.SlowRequest;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.protocol.NodeStatus;
@@ -11,6 +12,7 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class LongCycleReportTest {
   @Test
-  void listsTheDelaysOfEachMeasuredSecondLongestFirst() {
+  void separatesTheDelaysDuringEachSecondsSlowestRequestAndListsTheLongestFirst() {
     List<NodeConfig> nodes =
         ClusterConfig.createDefault(1, 1, 1, Placement.placeNodes(List.of("127.0.0.1"), 9100, 1))
             .getNodes()
@@ -34,13 +36,23 @@ class LongCycleReportTest {
     NodeReport report = new NodeReport(1, status, new TreeMap<>(), cycles);
     StringWriter text = new StringWriter();
 
-    new LongCycleReport(ClusterStatus.combineReports(nodes, Map.of(nodes.getFirst(), report)))
-        .printRun(Instant.ofEpochSecond(100), 5, new PrintWriter(text));
+    LongCycleReport cycleReport =
+        new LongCycleReport(ClusterStatus.combineReports(nodes, Map.of(nodes.getFirst(), report)));
+    cycleReport.addCycles(
+        "generator", List.of(new LongCycle(101_503_000, LongCycle.Cause.COLLECTOR, 4000, 1)));
+    cycleReport.printRun(
+        Instant.ofEpochSecond(100),
+        List.of(
+            new SlowRequest(Instant.ofEpochMilli(100_500), Duration.ofMillis(1)),
+            new SlowRequest(Instant.ofEpochMilli(101_500), Duration.ofMillis(5))),
+        new PrintWriter(text));
 
     assertThat(text.toString())
         .contains(
             "No answer from sequencer-2",
-            "2 s  sequencer-1 run_queue 22.0, sequencer-1 disk 2.0 x3")
+            "1 s  during the slowest request (1.0): none; others: none",
+            "2 s  during the slowest request (5.0): generator collector 4.0;"
+                + " others: sequencer-1 run_queue 22.0, sequencer-1 disk 2.0 x3")
         .doesNotContain("steal");
   }
 }

@@ -49,7 +49,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private @Nullable LongCycleLog longCycles;
   private @Nullable CycleWatcher watcher;
   private final @Nullable OwnCore ownCore;
-  private boolean hasStarted;
+  private @Nullable Thread pollingThread;
   private boolean hadWork;
   private volatile boolean isStopRequested;
 
@@ -87,7 +87,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   /**
-   * Makes this environment keep a {@link LongCycleLog}, on Linux. Call it before any other method.
+   * Makes this environment keep a {@link LongCycleLog}, on Linux. Call it before the first cycle
+   * and {@link #createAsyncWriter}.
    */
   public void recordLongCycles() {
     if (usesNativeCalls) {
@@ -117,8 +118,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
    * the agent's deadline, a datagram, a finished job or {@link #wakeUp}. Returns the work count.
    */
   public int runCycle(Agent agent) {
-    if (!hasStarted) {
-      hasStarted = true;
+    if (!Thread.currentThread().equals(pollingThread)) {
+      pollingThread = Thread.currentThread();
       initializePollingThread();
     }
     state.set(State.RUNNING);
@@ -158,10 +159,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (ownCore != null) {
       ownCore.close();
     }
-    if (watcher != null) {
-      watcher.close();
-      watcher = null;
-    }
+    closeWatcher();
     try {
       poller.close();
     } catch (IOException e) {
@@ -263,8 +261,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       DiskAffinity.excludeCurrentThread();
     }
 
+    closeWatcher();
     if (longCycles != null) {
       watcher = new CycleWatcher(longCycles, clock);
+    }
+  }
+
+  private void closeWatcher() {
+    if (watcher != null) {
+      watcher.close();
+      watcher = null;
     }
   }
 

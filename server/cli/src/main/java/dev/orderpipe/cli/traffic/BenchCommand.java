@@ -3,11 +3,13 @@ package dev.orderpipe.cli.traffic;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.monitor.LongCycleReport;
+import dev.orderpipe.monitor.LongCycleReport.SlowRequest;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.latency.SecondReport;
 import dev.orderpipe.workload.load.LoadPlan;
 import dev.orderpipe.workload.load.LoadResult;
 import dev.orderpipe.workload.load.LoadRun;
@@ -17,6 +19,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -62,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--long-cycles",
-      description = "Also list the nodes' delays during the run, with their causes.")
+      description = "Also list the delays of the nodes and the generator, with their causes.")
   private boolean printLongCycles;
 
   @ArgGroup(exclusive = false, heading = "From several machines, with the same other options:%n")
@@ -94,10 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
               ? run.execute()
               : shareOptions.executeRun(run, plan, config.clusterId());
       if (printLongCycles) {
-        Instant start = progress.getMeasurementStart();
-        LongCycleReport.queryNodes(
-                Cluster.open(directory.getDirectory()), Duration.between(start, Instant.now()))
-            .printRun(start, result.latency().seconds().size(), output);
+        printLongCycles(run, result.latency().seconds(), output);
       }
       output.println(result.formatText());
       output.println(settings + " " + progress.formatUsage() + " " + result.formatKeyValues());
@@ -110,6 +111,23 @@ public final class BenchCommand implements Callable<Integer> {
       output.println(settings + " verdict=fail");
       return CommandException.FAILURE;
     }
+  }
+
+  private void printLongCycles(LoadRun run, List<SecondReport> seconds, PrintWriter output)
+      throws IOException {
+    Instant start = run.getMeasurementStartTime();
+    LongCycleReport report =
+        LongCycleReport.queryNodes(
+            Cluster.open(directory.getDirectory()), Duration.between(start, Instant.now()));
+    report.addCycles("generator", run.listLongCycles());
+    report.printRun(
+        start, seconds.stream().map(second -> toSlowestRequest(start, second)).toList(), output);
+  }
+
+  private static SlowRequest toSlowestRequest(Instant start, SecondReport second) {
+    return new SlowRequest(
+        start.plusSeconds(second.second()).plusNanos(second.slowestSendOffsetNs()),
+        Duration.of(second.latency().maxMicros(), ChronoUnit.MICROS));
   }
 
   private Share getShare() {

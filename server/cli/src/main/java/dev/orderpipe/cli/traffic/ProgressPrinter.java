@@ -4,14 +4,12 @@ import dev.orderpipe.workload.latency.SecondReport;
 import dev.orderpipe.workload.load.LoadListener;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 
 /** Prints a line per second of a run, and samples this process's usage during the measurement. */
 final class ProgressPrinter implements LoadListener {
   private final PrintWriter output;
   private ProcessUsage usageAtStart = ProcessUsage.readCurrent();
   private ProcessUsage latestUsage = usageAtStart;
-  private Instant measurementStart = Instant.now();
 
   ProgressPrinter(PrintWriter output) {
     this.output = output;
@@ -19,7 +17,6 @@ final class ProgressPrinter implements LoadListener {
 
   @Override
   public void onMeasurementStart() {
-    measurementStart = Instant.now();
     usageAtStart = ProcessUsage.readCurrent();
   }
 
@@ -32,10 +29,6 @@ final class ProgressPrinter implements LoadListener {
   @Override
   public void onStall(Duration duration) {
     output.println("        waiting for a decision for " + duration.toSeconds() + " s");
-  }
-
-  Instant getMeasurementStart() {
-    return measurementStart;
   }
 
   String formatUsage() {

@@ -40,7 +40,8 @@ public final class History {
    */
   public long reserveNumbers(long count) {
     long grantedCount = Math.min(count, Math.min(requestCount, releasedCount + capacity));
-    return Math.min(grantedCount, reservation.accumulateAndGet(grantedCount, Math::max) & ~ENDED_BIT);
+    return Math.min(
+        grantedCount, reservation.accumulateAndGet(grantedCount, Math::max) & ~ENDED_BIT);
   }
 
   /** Ends the history after the requests that are already reserved. */

@@ -31,6 +31,7 @@ public final class LatencyRecorder {
   private long refusedCount;
   private long unansweredCount;
   private long lastDecisionTimeNs;
+  private long slowestSendOffsetNs;
 
   /**
    * Creates a recorder.
@@ -69,7 +70,11 @@ public final class LatencyRecorder {
       return;
     }
     completeSecondsBefore(sendTimeNs);
-    secondLatencies.recordValue(toRecordedMicros(decisionTimeNs - sendTimeNs));
+    long latencyMicros = toRecordedMicros(decisionTimeNs - sendTimeNs);
+    if (latencyMicros > secondLatencies.getMaxValue()) {
+      slowestSendOffsetNs = sendTimeNs % SECOND_NS;
+    }
+    secondLatencies.recordValue(latencyMicros);
     lastDecisionTimeNs = Math.max(lastDecisionTimeNs, decisionTimeNs);
   }
 
@@ -115,7 +120,12 @@ public final class LatencyRecorder {
     }
     SecondReport report =
         new SecondReport(
-            second, decidedCount, refusedCount, unansweredCount, Percentiles.of(secondLatencies));
+            second,
+            decidedCount,
+            refusedCount,
+            unansweredCount,
+            Percentiles.of(secondLatencies),
+            slowestSendOffsetNs);
     if (second >= 0) {
       runLatencies.add(secondLatencies);
       seconds.add(report);

@@ -7,9 +7,16 @@ import java.util.Locale;
  *
  * @param second counts from 0 at the end of the warm-up, so it is negative during the warm-up
  * @param latency includes refused and unanswered requests as late
+ * @param slowestSendOffsetNs the time within the second at which its slowest decided request was
+ *     due
  */
 public record SecondReport(
-    int second, long decidedCount, long refusedCount, long unansweredCount, Percentiles latency) {
+    int second,
+    long decidedCount,
+    long refusedCount,
+    long unansweredCount,
+    Percentiles latency,
+    long slowestSendOffsetNs) {
 
   public String formatText() {
     return String.format(

@@ -2,6 +2,7 @@ package dev.orderpipe.workload.load;
 
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.check.PromiseViolationException;
@@ -37,6 +38,7 @@ public final class LoadRun {
   private final List<GatewayLoop> loops = new ArrayList<>();
   private final List<LoadSender> senders = new CopyOnWriteArrayList<>();
   private @Nullable Instant commonStartTime;
+  private Instant measurementStartTime = Instant.EPOCH;
   private boolean takeOver;
 
   /** Creates a run that uses all gateways and accounts. */
@@ -106,6 +108,16 @@ public final class LoadRun {
     return senders.stream().mapToLong(LoadSender::getRefusedCount).sum();
   }
 
+  /** Returns the time at which the warm-up ended. Call it after the run. */
+  public Instant getMeasurementStartTime() {
+    return measurementStartTime;
+  }
+
+  /** Returns the delays of all senders. Call it after the run. */
+  public List<LongCycle> listLongCycles() {
+    return loops.stream().flatMap(loop -> loop.listLongCycles().stream()).toList();
+  }
+
   private void connectGateways() throws IOException {
     GatewaySettings settings =
         GatewaySettings.DEFAULT
@@ -116,12 +128,14 @@ public final class LoadRun {
       loops.add(
           new GatewayLoop(
               directory, scope.getGatewayIds(index), settings, plan.tick(), plan.sharesSockets()));
+      loops.getLast().recordLongCycles();
       loops.getLast().awaitConnection();
     }
   }
 
   private void sendAndCheck(CheckedLoad load) throws IOException {
     long measurementStartNs = startSenders() + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
+    measurementStartTime = Instant.now().plusNanos(measurementStartNs - clock.getMonotonicNs());
     ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
     long answeredCount = 0;
     while (!state.history().isComplete()) {

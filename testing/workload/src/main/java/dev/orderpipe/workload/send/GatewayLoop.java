@@ -2,6 +2,8 @@ package dev.orderpipe.workload.send;
 
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.io.LongCycle;
+import dev.orderpipe.io.LongCycleLog;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -58,6 +60,17 @@ public final class GatewayLoop implements AutoCloseable {
 
   public GatewayGroup getGateways() {
     return gateways;
+  }
+
+  /** Call it before the first cycle. */
+  public void recordLongCycles() {
+    environment.recordLongCycles();
+  }
+
+  /** Requires that no source runs in the background. */
+  public List<LongCycle> listLongCycles() {
+    LongCycleLog log = environment.getLongCycleLog();
+    return log == null ? List.of() : log.listLongest(/* startMicros= */ 0, Integer.MAX_VALUE);
   }
 
   public void awaitConnection() throws ConnectException {

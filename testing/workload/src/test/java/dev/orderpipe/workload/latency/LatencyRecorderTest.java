@@ -58,4 +58,17 @@ class LatencyRecorderTest {
     assertThat(report.formatKeyValues())
         .contains("decided=1 refused=1 unanswered=2", "decided_p99_us=1000");
   }
+
+  @Test
+  void reportsWhenTheSlowestRequestOfEachSecondWasDue() {
+    LatencyRecorder latencies = new LatencyRecorder(0, Duration.ofSeconds(10), _ -> {});
+    latencies.recordDecided(100_000_000, 101_000_000);
+    latencies.recordDecided(200_000_000, 209_000_000);
+    latencies.recordDecided(300_000_000, 302_000_000);
+    latencies.recordDecided(1_400_000_000, 1_401_000_000);
+
+    assertThat(latencies.finishReport().seconds())
+        .extracting(SecondReport::slowestSendOffsetNs)
+        .containsExactly(200_000_000L, 400_000_000L);
+  }
 }

@@ -439,6 +439,7 @@ One 8-core VM held all 24 nodes, the gateways and the clients, and was saturated
 | 7 | 5 | 4e7ee314 | 164 | 37,452 | `fail`: findings 5, 7 and 9 |
 | 8 | 3 | af5e5f81 | 175 | 41,963 | `fail`: finding 9, and no accepted order after the restore |
 | 9 | 2 | af5e5f81 | 186 | 39,794 | `fail`: the same |
+| 10 | 5 | 9b6acc20 | 184 | 37,423 | `fail`: finding 9 |
 
 From run 4 on, one day always closes while a clock is wrong. Runs 6 and 7 did not count finding 6 apart from 5.
 Finding 9 appeared when runs 4 to 9 were checked again with a corrected model. That model also has a later rule for
@@ -456,7 +457,7 @@ retries with an assumed day, and rejects 8 more `replay` answers of run 5, whose
 | 6 | A FIX `id_conflict` with a filled order of the previous day had CumQty 0, without `not stored` | 1 | Fixed |
 | 7 | A FIX cancel that repeated an HTTP cancel was reported with its own, wrong, symbol | 1 | Fixed |
 | 8 | An account query just after a close had the new day's state and the old day's number | 1 | Fixed |
-| 9 | FIX reports no such order for yesterday's order, if a request of another type has its ID today | 2 | Open |
+| 9 | FIX reports no such order for yesterday's order, if a request of another type has its ID today | 2 | Changed after run 10; not checked |
 
 Finding 1 makes the model diverge, so run 1 was checked again without that comparison to see the others.
 

@@ -88,5 +88,7 @@
   <sbe:message name="TransferRequest" id="46">
     <field name="firstIndex" id="1" type="int64"/>
     <field name="maxIndex" id="2" type="int64"/>
+    <field name="minResumeIndex" id="3" type="int64"/>
+    <field name="skippedChunks" id="4" type="uint8"/>
   </sbe:message>
 </sbe:messageSchema>

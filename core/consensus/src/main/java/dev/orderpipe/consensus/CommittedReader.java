@@ -55,17 +55,25 @@ final class CommittedReader implements AutoCloseable {
       context.store().getReader().readEntries(firstIndex, maxIndex, buffer);
       return Transfer.Entries.wrap(buffer);
     } catch (IOException localFailure) {
+      Transfer result = null;
       for (MemberStatus peer : peers) {
         try {
           context.countEvent("log_peer_reads_total");
-          return context
+          result = context
               .transferClient()
-              .fetchCommitted(peer.getSlot(), firstIndex, maxIndex, buffer);
+              .fetchCommitted(peer.getSlot(), new TransferRequest(firstIndex, maxIndex), buffer);
+          // A peer that has skipped to a resume point has a later base than the other one.
+          if (result instanceof Transfer.Entries) {
+            break;
+          }
         } catch (IOException peerFailure) {
           localFailure.addSuppressed(peerFailure);
         }
       }
-      throw localFailure;
+      if (result == null) {
+        throw localFailure;
+      }
+      return result;
     }
   }
 }

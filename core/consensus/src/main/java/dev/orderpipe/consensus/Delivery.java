@@ -70,7 +70,7 @@ final class Delivery implements AutoCloseable {
 
   private int deliverReadResult(LogListener listener) {
     int count = 0;
-    if (readResult instanceof Transfer.Entries(EntryCursor cursor, _)) {
+    if (readResult instanceof Transfer.Entries(EntryCursor cursor, _, _)) {
       for (; cursor.hasEntry() && count < MAX_ENTRIES_PER_CYCLE; cursor.advance(), count++) {
         if (cursor.getEntry().getIndex() == deliveredIndex + 1) {
           deliverEntry(cursor.getEntry(), listener);

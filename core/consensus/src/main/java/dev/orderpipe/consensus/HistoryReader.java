@@ -67,7 +67,7 @@ final class HistoryReader implements AutoCloseable {
 
   private void passEntries(Transfer result, long firstIndex, long maxIndex, ReadHandler handler) {
     long index = firstIndex;
-    if (result instanceof Transfer.Entries(EntryCursor cursor, _)) {
+    if (result instanceof Transfer.Entries(EntryCursor cursor, _, _)) {
       for (; cursor.hasEntry() && index <= maxIndex; cursor.advance(), index++) {
         Delivery.passEntry(cursor.getEntry(), handler);
       }

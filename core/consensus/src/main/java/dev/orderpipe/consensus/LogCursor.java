@@ -63,7 +63,7 @@ public final class LogCursor {
     reader.startRead(
         index,
         result -> {
-          if (result instanceof Transfer.Entries(EntryCursor cursor, _)) {
+          if (result instanceof Transfer.Entries(EntryCursor cursor, _, _)) {
             readEntries = cursor;
           }
           nextReadNs = readEntries.hasEntry() ? 0 : retryNs;

@@ -15,11 +15,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies committed entries, or a snapshot, over TCP while this member is far behind its source. It
- * prefers the peer that is not the source, and fetches one chunk while it appends another.
+ * prefers the peer that is not the source.
  */
 final class StateTransfer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StateTransfer.class);
-  private static final int MAX_QUEUED_CHUNKS = 2;
   private static final long RETRY_DELAY_NS = 10_000_000;
 
   /** Datagram repair fills a longer gap more slowly, and at the expense of the leader. */
@@ -28,54 +27,53 @@ final class StateTransfer implements AutoCloseable {
   /** After this time the donor may have failed, so datagram repair continues beside the fetch. */
   private static final long MAX_EXCLUSIVE_FETCH_NS = 250_000_000;
 
-  private final Deque<Transfer> received = new ArrayDeque<>();
-  private final List<BulkMessage> buffers =
-      Stream.generate(BulkMessage::new).limit(MAX_QUEUED_CHUNKS).toList();
+  /** Copying fewer entries is quick, and keeps a third copy of the log before the resume point. */
+  private static final int MIN_SKIPPED_ENTRIES = 1024;
+
   private final MemberContext context;
   private final LogMatcher matcher;
-  private final Worker worker;
+  private final FetchQueue fetches;
   private long nextFetchNs;
-  private long fetchStartNs;
-  private int nextBufferIndex;
+  private long entriesPerChunk = MAX_REPAIRED_ENTRIES;
   private int failedSlot = -1;
 
   StateTransfer(MemberContext context, LogMatcher matcher) {
     this.context = context;
     this.matcher = matcher;
-    worker =
-        context.environment().createWorker("log-transfer", Environment.Priority.LATENCY_CRITICAL);
-    context.view().addResetAction(received::clear);
+    fetches = new FetchQueue(context);
+    context.view().addResetAction(fetches::clear);
   }
 
   /** Returns whether the next entries are queued, or expected soon. */
   boolean isSupplyingEntries() {
-    return !received.isEmpty()
-        || (nextFetchNs == Long.MAX_VALUE
-            && context.clock().getNowNs() - fetchStartNs < MAX_EXCLUSIVE_FETCH_NS);
+    return fetches.isSupplying(context.clock().getNowNs() - MAX_EXCLUSIVE_FETCH_NS);
   }
 
   int doWork(MemberStatus source) {
     int workCount =
-        switch (received.peekFirst()) {
+        switch (fetches.peekResult()) {
           case null -> 0;
-          case Transfer.Entries entries -> appendEntries(entries.cursor());
+          case Transfer.Entries entries -> appendEntries(entries);
           case Transfer.Base base -> installSnapshot(base.snapshot(), source);
         };
     long nextIndex =
-        switch (received.peekLast()) {
+        switch (fetches.findLastResult()) {
           case null -> matcher.getMatchedIndex() + 1;
           case Transfer.Entries entries -> entries.lastIndex() + 1;
           case Transfer.Base _ -> Long.MAX_VALUE;
         };
-    if (isFarBehind(source, nextIndex) && canFetch()) {
-      fetchChunk(selectDonor(source, nextIndex), nextIndex, source.getFields().commitIndex());
+    if (nextIndex != Long.MAX_VALUE
+        && isFarBehind(source, nextIndex + fetches.countTrailingFetches() * entriesPerChunk)
+        && canFetch()) {
+      fetchChunk(source, nextIndex);
+      workCount++;
     }
     return workCount;
   }
 
   @Override
   public void close() {
-    worker.close();
+    fetches.close();
   }
 
   private boolean isFarBehind(MemberStatus source, long nextIndex) {
@@ -89,52 +87,57 @@ final class StateTransfer implements AutoCloseable {
 
   private boolean canFetch() {
     return context.clock().getNowNs() >= nextFetchNs
-        && received.size() < MAX_QUEUED_CHUNKS
+        && fetches.hasCapacity()
         && !context.getLog().isFrozen();
   }
 
-  private int selectDonor(MemberStatus source, long index) {
-    MemberStatus other = context.members().getOtherPeer(source);
-    StatusDecoder fields = other.getFields();
-    boolean suitable =
-        other.getSlot() != failedSlot
-            && context.members().isResponsive(other)
-            && other.isReceivingFrom(context.members().getSelf().getSlot())
-            && !fields.flags().diskStalled()
-            && Math.min(fields.commitIndex(), fields.durableIndex()) >= index;
-    return suitable ? other.getSlot() : source.getSlot();
+  private boolean canSupply(MemberStatus peer, long index) {
+    StatusDecoder fields = peer.getFields();
+    return peer.getSlot() != failedSlot
+        && context.members().isResponsive(peer)
+        && peer.isReceivingFrom(context.members().getSelf().getSlot())
+        && !fields.flags().diskStalled()
+        && Math.min(fields.commitIndex(), fields.durableIndex()) >= index;
   }
 
   /**
-   * {@code maxIndex} is committed in this view. The donor may be in a later view, whose entries
-   * must not enter a log that sends marks for this one.
+   * Requests only entries that are committed in this view. The donor may be in a later view, whose
+   * entries must not enter a log that sends marks for this one.
    */
-  private void fetchChunk(int slot, long firstIndex, long maxIndex) {
-    nextFetchNs = Long.MAX_VALUE;
-    fetchStartNs = context.clock().getNowNs();
+  private void fetchChunk(MemberStatus source, long firstIndex) {
+    MemberStatus other = context.members().getOtherPeer(source);
+    boolean hasTwoDonors = canSupply(other, firstIndex);
+    int slot = hasTwoDonors ? other.getSlot() : source.getSlot();
     context.countEvent("log_transfer_requests_total");
-    BulkMessage buffer = buffers.get(nextBufferIndex);
-    worker.submit(
-        () -> context.transferClient().fetchCommitted(slot, firstIndex, maxIndex, buffer),
-        transfer -> {
-          received.addLast(transfer);
-          nextBufferIndex = (nextBufferIndex + 1) % MAX_QUEUED_CHUNKS;
-          nextFetchNs = 0;
-        },
+    TransferRequest request =
+        new TransferRequest(
+            firstIndex,
+            source.getFields().commitIndex(),
+            fetches.countTrailingFetches(),
+            hasTwoDonors ? firstIndex + MIN_SKIPPED_ENTRIES : Long.MAX_VALUE);
+    fetches.startFetch(
+        slot,
+        request,
         failure -> {
           LOG.debug("Cannot fetch entry {} from slot {}: {}", firstIndex, slot, failure.toString());
           context.countEvent("log_transfer_failures_total");
-          failedSlot = slot;
+          // A request that skips chunks can also pass the end of a working log.
+          failedSlot = request.skippedChunks() == 0 ? slot : failedSlot;
           nextFetchNs = context.clock().getNowNs() + RETRY_DELAY_NS;
         });
   }
 
-  private int appendEntries(EntryCursor cursor) {
+  private int appendEntries(Transfer.Entries entries) {
+    EntryCursor cursor = entries.cursor();
+    entriesPerChunk = entries.count();
     int count = 0;
     for (; count < Delivery.MAX_ENTRIES_PER_CYCLE; count++) {
       long nextIndex = matcher.getMatchedIndex() + 1;
-      if (!cursor.hasEntry() || cursor.getEntry().getIndex() > nextIndex) {
-        received.removeFirst();
+      if (!cursor.hasEntry()) {
+        fetches.removeResult();
+        return count + 1;
+      } else if (cursor.getEntry().getIndex() > nextIndex) {
+        fetches.clear(); // The chunks of two donors have different boundaries.
         return count + 1;
       } else if (cursor.getEntry().getIndex() == nextIndex
           && !matcher.tryAccept(cursor.getEntry())) {
@@ -155,9 +158,9 @@ final class StateTransfer implements AutoCloseable {
         return 0;
       }
       context.countEvent("log_snapshots_installed_total");
-      LOG.info("Installing the snapshot at entry {}: a peer has trimmed the log before it", index);
+      LOG.info("Installing the snapshot at entry {} instead of copying the log before it", index);
     }
-    received.removeFirst();
+    fetches.clear();
     return 1;
   }
 }

@@ -12,17 +12,19 @@ sealed interface Transfer {
 
   byte SNAPSHOT_TAG = 2;
 
-  /** Consecutive entries from the requested index through {@code lastIndex}. */
-  record Entries(EntryCursor cursor, long lastIndex) implements Transfer {
+  /** {@code count} consecutive entries that end at {@code lastIndex}. */
+  record Entries(EntryCursor cursor, long lastIndex, int count) implements Transfer {
     static Entries wrap(BulkMessage message) {
       Buffer buffer = new Buffer(message.getArray());
       int offset = message.getOffset();
       int limit = offset + message.getLength();
       long lastIndex = 0;
+      int count = 0;
       for (var all = new EntryCursor(buffer, offset, limit); all.hasEntry(); all.advance()) {
         lastIndex = all.getEntry().getIndex();
+        count++;
       }
-      return new Entries(new EntryCursor(buffer, offset, limit), lastIndex);
+      return new Entries(new EntryCursor(buffer, offset, limit), lastIndex, count);
     }
   }
 

@@ -22,11 +22,9 @@ final class TransferClient {
   }
 
   /** The result is valid until {@code response} is used again. */
-  Transfer fetchCommitted(int slot, long firstIndex, long maxIndex, BulkMessage response)
+  Transfer fetchCommitted(int slot, TransferRequest request, BulkMessage response)
       throws IOException {
-    Buffer request = new Buffer(TransferRequestEncoder.BLOCK_LENGTH);
-    new TransferRequestEncoder().wrap(request, 0).firstIndex(firstIndex).maxIndex(maxIndex);
-    transport.exchange(NodeId.of(Role.SEQUENCER, slot), request.byteArray(), response);
+    transport.exchange(NodeId.of(Role.SEQUENCER, slot), request.encode(), response);
     byte tag = response.getArray()[response.getOffset()];
     response.trim(Byte.BYTES, 0);
     return tag == Transfer.ENTRIES_TAG

@@ -27,25 +27,29 @@ final class TransferServer implements Network.BulkHandler {
   public void handle(byte[] request, BulkMessage response) throws IOException {
     if (request.length == 0) {
       return;
-    } else if (request.length != TransferRequestDecoder.BLOCK_LENGTH) {
-      throw new IOException("a log transfer request cannot have " + request.length + " bytes");
     }
-    TransferRequestDecoder range =
-        new TransferRequestDecoder()
-            .wrap(new Buffer(request), 0, request.length, TransferRequestDecoder.SCHEMA_VERSION);
+    TransferRequest range = TransferRequest.decode(request);
     Snapshot base = snapshots.getBase();
-    if (range.firstIndex() <= base.getIndex()) {
+    Snapshot resumeSnapshot = snapshots.getResumeSnapshot();
+    if (resumeSnapshot.getIndex() >= range.minResumeIndex()) {
+      appendSnapshot(resumeSnapshot, response);
+    } else if (range.firstIndex() <= base.getIndex()) {
       appendSnapshot(base, response);
-      return;
+    } else {
+      long firstIndex = reader.skipReads(range.firstIndex(), range.skippedChunks());
+      appendEntries(firstIndex, range.maxIndex(), response);
     }
+  }
+
+  private void appendEntries(long firstIndex, long maxIndex, BulkMessage response) throws IOException {
     int headerLength = response.getLength();
     try {
       response.append(Transfer.ENTRIES_TAG);
-      reader.readEntries(range.firstIndex(), range.maxIndex(), response);
+      reader.readEntries(firstIndex, maxIndex, response);
     } catch (IOException e) {
       // No restart repairs a corrupt entry before the resume point, and no peer may hold it.
       Snapshot resumeSnapshot = snapshots.getResumeSnapshot();
-      if (range.firstIndex() > resumeSnapshot.getIndex()) {
+      if (firstIndex > resumeSnapshot.getIndex()) {
         throw e;
       }
       response.trim(0, response.getLength() - headerLength);

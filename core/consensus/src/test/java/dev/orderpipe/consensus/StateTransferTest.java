@@ -62,6 +62,23 @@ class StateTransferTest extends GroupScenario {
     assertThat(leader.getCount("log_resent_entries_total")).isLessThan(1000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void longGapBeforeTheResumePointIsSkippedOnlyWithTwoDonors(boolean hasTwoDonors, int expectedInstalls)
+      throws IOException {
+    startGroup(1500);
+    third.crash();
+    group.commitEntries(1600);
+    group.runForMillis(20);
+    if (!hasTwoDonors) {
+      second.crash();
+    }
+    third.start();
+    assertGroupCommits();
+    assertThat(third.getCount(INSTALLS)).isEqualTo(expectedInstalls);
+    assertThat(third.readAllFrom(1)).isGreaterThan(1600);
+  }
+
   @Test
   void transferContinuesWhenTheDonorIsKilled() throws IOException {
     startTransferToThird();

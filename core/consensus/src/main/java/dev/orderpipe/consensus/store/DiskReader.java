@@ -35,6 +35,18 @@ public final class DiskReader {
   }
 
   /**
+   * Returns the index that follows {@code readCount} consecutive results of {@link #readEntries}.
+   */
+  public long skipReads(long firstIndex, int readCount) {
+    long index = firstIndex;
+    for (int i = 0; i < readCount; i++) {
+      ExtentIndex.Extent extent = extents.findExtent(index);
+      index = extent == null ? index : extent.lastIndex() + 1;
+    }
+    return index;
+  }
+
+  /**
    * Appends to {@code target} one or more entries, from {@code firstIndex} to {@code maxIndex} at
    * most.
    *

@@ -59,9 +59,11 @@ final class CommittedReader implements AutoCloseable {
       for (MemberStatus peer : peers) {
         try {
           context.countEvent("log_peer_reads_total");
-          result = context
-              .transferClient()
-              .fetchCommitted(peer.getSlot(), new TransferRequest(firstIndex, maxIndex), buffer);
+          result =
+              context
+                  .transferClient()
+                  .fetchCommitted(
+                      peer.getSlot(), new TransferRequest(firstIndex, maxIndex), buffer);
           // A peer that has skipped to a resume point has a later base than the other one.
           if (result instanceof Transfer.Entries) {
             break;

@@ -37,7 +37,9 @@ final class FetchQueue implements AutoCloseable {
     this.context = context;
     for (int i = 0; i < CAPACITY; i++) {
       workers.add(
-          context.environment().createWorker("log-transfer-" + i, Environment.Priority.LATENCY_CRITICAL));
+          context
+              .environment()
+              .createWorker("log-transfer-" + i, Environment.Priority.LATENCY_CRITICAL));
       idleFetches.add(new Fetch(workers.getLast()));
     }
   }

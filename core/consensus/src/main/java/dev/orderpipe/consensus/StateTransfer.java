@@ -3,13 +3,6 @@ package dev.orderpipe.consensus;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.store.EntryCursor;
 import dev.orderpipe.consensus.store.Snapshot;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.io.Environment;
-import dev.orderpipe.io.Worker;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,9 +1,7 @@
 package dev.orderpipe.consensus;
 
-import dev.orderpipe.consensus.codec.TransferRequestEncoder;
 import dev.orderpipe.consensus.store.Snapshot;
 import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.BulkTransport;

@@ -1,13 +1,11 @@
 package dev.orderpipe.consensus;
 
-import dev.orderpipe.consensus.codec.TransferRequestDecoder;
 import dev.orderpipe.consensus.store.DiskReader;
 import dev.orderpipe.consensus.store.LogStore;
 import dev.orderpipe.consensus.store.Snapshot;
 import dev.orderpipe.consensus.store.SnapshotStore;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Network;
-import dev.orderpipe.protocol.Buffer;
 import java.io.IOException;
 
 /**
@@ -41,7 +39,8 @@ final class TransferServer implements Network.BulkHandler {
     }
   }
 
-  private void appendEntries(long firstIndex, long maxIndex, BulkMessage response) throws IOException {
+  private void appendEntries(long firstIndex, long maxIndex, BulkMessage response)
+      throws IOException {
     int headerLength = response.getLength();
     try {
       response.append(Transfer.ENTRIES_TAG);

@@ -64,8 +64,8 @@ class StateTransferTest extends GroupScenario {
 
   @ParameterizedTest
   @CsvSource({"true, 1", "false, 0"})
-  void longGapBeforeTheResumePointIsSkippedOnlyWithTwoDonors(boolean hasTwoDonors, int expectedInstalls)
-      throws IOException {
+  void longGapBeforeTheResumePointIsSkippedOnlyWithTwoDonors(
+      boolean hasTwoDonors, int expectedInstalls) throws IOException {
     startGroup(1500);
     third.crash();
     group.commitEntries(1600);

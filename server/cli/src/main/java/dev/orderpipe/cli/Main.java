@@ -35,6 +35,7 @@ import dev.orderpipe.cli.traffic.ReplayCommand;
 import dev.orderpipe.cli.traffic.SubmitCommand;
 import dev.orderpipe.io.system.PrivateFiles;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -100,7 +101,12 @@ public final class Main {
 
   public static void main(String[] arguments) {
     PrivateFiles.restrictCreationMask();
-    System.exit(createCommandLine(arguments).execute(arguments));
+    boolean isUp = arguments.length > 1 && arguments[0].equals("up");
+    CommandLine commandLine;
+    try (ExecutorService _ = isUp ? UpPreloader.startPreloading(arguments[1]) : null) {
+      commandLine = createCommandLine(arguments);
+    }
+    System.exit(commandLine.execute(arguments));
   }
 
   /** Inspects only the command that {@code arguments} name, if any, which shortens the start. */

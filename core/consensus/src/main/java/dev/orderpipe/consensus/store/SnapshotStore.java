@@ -67,7 +67,11 @@ public final class SnapshotStore {
 
   /** Returns the index of the newest snapshot that this disk alone can reproduce. */
   public long getDurableIndex() {
-    Long index = pendingSnapshots.floorKey(log.getDurableIndex());
+    Long index = pendingSnapshots.isEmpty() ? null : pendingSnapshots.lastKey();
+    // Unlike floorKey, this boxes no index.
+    while (index != null && index > log.getDurableIndex()) {
+      index = pendingSnapshots.lowerKey(index);
+    }
     return Math.max(index == null ? 0 : index, getBase().getIndex());
   }
 

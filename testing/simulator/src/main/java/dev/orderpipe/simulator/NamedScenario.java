@@ -4,7 +4,7 @@ import dev.orderpipe.simulator.cluster.Draws;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The scenarios that run only on request. */
+/** The scenarios that {@code --scenario} can select. */
 enum NamedScenario {
   CLOCKS,
   BROKEN_CHAINS,

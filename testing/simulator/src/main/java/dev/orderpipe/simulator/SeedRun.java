@@ -84,6 +84,9 @@ final class SeedRun {
         default -> new MigrationScenario();
       };
     }
+    if (random.nextInt(16) == 0) {
+      return Draws.drawElement(random, List.of(NamedScenario.values())).createScenario(random);
+    }
     return switch (random.nextInt(10)) {
       case 0 ->
           new SingleFaultScenario(

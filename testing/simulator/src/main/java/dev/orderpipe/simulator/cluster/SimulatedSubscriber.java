@@ -30,6 +30,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
   private final int partition;
   private final SimulatedProcess process;
   private final Worker worker;
+  private List<InetSocketAddress> readerAddresses = List.of();
   private FeedReader reader;
   private long lastSequence;
   private long pollStartSequence;
@@ -90,7 +91,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
     } else if (failure != null) {
       throw new CheckFailure(FeedChecker.class, failure.toString());
     }
-    if (reader.getOutageCause() != null) {
+    if (reader.getOutageCause() != null && !readerAddresses.equals(listAddresses())) {
       reader = createReader();
     }
     nextPollNs =
@@ -99,18 +100,24 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
             : process.getClock().getMonotonicNs() + POLL_INTERVAL_NS;
   }
 
-  /** Resumes after the last record, as a subscriber that restarts with the current addresses. */
-  private FeedReader createReader() {
-    List<InetSocketAddress> addresses =
-        Role.ALL.stream()
+  private List<InetSocketAddress> listAddresses() {
+    return Role.ALL.stream()
             .flatMap(role -> cluster.getGroup(partition, role).stream())
             .map(node -> node.getConfig().address())
             .toList();
+  }
+
+  /**
+   * Resumes after the last record, as a subscriber that restarts with the current addresses. Each
+   * reader takes another entry of the sequencers' bounded subscriber tables.
+   */
+  private FeedReader createReader() {
+    readerAddresses = listAddresses();
     ClusterConfig config = cluster.getConfig();
     FeedClient client =
         new FeedClient(
             process,
-            new TransportSettings(config.clusterId(), partition, addresses, config.datagramBytes()),
+            new TransportSettings(config.clusterId(), partition, readerAddresses, config.datagramBytes()),
             cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
     return new FeedReader(client, lastSequence + 1, process.getRandom().nextInt(NodeId.GROUP_SIZE));
   }

@@ -16,6 +16,7 @@ final class FaultCatalog {
   private final DiskFaults disks;
   private final DataLossFaults dataLoss;
   private final ClientFaults clients;
+  private final SlowMachineFaults slowMachines;
 
   FaultCatalog(SimulatedCluster cluster, Role focus, RandomGenerator random) {
     TargetSelector targets = new TargetSelector(cluster, focus, random);
@@ -24,6 +25,7 @@ final class FaultCatalog {
     disks = new DiskFaults(targets, random);
     dataLoss = new DataLossFaults(cluster, targets, random);
     clients = new ClientFaults(cluster, random);
+    slowMachines = new SlowMachineFaults(cluster, targets, random);
   }
 
   /** Returns the kinds that cause a view change when they hit the leader. */
@@ -44,7 +46,9 @@ final class FaultCatalog {
         new FaultKind("isolation", network::isolateProcess),
         new FaultKind("group_partition", network::separateFromGroup),
         new FaultKind("partial_partition", network::cutLinks),
-        new FaultKind("stalled_disk", disks::stallDisk));
+        new FaultKind("stalled_disk", disks::stallDisk),
+ new FaultKind("delayed_machine", slowMachines::delayDatagrams),
+ new FaultKind("slow_processor", slowMachines::slowProcessor));
   }
 
   List<FaultKind> listOtherKinds() {

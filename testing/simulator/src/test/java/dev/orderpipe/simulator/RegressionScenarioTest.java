@@ -1,0 +1,94 @@
+package dev.orderpipe.simulator;
+
+import static dev.orderpipe.simulator.SingleFaultScenario.EJECTION_LIMIT;
+import static dev.orderpipe.simulator.SingleFaultScenario.listEjectedNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
+import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedNode;
+import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Constructs the cases of failed seeds, because any change of timing alters a seed's history. */
+class RegressionScenarioTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster;
+  private final ProgressChecker progress;
+
+  RegressionScenarioTest() throws IOException {
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            ClusterSpec.createDefault().withSpares(2, Duration.ofHours(1)),
+            GatewaySettings.DEFAULT,
+            Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 1000));
+    progress = new ProgressChecker(cluster);
+    progress.awaitLoadStart();
+    progress.awaitFullMembership();
+  }
+
+  /** Seed 93. With slow disks, requests are queued whenever the policies run. */
+  @Test
+  void leaderStampsNothingAfterAPolicyHasGivenUpTheView() {
+    Duration latency = Duration.ofMillis(20);
+    cluster
+        .getGroup(0, Role.SEQUENCER)
+        .forEach(member -> member.getDataDisk().setLatency(latency, latency));
+
+    moveSlot(cluster.findLeader(0).orElseThrow(), /* spareIndex= */ 0);
+
+    progress.finishRun();
+  }
+
+  /** Seeds 594 and 1778. */
+  @Test
+  void slotReturnsToAMachineWhoseEarlierOccupantHangs() {
+    SimulatedNode first = moveSlot(cluster.getGroup(0, Role.RISK).getFirst(), /* spareIndex= */ 0);
+    first.getProcess().pause();
+
+    SimulatedNode last = moveSlot(moveSlot(first, /* spareIndex= */ 1), /* spareIndex= */ 0);
+
+    assertThat(last.getConfig().address()).isEqualTo(first.getConfig().address());
+  }
+
+  /** Seed 5144. */
+  @Test
+  void idleClusterReadmitsAReplicaWhoseLossHasEnded() {
+    int leaderSlot = cluster.findLeader(0).orElseThrow().getConfig().id().slot();
+    SimulatedNode replica = cluster.getGroup(0, Role.RISK).get(leaderSlot);
+    progress.finishRun();
+    cluster.getProber().getProcess().pause();
+    simulation.getNetwork().setInboundLoss(replica.getName(), 0.1);
+    progress.awaitCondition("an ejection", () -> !listEjectedNodes(cluster).isEmpty(), TIMEOUT);
+    simulation.runFor(EJECTION_LIMIT);
+
+    simulation.getNetwork().heal();
+
+    progress.awaitCondition(
+        "a readmission", () -> listEjectedNodes(cluster).isEmpty(), Duration.ofSeconds(30));
+  }
+
+  /** Returns the new occupant, once it is active. */
+  private SimulatedNode moveSlot(SimulatedNode node, int spareIndex) {
+    var command = SimulatedReplaceCommand.start(cluster, node, cluster.getSpares().get(spareIndex));
+    progress.awaitCondition(
+        node + " is replaced",
+        () -> command.client().isFinished() && !getOccupant(node).equals(node),
+        TIMEOUT);
+    progress.awaitFullMembership();
+    return getOccupant(node);
+  }
+
+  private SimulatedNode getOccupant(SimulatedNode node) {
+    return cluster.getGroup(node).get(node.getConfig().id().slot());
+  }
+}

@@ -48,7 +48,7 @@ final class Abdication {
     } else if (selection.isLeaderLagging() && selection.canPeersTakeOver()) {
       context.countEvent("log_lag_abdications_total");
       view.abdicate("the leader is far behind its peers");
-    } else if (view.isLeading() && slowness.isHandoverDue() && selection.hasFastSuccessor()) {
+    } else if (view.isLeading() && slowness.pollHandover(selection)) {
       context.countEvent("log_slow_abdications_total");
       view.abdicate("the leader's machine is slow");
     }

@@ -40,16 +40,16 @@ final class DelayMeter {
     totalWriteNs = environment.getMetrics().register("log_write_nanoseconds_total");
   }
 
-  /** Takes the status that has just arrived from {@code peer}. */
-  void recordStatus(MemberStatus peer, long ownIncarnation) {
-    StatusDecoder status = peer.getFields();
+  /** Takes the status that has just arrived from the member in {@code slot}. */
+  void recordStatus(int slot, StatusDecoder status, long ownIncarnation) {
     int nowMicros = getNowMicros();
-    clockOffsetsMicros[peer.getSlot()] = status.sendTimeMicros() - nowMicros;
-    if (peer.isReceivingFrom(ownSlot) && status.incarnations(ownSlot) == ownIncarnation) {
+    clockOffsetsMicros[slot] = status.sendTimeMicros() - nowMicros;
+    if (MemberStatus.isReceivingFrom(status, ownSlot)
+        && status.incarnations(ownSlot) == ownIncarnation) {
       int elapsedMicros = nowMicros - status.echoTimesMicros(ownSlot);
       long roundTripMicros = Math.clamp(elapsedMicros, 1, MAX_ROUND_TRIP_MICROS);
-      roundTripSumsMicros[peer.getSlot()] += roundTripMicros;
-      squareSums[peer.getSlot()] += roundTripMicros * roundTripMicros;
+      roundTripSumsMicros[slot] += roundTripMicros;
+      squareSums[slot] += roundTripMicros * roundTripMicros;
     }
   }
 

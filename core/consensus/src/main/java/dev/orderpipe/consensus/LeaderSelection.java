@@ -72,11 +72,12 @@ final class LeaderSelection {
     return defersHandover && getLeader(selectNextView()).isWarmingUp();
   }
 
-  /** Returns whether a handover would pass the view to a member that has not been slow lately. */
-  boolean hasFastSuccessor() {
+  /** Returns whether a handover would pass the view to a member that is not slow. */
+  boolean hasFastSuccessor(boolean acceptsRecentlySlow) {
+    Objection limit = acceptsRecentlySlow ? Objection.RECENTLY_SLOW : Objection.WARMING_UP;
     return canPeersTakeOver()
         && !isSuccessorTooSlow()
-        && findObjection(getLeader(selectNextView())).compareTo(Objection.WARMING_UP) <= 0;
+        && findObjection(getLeader(selectNextView())).compareTo(limit) <= 0;
   }
 
   private boolean canLead(MemberStatus candidate, MemberStatus follower) {

@@ -79,7 +79,11 @@ final class MemberStatus {
   }
 
   boolean isReceivingFrom(int senderSlot) {
-    return (fields.responsiveSlots() & (1 << senderSlot)) != 0;
+    return isReceivingFrom(fields, senderSlot);
+  }
+
+  static boolean isReceivingFrom(StatusDecoder status, int senderSlot) {
+    return (status.responsiveSlots() & (1 << senderSlot)) != 0;
   }
 
   LogRank getRank() {

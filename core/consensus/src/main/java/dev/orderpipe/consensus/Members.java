@@ -93,8 +93,12 @@ final class Members {
     long incarnation = received.incarnations(slot);
     long knownIncarnation = votes.getVote().incarnations().get(slot);
     boolean sameIncarnation = incarnation == status.getIncarnation();
-    if (incarnation < knownIncarnation
-        || (sameIncarnation && received.statusNumber() <= status.getFields().statusNumber())) {
+    if (incarnation < knownIncarnation) {
+      return;
+    }
+    // Under jitter, the statuses that arrive in order are those with the shortest delays.
+    delayMeter.recordStatus(slot, received, getSelf().getIncarnation());
+    if (sameIncarnation && received.statusNumber() <= status.getFields().statusNumber()) {
       return;
     }
     if (incarnation > knownIncarnation) {
@@ -106,6 +110,5 @@ final class Members {
         .putBytes(0, received.buffer(), received.offset(), StatusDecoder.BLOCK_LENGTH);
     getDetector(slot)
         .recordArrival(clock.getNowNs(), received.heartbeatIntervalNs(), sameIncarnation);
-    delayMeter.recordStatus(status, getSelf().getIncarnation());
   }
 }

@@ -27,6 +27,9 @@ final class SlownessDetector {
   /** A successor that was never fast for this long may be slow only because it leads. */
   private static final long MIN_FAST_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** With this excess, the flow windows limit the throughput, so gateways soon refuse requests. */
+  private static final long SEVERE_EXCESS_MICROS = 15_000;
+
   private final MemberContext context;
   private final Members members;
   private final long minExcessMicros;
@@ -44,6 +47,8 @@ final class SlownessDetector {
   private int leaderSlot;
   private long fastWindowCount;
   private long earliestHandoverNs;
+  private long severeWindowCount;
+  private long earliestOverrideNs;
 
   SlownessDetector(MemberContext context) {
     this.context = context;
@@ -63,8 +68,27 @@ final class SlownessDetector {
     return context.clock().getNowNs() < probationEndNs;
   }
 
-  boolean isHandoverDue() {
-    return slow && fastWindowCount == 0 && context.clock().getNowNs() >= earliestHandoverNs;
+  /**
+   * Returns whether this leader must hand over. Once per {@link #MAX_PROBATION_NS} it may override
+   * its successor's probation, and with a severe excess also {@link #earliestHandoverNs}.
+   */
+  boolean pollHandover(LeaderSelection selection) {
+    if (!slow || fastWindowCount > 0) {
+      return false;
+    }
+    long nowNs = context.clock().getNowNs();
+    boolean isDue = nowNs >= earliestHandoverNs;
+    if (isDue && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ false)) {
+      return true;
+    }
+    boolean overrides =
+        (isDue || severeWindowCount * MAX_EVIDENCE_PER_WINDOW >= 1)
+            && nowNs >= earliestOverrideNs
+            && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true);
+    if (overrides) {
+      earliestOverrideNs = nowNs + MAX_PROBATION_NS;
+    }
+    return overrides;
   }
 
   void doWork() {
@@ -76,6 +100,7 @@ final class SlownessDetector {
     members.getDelayMeter().closeWindow();
     long excessMicros = computeExcessMicros(members.getFirstPeer(), members.getSecondPeer());
     excessGauge.setRelease(TimeUnit.MICROSECONDS.toNanos(excessMicros));
+    severeWindowCount = excessMicros >= SEVERE_EXCESS_MICROS ? severeWindowCount + 1 : 0;
     if (excessMicros >= minExcessMicros) {
       double increment = (double) excessMicros * windowNs / SLOW_EXCESS_MICROS_TIMES_NS;
       evidence = Math.min(1, evidence + Math.min(increment, MAX_EVIDENCE_PER_WINDOW));

@@ -30,6 +30,19 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void jitterCausesAPromptHandoverAlthoughMostStatusesAreReordered() {
+    setDelay(leader, 0, 60);
+
+    for (int elapsedMillis = 0; elapsedMillis < 200; elapsedMillis++) {
+      group.offerEntries(1);
+      group.runForMillis(1);
+    }
+
+    assertThat(group.getLeader()).isSameAs(second);
+    assertThat(leader.getCount("log_excess_delay_nanoseconds")).isGreaterThan(20_000_000);
+  }
+
+  @Test
   void leaderWithASlowDiskHandsOverOnce() {
     leader.dataDisk.setLatency(Duration.ofMillis(4), Duration.ofMillis(6));
     assertOneHandover();
@@ -73,12 +86,36 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void severeDelayOverridesTheRulesAgainstFlapping() {
+    setDelay(third, 5, 5);
+    runLoad(500);
+    group.network.heal();
+    setDelay(leader, 5, 5);
+    runLoad(500);
+    group.network.heal();
+    setDelay(second, 5, 5);
+    runLoad(1000);
+    assertThat(group.getLeader()).isSameAs(second);
+
+    setDelay(second, 0, 60);
+    runLoad(250);
+
+    assertThat(group.getLeader()).isSameAs(third);
+  }
+
+  @Test
+  void severeDelayThatFollowsTheLeadershipStopsCausingHandovers() {
+    delayEachLeader(/* delayMillis= */ 20, /* durationMillis= */ 3000);
+    long settledView = second.log.getView();
+
+    delayEachLeader(/* delayMillis= */ 20, /* durationMillis= */ 30_000);
+
+    assertThat(second.log.getView()).isEqualTo(settledView);
+  }
+
+  @Test
   void delayThatFollowsTheLeadershipCausesOneHandover() {
-    for (int i = 0; i < 300; i++) {
-      group.network.heal();
-      setDelay(group.members.get(ViewState.getLeaderSlot(second.log.getView())), 5, 5);
-      runLoad(100);
-    }
+    delayEachLeader(/* delayMillis= */ 5, /* durationMillis= */ 30_000);
 
     assertThat(second.log.getView()).isEqualTo(firstView + 1);
   }
@@ -102,6 +139,15 @@ class SlowLeaderTest extends GroupScenario {
     assertThat(second.log.isSlow(leader.slot)).isFalse();
     assertThat(second.log.getView()).isEqualTo(firstView + 1);
     assertGroupCommits();
+  }
+
+  private void delayEachLeader(int delayMillis, int durationMillis) {
+    for (int elapsed = 0; elapsed < durationMillis; elapsed += 100) {
+      group.network.heal();
+      TestMember current = group.members.get(ViewState.getLeaderSlot(second.log.getView()));
+      setDelay(current, delayMillis, delayMillis);
+      runLoad(100);
+    }
   }
 
   private void setDelay(TestMember member, int minMillis, int maxMillis) {

@@ -102,9 +102,9 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
 
   private List<InetSocketAddress> listAddresses() {
     return Role.ALL.stream()
-            .flatMap(role -> cluster.getGroup(partition, role).stream())
-            .map(node -> node.getConfig().address())
-            .toList();
+        .flatMap(role -> cluster.getGroup(partition, role).stream())
+        .map(node -> node.getConfig().address())
+        .toList();
   }
 
   /**
@@ -117,7 +117,8 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
     FeedClient client =
         new FeedClient(
             process,
-            new TransportSettings(config.clusterId(), partition, readerAddresses, config.datagramBytes()),
+            new TransportSettings(
+                config.clusterId(), partition, readerAddresses, config.datagramBytes()),
             cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
     return new FeedReader(client, lastSequence + 1, process.getRandom().nextInt(NodeId.GROUP_SIZE));
   }

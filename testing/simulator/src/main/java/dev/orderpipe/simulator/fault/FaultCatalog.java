@@ -47,8 +47,8 @@ final class FaultCatalog {
         new FaultKind("group_partition", network::separateFromGroup),
         new FaultKind("partial_partition", network::cutLinks),
         new FaultKind("stalled_disk", disks::stallDisk),
- new FaultKind("delayed_machine", slowMachines::delayDatagrams),
- new FaultKind("slow_processor", slowMachines::slowProcessor));
+        new FaultKind("delayed_machine", slowMachines::delayDatagrams),
+        new FaultKind("slow_processor", slowMachines::slowProcessor));
   }
 
   List<FaultKind> listOtherKinds() {

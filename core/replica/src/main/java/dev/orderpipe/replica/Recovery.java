@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovery implements Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final NodeId self;

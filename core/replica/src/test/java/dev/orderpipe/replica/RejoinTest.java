@@ -261,6 +261,19 @@ final class RejoinTest {
   }
 
   @Test
+  void newerCheckpointIsLoadedWithoutTheReloadDelay() {
+    replica.machine.storageFailure = new IOException("injected read failure");
+    pipeline.sendBatchesUntil(() -> replica.loadedIndexes.contains(stableIndex));
+    long loadNs = pipeline.simulation.getNowNs();
+    long index = pipeline.createStableCheckpoint();
+
+    replica.machine.storageFailure = new IOException("injected read failure");
+    pipeline.sendBatchesUntil(() -> replica.loadedIndexes.contains(index));
+
+    assertThat(pipeline.simulation.getNowNs() - loadNs).isLessThan(Recovery.RETRY_DELAY_NS);
+  }
+
+  @Test
   void stateThatContradictsItsManifestIsNotUsed() {
     replica.loadsWrongState = true;
     replica.restartWithEmptyDisk();

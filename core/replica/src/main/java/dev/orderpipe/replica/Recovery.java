@@ -161,6 +161,11 @@ final class Recovery implements Agent {
     return loaded;
   }
 
+  /** Takes back the last result, which the next {@link #takeResult} returns if it is stable. */
+  void offerState(@Nullable LoadedStage unchanged) {
+    result = unchanged;
+  }
+
   /** {@code EMPTY} asks the sequencers for another checkpoint, or for a rewind. */
   ReplicaState getState() {
     boolean failing = targetUnobtainable && isTargetCurrent() && !transfer.isProgressing();

@@ -141,7 +141,7 @@ public final class ReplicaService implements NodeService {
     DiscardCause cause = diverged ? DiscardCause.DIVERGED : stage.findDiscardCause();
     if (cause != null) {
       discardState(stage, cause);
-      return recovery.doWork(nowNs);
+      return runRecovery(nowNs);
     }
     if (cleaner.isDue(view.getStableCheckpoint().index(), nowNs)) {
       cleaner.startCleanup(view.createRetention(), nowNs);
@@ -156,7 +156,7 @@ public final class ReplicaService implements NodeService {
         history.getLastIndex(),
         cause.getDescription());
     context.getMetrics().register(cause.getMetricName()).incrementAndGet();
-    stage.close();
+    recovery.offerState(stage.stop(cause));
     running = null;
     history.resetTo(StreamPosition.INITIAL);
     stateNonce = createStateNonce();

@@ -45,6 +45,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final LinkReceiver link;
   private final ClusterView view;
   private final BatchHistory history;
+  private final LoadedStage loaded;
   private final StateMachine machine;
   private final Prefetcher prefetcher;
   private final BatchApplier applier;
@@ -73,6 +74,7 @@ final class RunningStage implements Agent, MessageHandler {
       Worker snapshotWorker,
       long initialStableIndex) {
     this.initialStableIndex = initialStableIndex;
+    this.loaded = loaded;
     this.link = link;
     this.view = view;
     this.history = history;
@@ -267,9 +269,16 @@ final class RunningStage implements Agent, MessageHandler {
     };
   }
 
-  void close() {
+  /** Returns the loaded state instead of closing it, if a rewind has found it still unchanged. */
+  @Nullable LoadedStage stop(DiscardCause cause) {
     output.close();
-    machine.close();
     scrubber.close();
+    if (cause == DiscardCause.REWIND
+        && storageFailure == null
+        && applier.getIndex() == loaded.position().index()) {
+      return loaded;
+    }
+    machine.close();
+    return null;
   }
 }

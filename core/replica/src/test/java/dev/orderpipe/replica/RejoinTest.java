@@ -8,6 +8,7 @@ import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.storage.CorruptFileException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +242,24 @@ final class RejoinTest {
     assertThat(replica.loadedIndexes).containsExactly(0L, stableIndex);
     assertThat(replica.getMetric("replica_discards_disk_failure_total")).isEqualTo(1);
     assertThat(replica.getMetric("replica_discards_corrupt_state_total")).isZero();
+  }
+
+  @Test
+  void rewindReloadsAStateOnlyIfItHasChanged() {
+
+    long index = pipeline.sequencer.appendCheckpoint();
+
+    pipeline.waitUntil(() -> pipeline.sequencer.tryDeclareStable(index));
+    List<SummingMachine> machines = new ArrayList<>(List.of(replica.machine));
+
+    for (int i = 0; i < 2; i++) {
+      pipeline.sequencer.openEpoch();
+      pipeline.simulation.runFor(Duration.ofSeconds(1));
+      machines.add(replica.machine);
+    }
+
+    pipeline.assertConverges();
+    assertThat(machines.get(1)).isNotSameAs(machines.getFirst()).isSameAs(machines.getLast());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system;
 
+import java.nio.file.Path;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
@@ -49,6 +50,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private @Nullable LongCycleLog longCycles;
   private @Nullable CycleWatcher watcher;
   private final @Nullable OwnCore ownCore;
+
+  /** Present if spinning can occupy all cores. */
+  private final @Nullable StealMonitor stealMonitor;
+
   private @Nullable Thread pollingThread;
   private boolean hadWork;
   private volatile boolean isStopRequested;
@@ -84,6 +89,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
     uringWriters = new UringWriterFactory(spinsForDisk);
+    stealMonitor = usesNativeCalls && settings.spinNs() > 0 && !spinsForDisk
+       ? new StealMonitor(Path.of("/proc/stat"), metrics.register("poller_spinning_suspended")) : null;
   }
 
   /**
@@ -225,10 +232,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private void awaitWork(long deadlineNs) throws IOException {
     long nowNs = clock.getMonotonicNs();
-    if (ownCore != null && spinner.hasShortWaits()) {
+    boolean maySpin = stealMonitor == null || stealMonitor.allowsSpinning(nowNs);
+    if (maySpin && ownCore != null && spinner.hasShortWaits()) {
       ownCore.preventHalt();
     }
-    while (isSpinning
+    while (maySpin && isSpinning
         && nowNs < deadlineNs
         && state.get() == State.RUNNING
         && spinner.trySpin(nowNs)) {

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class ThreadUsageReader implements AutoCloseable {
   private static final NativeFunction GETRUSAGE = new NativeFunction("getrusage");
   private static final NativeFunction CLOCK_GETTIME = new NativeFunction("clock_gettime");
-  private static final NativeFunction PREAD = new NativeFunction("pread");
   private static final int RUSAGE_THREAD = 1;
   private static final int CLOCK_THREAD_CPUTIME_ID = 3;
   private static final int RUSAGE_BYTES = 144;
@@ -19,8 +18,11 @@ final class ThreadUsageReader implements AutoCloseable {
   private static final int RU_NVCSW = 128;
 
   private final NativeStruct result = new NativeStruct(RUSAGE_BYTES);
-  private final int schedulerDescriptor =
-      Libc.openDescriptor(Path.of("/proc/thread-self/schedstat"), Libc.O_RDONLY);
+  private final CounterFile schedulerFile = new CounterFile(Path.of("/proc/thread-self/schedstat"));
+
+  /** The time on a core, and the time in a run queue. */
+  private final long[] schedulerTimesNs = new long[2];
+
   private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
 
   /** The cycles of a concurrent collector stop no thread. */
@@ -36,7 +38,8 @@ final class ThreadUsageReader implements AutoCloseable {
     target.pageFaultCount = result.bytes.getLong(RU_MINFLT);
     target.diskReadCount = result.bytes.getLong(RU_INBLOCK);
     target.sleepCount = result.bytes.getLong(RU_NVCSW);
-    target.runQueueNs = readRunQueueNs();
+    schedulerFile.readCounters(schedulerTimesNs);
+    target.runQueueNs = schedulerTimesNs[1];
     target.compilationMs = compiler == null ? 0 : compiler.getTotalCompilationTime();
     target.collectionCount = 0;
     for (GarbageCollectorMXBean counter : pauseCounters) {
@@ -46,22 +49,6 @@ final class ThreadUsageReader implements AutoCloseable {
 
   @Override
   public void close() {
-    Libc.closeDescriptor(schedulerDescriptor);
-  }
-
-  /** Returns the file's second number, or 0 if the kernel lacks the file. */
-  private long readRunQueueNs() {
-    int length = PREAD.call(schedulerDescriptor, result.address, RUSAGE_BYTES, 0, 0);
-    long value = 0;
-    int fieldIndex = 0;
-    for (int offset = 0; offset < length; offset++) {
-      byte character = result.bytes.get(offset);
-      if (character == ' ') {
-        fieldIndex++;
-      } else if (fieldIndex == 1) {
-        value = 10 * value + character - '0';
-      }
-    }
-    return value;
+    schedulerFile.close();
   }
 }

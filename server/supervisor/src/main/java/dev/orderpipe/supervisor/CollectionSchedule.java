@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
  */
 final class CollectionSchedule {
   private static final long TURN_MS = 5000;
+  private static final long SLOT_OFFSET_MS = 1000;
 
   /** With a quarter of the live heap, the growth at which a node collects out of turn. */
   private static final long MAX_GROWTH_BYTES = 192 << 20;
@@ -27,10 +28,14 @@ final class CollectionSchedule {
     this.collector = collector;
   }
 
-  /** Checks the heap in the middle of every turn. */
+  /**
+   * Checks the heap once per turn. The heaps of a group grow together, so its slots check at
+   * different times, which separates their collections out of turn.
+   */
   static void start(NodeId node) {
     CollectionSchedule schedule = new CollectionSchedule(node, CollectionSchedule::collectGarbage);
-    long delayMs = Math.floorMod(TURN_MS / 2 - System.currentTimeMillis(), TURN_MS);
+    long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
+    long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), TURN_MS);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("collection-schedule").daemon().factory())

@@ -39,7 +39,7 @@ final class PrivatePipeline implements Agent, Closeable {
   static final int GATEWAY_COUNT = 4;
 
   /** Small enough that a few seconds reach flushes, merges, checkpoints and trims. */
-  private static final StorageSettings STORAGE = new StorageSettings(14, 14, Long.MAX_VALUE);
+  private static final StorageSettings STORAGE = new StorageSettings(12, 12, Long.MAX_VALUE);
 
   private static final int SEGMENT_BYTES = 1 << 20;
   private static final ResourceLimits LIMITS =
@@ -48,7 +48,7 @@ final class PrivatePipeline implements Agent, Closeable {
           /* logRetentionMib= */ 0,
           /* minFreeDiskMib= */ 0,
           /* indexMemoryMib= */ 64,
-          /* checkpointIntervalRequests= */ 30_000,
+          /* checkpointIntervalRequests= */ 10_000,
           /* ringMib= */ 16,
           /* auditRecordMib= */ 16);
 

@@ -1,7 +1,9 @@
 package dev.orderpipe.warmup;
 
 import dev.orderpipe.client.AsciiText;
+import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
+import dev.orderpipe.client.GatewayConnection;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
@@ -13,15 +15,21 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
-/** Rounds of varied requests, each sent when the previous one has been answered. */
+/**
+ * Rounds of varied requests, each sent when the previous one has been answered. They include rare
+ * types and events, because the JVM discards compiled code that reaches a class for the first time.
+ */
 final class SyntheticTraffic implements Agent {
   private static final int MAX_ROUND_SIZE = 256;
   private static final int MAX_ORDER_AGE = 100_000;
+  private static final int ROUNDS_PER_RECONNECT = 100;
   private static final int ID_DIGITS = 10;
   private static final List<String> SYMBOLS = List.of("A", "IBM", "BRK.B");
 
   private final List<Gateway> gateways = new ArrayList<>();
+  private final List<GatewayConnection> connections = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Request request = new Request();
   private final AsciiText id = new AsciiText();
@@ -30,15 +38,18 @@ final class SyntheticTraffic implements Agent {
   private long nextNumber;
   private long decidedCount;
   private int pendingCount;
+  private int roundCount;
 
   SyntheticTraffic(Environment environment, PrivatePipeline pipeline) throws IOException {
-    for (int gatewayId = 1; gatewayId <= PrivatePipeline.GATEWAY_COUNT; gatewayId++) {
-      gateways.add(
-          new Gateway(
-              environment,
-              pipeline.createAccess(gatewayId),
-              GatewaySettings.DEFAULT,
-              (_, result) -> countResult(result)));
+    // The first gateway has its own socket, and the others share one.
+    List<ClusterAccess> accesses =
+        IntStream.rangeClosed(1, PrivatePipeline.GATEWAY_COUNT)
+            .mapToObj(pipeline::createAccess)
+            .toList();
+    for (List<ClusterAccess> range :
+        List.of(accesses.subList(0, 1), accesses.subList(1, accesses.size()))) {
+      connections.add(new GatewayConnection(environment, range));
+      range.forEach(access -> openGateway(access.principal()));
     }
   }
 
@@ -52,8 +63,8 @@ final class SyntheticTraffic implements Agent {
       submitRound();
     }
     int workCount = 0;
-    for (int i = 0; i < gateways.size(); i++) {
-      workCount += gateways.get(i).doWork(nowNs);
+    for (int i = 0; i < connections.size(); i++) {
+      workCount += connections.get(i).doWork(nowNs);
     }
     return workCount;
   }
@@ -61,10 +72,20 @@ final class SyntheticTraffic implements Agent {
   @Override
   public long getNextDeadlineNs() {
     long deadlineNs = Long.MAX_VALUE;
-    for (int i = 0; i < gateways.size(); i++) {
-      deadlineNs = Math.min(deadlineNs, gateways.get(i).getNextDeadlineNs());
+    for (int i = 0; i < connections.size(); i++) {
+      deadlineNs = Math.min(deadlineNs, connections.get(i).getNextDeadlineNs());
     }
     return deadlineNs;
+  }
+
+  private void openGateway(int gatewayId) {
+    gateways.add(
+        connections
+            .getLast()
+            .openGateway(
+                gatewayId,
+                GatewaySettings.DEFAULT.withTakeOver(true),
+                (_, result) -> countResult(result)));
   }
 
   private void countResult(Result result) {
@@ -73,6 +94,10 @@ final class SyntheticTraffic implements Agent {
   }
 
   private void submitRound() {
+    if (gateways.getLast().isAvailable() && roundCount++ % ROUNDS_PER_RECONNECT == 0) {
+      gateways.removeLast().close();
+      openGateway(PrivatePipeline.GATEWAY_COUNT);
+    }
     for (long count = drawLogUniform(MAX_ROUND_SIZE); count > 0; count--) {
       // An earlier number is a retry, or a conflict if it is a cancel that draws another order.
       long number = random.nextInt(50) == 0 ? drawEarlierNumber() : nextNumber++;
@@ -97,8 +122,23 @@ final class SyntheticTraffic implements Agent {
       return request.setDeposit(getAccount(number), id, 100_000_000);
     }
     long orderNumber = drawEarlierNumber() & -2;
-    return request.setCancel(
-        getAccount(orderNumber), id, formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH));
+    return createRequestForOrder(
+        getAccount(orderNumber), formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH));
+  }
+
+  private Request createRequestForOrder(long account, AsciiText order) {
+    return switch (random.nextInt(64)) {
+      case 0, 1, 2, 3 -> request.setFill(account, id, order, /* quantity= */ 1, /* price= */ 100);
+      case 4 -> request.setWithdrawal(account, id, /* amount= */ 100);
+      case 5 -> request.setSettlement(account, id, /* amount= */ 100);
+      case 6 -> request.setMassCancel(account, id);
+      case 7 -> request.setAccountQuery(account);
+      case 8 -> request.setDecisionQuery(account, order);
+      case 9 -> request.setOrderStatusQuery(account, order);
+      case 10 ->
+          request.setCancel(account, id, order, SYMBOLS.getFirst(), Side.BUY).setClient("warm-up");
+      default -> request.setCancel(account, id, order);
+    };
   }
 
   /** Varies the length, because hashing and copying have a branch for each remainder. */

@@ -1,6 +1,5 @@
 package dev.orderpipe.io.system;
 
-import java.nio.file.Path;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
@@ -13,6 +12,7 @@ import dev.orderpipe.io.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Selector;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -89,8 +89,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
     uringWriters = new UringWriterFactory(spinsForDisk);
-    stealMonitor = usesNativeCalls && settings.spinNs() > 0 && !spinsForDisk
-       ? new StealMonitor(Path.of("/proc/stat"), metrics.register("poller_spinning_suspended")) : null;
+    stealMonitor =
+        usesNativeCalls && settings.spinNs() > 0 && !spinsForDisk
+            ? new StealMonitor(Path.of("/proc/stat"), metrics.register("poller_spinning_suspended"))
+            : null;
   }
 
   /**
@@ -236,7 +238,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (maySpin && ownCore != null && spinner.hasShortWaits()) {
       ownCore.preventHalt();
     }
-    while (maySpin && isSpinning
+    while (maySpin
+        && isSpinning
         && nowNs < deadlineNs
         && state.get() == State.RUNNING
         && spinner.trySpin(nowNs)) {

@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -109,7 +110,11 @@ public final class FeedSubscriber implements AutoCloseable {
 
   @Override
   public void close() {
-    environment.close();
+    try (environment) {
+      reader.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot close the feed's connection", e);
+    }
   }
 
   private void passEvent(DecidedEntry entry, FeedHandler handler) throws IOException {

@@ -2,6 +2,7 @@ package dev.orderpipe.io;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growable bulk message, for one thread at a time. It is reused because the page faults of a new
@@ -11,6 +12,16 @@ public final class BulkMessage {
   private byte[] array = new byte[0];
   private int start;
   private int end;
+  private @Nullable MessageSink interimSink;
+
+  /** Returns null unless this is a response on a network that supports interim messages. */
+  public @Nullable MessageSink getInterimSink() {
+    return interimSink;
+  }
+
+  public void setInterimSink(MessageSink sink) {
+    interimSink = sink;
+  }
 
   /** Returns the backing array, which {@link #claim} may replace. */
   public byte[] getArray() {

@@ -39,11 +39,15 @@ public interface Network {
    */
   void exchange(InetSocketAddress target, byte[] request, BulkMessage response) throws IOException;
 
-  /** Gives up after {@code timeoutMs} without progress, if this network can tell that. */
-  default void exchange(
-      InetSocketAddress target, byte[] request, BulkMessage response, int timeoutMs)
-      throws IOException {
-    exchange(target, request, response);
+  /**
+   * Like {@link #exchange}, for a handler that may use a {@link MessageSink}. Gives up after {@code
+   * timeoutMs} without progress, if this network can tell that.
+   */
+  default MessageSource startExchange(InetSocketAddress target, byte[] request, int timeoutMs) {
+    return response -> {
+      exchange(target, request, response);
+      return false;
+    };
   }
 
   /** Returns the response in a new array. */

@@ -1,24 +1,21 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.feed.exchange.FeedEnvelope;
 import dev.orderpipe.feed.format.CorruptBlockException;
-import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
-import dev.orderpipe.feed.message.FetchResponseEncoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.MessageSink;
 import dev.orderpipe.io.Network;
-import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.InetSocketAddress;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
@@ -30,20 +27,29 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers subscribers on the threads of their connections: from the ring, or else from the record
- * files. The polling thread only publishes progress, so no subscriber can make it wait.
+ * files. A subscriber that is up to date gets a {@link LiveStream} first. No subscriber can make
+ * the polling thread wait.
  */
 final class FeedServer implements Network.BulkHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int RESPONSE_BYTES = 256 << 10;
   private static final int MAX_WAIT_MS = 250;
 
-  /** Limits a subscriber's reads of the files to less than 100 MB/s. */
+  /** Limits a subscriber's reads of the files to less than 100 MB/s, while requests arrive. */
   private static final long PAUSE_NS_PER_BYTE = 10;
 
-  private static final long LIVE_SUBSCRIBER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long IDLE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LIVE_SUBSCRIBER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final ThreadLocal<BulkMessage> READ_WINDOW =
-      ThreadLocal.withInitial(BulkMessage::new);
+  /** A subscriber that is at most this many records behind counts as up to date. */
+  private static final int MAX_LIVE_BACKLOG = 4096;
+
+  /** What one connection's thread reuses. Deriving the envelopes' keys is slow. */
+  private record Scratch(
+      FeedEnvelope requests,
+      ResponseEncoder encoder,
+      BulkMessage readWindow,
+      BulkMessage interimMessage) {}
 
   /** Advances one phase whenever the ring has new entries. It takes no lock. */
   private final Phaser progress = new Phaser(1);
@@ -52,16 +58,33 @@ final class FeedServer implements Network.BulkHandler {
   private final Environment environment;
   private final SlotChannel slots;
   private final EntryRing ring;
-  private final AtomicLong sentBytes;
+  private final StreamSender streams;
+
+  @SuppressWarnings("ThreadLocalUsage") // A process has one server.
+  private final ThreadLocal<Scratch> scratch;
+
   private volatile @Nullable RecordStore store;
   private volatile long liveSubscriberDeadlineNs;
+  private volatile long idleFromNs;
   private volatile boolean isLive;
 
-  FeedServer(Environment environment, SlotChannel slots, EntryRing ring) {
-    this.environment = environment;
-    this.slots = slots;
+  FeedServer(RecorderContext context, EntryRing ring, StreamSender streams) {
     this.ring = ring;
-    sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
+    this.streams = streams;
+    environment = context.environment();
+    slots = context.transport().getSlotChannel();
+    AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
+    scratch =
+        ThreadLocal.withInitial(
+            () ->
+                new Scratch(
+                    FeedEnvelope.forRequests(context.feedKey(), context.transportSettings()),
+                    new ResponseEncoder(
+                        FeedEnvelope.forResponses(context.feedKey(), context.transportSettings()),
+                        ring,
+                        sentBytes),
+                    new BulkMessage(),
+                    new BulkMessage()));
   }
 
   void setStore(RecordStore store) {
@@ -69,11 +92,12 @@ final class FeedServer implements Network.BulkHandler {
   }
 
   /** See {@link EntryJoiner#isLive} for {@code live}. */
-  void publishProgress(boolean hasNewEntries, boolean live) {
+  void publishProgress(boolean hasNewEntries, boolean live, long nowNs) {
     if (live != isLive) {
       isLive = live;
     }
     if (hasNewEntries) {
+      idleFromNs = nowNs + IDLE_DELAY_NS;
       progress.arrive();
     }
   }
@@ -85,12 +109,7 @@ final class FeedServer implements Network.BulkHandler {
 
   @Override
   public void handle(byte[] bytes, BulkMessage response) throws IOException {
-    if (bytes.length != FetchRequestDecoder.BLOCK_LENGTH) {
-      throw new IOException("a feed request cannot have " + bytes.length + " bytes");
-    }
-    FetchRequestDecoder request =
-        new FetchRequestDecoder()
-            .wrap(new Buffer(bytes), 0, bytes.length, FetchRequestDecoder.SCHEMA_VERSION);
+    FetchRequestDecoder request = openRequest(bytes);
     RecordStore files = store;
     if (files == null) {
       throw new IOException("this sequencer has not opened its audit record yet");
@@ -99,28 +118,81 @@ final class FeedServer implements Network.BulkHandler {
         subscribers.admitSubscriber(
             request.subscriberId(), environment.getClock().getMonotonicNs());
     long sequence = request.sequence();
-    int headerOffset = response.claim(FetchResponseEncoder.BLOCK_LENGTH);
+    int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);
+    MessageSink sink = response.getInterimSink();
+    awaitDecision(files, sequence, maxWaitMs);
+    long backlog = ring.getLastSequence() + 1 - sequence;
+    if (sink != null && maxWaitMs > 0 && backlog > 0 && backlog <= MAX_LIVE_BACKLOG) {
+      sequence = streamEntries(sink, sequence, maxWaitMs);
+    }
+    encodeResponse(files, sequence, subscriber, response);
+  }
+
+  private FetchRequestDecoder openRequest(byte[] bytes) throws IOException {
+    BulkMessage body = new BulkMessage();
+    body.append(bytes);
+    scratch.get().encoder.beginExchange(scratch.get().requests.openMessage(body), slots);
+    if (body.getLength() != FetchRequestDecoder.BLOCK_LENGTH) {
+      throw new IOException("a feed request cannot have " + body.getLength() + " bytes");
+    }
+    return new FetchRequestDecoder()
+        .wrap(
+            new Buffer(bytes),
+            body.getOffset(),
+            body.getLength(),
+            FetchRequestDecoder.SCHEMA_VERSION);
+  }
+
+  /** Returns the first sequence number that was not sent. */
+  private long streamEntries(MessageSink sink, long sequence, int maxWaitMs) {
+    Clock clock = environment.getClock();
+    recordLiveSubscriber(clock.getMonotonicNs());
+    LiveStream stream =
+        new LiveStream(
+            sink,
+            scratch.get().encoder,
+            scratch.get().interimMessage,
+            clock,
+            sequence,
+            TimeUnit.MILLISECONDS.toNanos(maxWaitMs));
+    // This thread sends the first message, which is slow until the code is loaded and compiled.
+    if (stream.tryContinue(ring.getLastSequence(), clock.getMonotonicNs())
+        && streams.tryAddStream(stream)) {
+      stream.awaitEnd();
+    }
+    return stream.getNextSequence();
+  }
+
+  private void encodeResponse(
+      RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response)
+      throws IOException {
+    ResponseEncoder encoder = scratch.get().encoder;
+    encoder.beginAnswer(response);
     FetchStatus status;
-    if (!awaitDecision(files, sequence, Math.min(request.maxWaitMs(), MAX_WAIT_MS))) {
+    if (sequence > getLastSequence(files)) {
       status = isLive ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
-    } else if (copyFromRing(sequence, response)
+    } else if (encoder.copyFromRing(sequence, RESPONSE_BYTES, response) != 0
         || copyFromFile(files, sequence, subscriber, response)) {
       status = FetchStatus.FOUND;
     } else {
       status = FetchStatus.ABSENT;
     }
-    FetchResponseEncoder header =
-        new FetchResponseEncoder().wrap(new Buffer(response.getArray()), headerOffset);
-    header
-        .status(status)
-        .nextSequence(status == FetchStatus.ABSENT ? findNextSequence(files, sequence) : 0)
-        .lastSequence(getLastSequence(files));
-    putAddresses(header);
-    sentBytes.addAndGet(response.getLength());
+    encoder.finishAnswer(
+        response,
+        status,
+        status == FetchStatus.ABSENT ? findNextSequence(files, sequence) : 0,
+        getLastSequence(files));
+  }
+
+  private void recordLiveSubscriber(long nowNs) {
+    boolean wasLive = hasLiveSubscriber(nowNs);
+    liveSubscriberDeadlineNs = nowNs + LIVE_SUBSCRIBER_TIMEOUT_NS;
+    if (!wasLive) {
+      environment.wakeUp();
+    }
   }
 
   private long getLastSequence(RecordStore files) {
-
     return Math.max(ring.getLastSequence(), files.getLastSequence());
   }
 
@@ -131,46 +203,24 @@ final class FeedServer implements Network.BulkHandler {
     return Math.min(ringSequence, files.getNextFileSequence(sequence));
   }
 
-  private boolean awaitDecision(RecordStore files, long sequence, int maxWaitMs)
-      throws IOException {
+  private void awaitDecision(RecordStore files, long sequence, int maxWaitMs) throws IOException {
     long deadlineNs =
         environment.getClock().getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
     try {
       for (int phase = progress.getPhase(); sequence > getLastSequence(files); ) {
         long nowNs = environment.getClock().getMonotonicNs();
-        boolean wasLive = hasLiveSubscriber(nowNs);
-        liveSubscriberDeadlineNs = nowNs + LIVE_SUBSCRIBER_TIMEOUT_NS;
-        if (!wasLive) {
-          environment.wakeUp();
-        }
+        recordLiveSubscriber(nowNs);
         if (nowNs >= deadlineNs) {
-          return false;
+          return;
         }
         phase = progress.awaitAdvanceInterruptibly(phase, deadlineNs - nowNs, TimeUnit.NANOSECONDS);
       }
-      return true;
     } catch (TimeoutException _) {
-      return false;
+      // The response says that nothing was decided.
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for sequence number " + sequence);
     }
-  }
-
-  private boolean copyFromRing(long sequence, BulkMessage response) {
-    long number = ring.findEntry(sequence);
-    if (number == EntryRing.NOT_FOUND || ring.getFirstSequence(number) > sequence) {
-      return false;
-    }
-    int offset = response.claim(RecordBlocks.HEADER_BYTES);
-    int previousLength = response.getLength();
-    if (ring.copyEntries(number, RESPONSE_BYTES, response) == 0) {
-      response.trim(0, RecordBlocks.HEADER_BYTES);
-      return false;
-    }
-    RecordBlocks.putUncompressedHeader(
-        response.getArray(), offset, response.getLength() - previousLength);
-    return true;
   }
 
   private boolean copyFromFile(
@@ -186,7 +236,7 @@ final class FeedServer implements Network.BulkHandler {
     subscriber.readPosition =
         new SubscriberTable.ReadPosition(file.name(), file.firstSequence(), 0);
     try (RecordFileReader reader =
-        new RecordFileReader(files.getDisk(), file.name(), READ_WINDOW.get())) {
+        new RecordFileReader(files.getDisk(), file.name(), scratch.get().readWindow)) {
       reader.seek(
           sequence, continuesRead ? previous.position() : files.findSeekPosition(file, sequence));
       do {
@@ -200,24 +250,9 @@ final class FeedServer implements Network.BulkHandler {
       files.excludeCorruptBlocks(file);
       throw e;
     }
-    files.getDisk().pause(response.getLength() * PAUSE_NS_PER_BYTE);
-    return true;
-  }
-
-  /** Reads the version first, because a new table's addresses are published before it. */
-  private void putAddresses(FetchResponseEncoder header) {
-    header.slotTableVersion(slots.getTable().getVersion());
-    int offset = header.offset() + FetchResponseEncoder.addressesEncodingOffset();
-    for (NodeId node : NodeId.getGroup(Role.SEQUENCER)) {
-      InetSocketAddress address = slots.getAddress(node);
-      header.ports(node.slot(), address.getPort());
-      header
-          .buffer()
-          .putBytes(
-              offset + node.slot() * Addresses.LENGTH,
-              Addresses.encode(address),
-              0,
-              Addresses.LENGTH);
+    if (environment.getClock().getMonotonicNs() < idleFromNs) {
+      files.getDisk().pause(response.getLength() * PAUSE_NS_PER_BYTE);
     }
+    return true;
   }
 }

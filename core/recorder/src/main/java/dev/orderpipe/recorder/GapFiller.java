@@ -4,6 +4,7 @@ import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.FetchStatus;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.SlotChannel;
@@ -94,22 +95,35 @@ public final class GapFiller {
 
   private void appendEntries(BlockCursor fetched, RecordStore.Gap gap) throws IOException {
     entries.clear();
+    copyWholeBlocks(fetched, gap);
     for (DecidedEntry entry = fetched.nextEntry(); entry != null; entry = fetched.nextEntry()) {
       if (entry.getFirstSequence() >= gap.firstSequence()
           && entry.getLastSequence() <= gap.lastSequence()) {
         entry.appendTo(entries);
       }
       if (entries.getLength() >= RecordAppender.BLOCK_BYTES) {
-        appender.appendBlock(entries);
-        entries.clear();
-        store.getDisk().pause(RecordWriter.PAUSE_NS);
+        flushEntries();
       }
+      copyWholeBlocks(fetched, gap);
     }
-    if (entries.getLength() > 0) {
-      appender.appendBlock(entries);
-    }
+    flushEntries();
     if (store.findFile(gap.lastSequence()) != null) {
       appender.completeFile();
+    }
+  }
+
+  private void copyWholeBlocks(BlockCursor fetched, RecordStore.Gap gap) throws IOException {
+    RecordBlockHeaderDecoder block;
+    while ((block = fetched.pollCompressedBlock(gap.firstSequence(), gap.lastSequence())) != null) {
+      flushEntries();
+      appender.copyBlock(block);
+    }
+  }
+
+  private void flushEntries() throws IOException {
+    if (entries.getLength() > 0) {
+      appender.appendBlock(entries);
+      entries.clear();
     }
   }
 }

@@ -4,8 +4,8 @@ import dev.orderpipe.consensus.LogCursor;
 import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.feed.decisions.DecisionCollector;
-import dev.orderpipe.feed.exchange.ClientExchange;
 import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.exchange.FeedEnvelope;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
@@ -14,7 +14,6 @@ import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
-import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.sequencer.AuditRecord;
@@ -39,6 +38,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private final DecisionCollector decisions;
   private final RecordOpener opener;
   private final EntryJoiner joiner;
+  private final StreamSender streams;
   private final FeedServer server;
   private @Nullable OpenRecord open;
 
@@ -53,13 +53,9 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     decisions = new DecisionCollector(transport, environment.getClock());
     opener = new RecordOpener(environment, writerThread, context.disk(), log, entries);
     joiner = new EntryJoiner(entries, decisions, days, ring);
-    server = new FeedServer(environment, transport.getSlotChannel(), ring);
-    TransportSettings settings = context.transportSettings();
-    ClientExchange exchange =
-        ClientExchange.forFeed(context.feedKey(), settings.clusterId(), settings.partition());
-    transport
-        .getBulkTransport()
-        .addClientService(exchange.format(), exchange.createHandler(server));
+    streams = new StreamSender(environment);
+    server = new FeedServer(context, ring, streams);
+    transport.getBulkTransport().addClientService(FeedEnvelope.FORMAT, server);
   }
 
   @Override
@@ -95,10 +91,15 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     }
     RecordWriter writer = open.writer();
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
-    server.publishProgress(entryCount > 0, joiner.isLive(nowNs));
+    server.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
     decisions.setDemand(log.getCommitIndex(), server.hasLiveSubscriber(nowNs));
     updateGate(writer, nowNs);
+    if (entryCount > 0) {
+      // Requests do not wait for the streams.
+      context.transport().flush();
+    }
     return entryCount
+        + streams.sendEntries(ring.getLastSequence(), nowNs)
         + decisions.doWork(nowNs)
         + writer.doWork(nowNs)
         + open.maintenance().doWork(nowNs);
@@ -110,7 +111,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     return open == null
         ? Long.MAX_VALUE
         : Math.min(
-            decisions.getNextDeadlineNs(),
+            Math.min(decisions.getNextDeadlineNs(), streams.getNextDeadlineNs()),
             Math.min(open.writer().getNextDeadlineNs(), open.maintenance().getNextDeadlineNs()));
   }
 

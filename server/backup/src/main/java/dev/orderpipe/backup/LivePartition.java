@@ -5,9 +5,12 @@ import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.KeyFiles;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.recorder.GapFiller;
@@ -48,6 +51,9 @@ final class LivePartition implements AutoCloseable {
   private final FeedClient feed;
   private final int partition;
 
+  /** The leader's slot is last, because every request waits for its machine. */
+  private final List<NodeId> sequencers;
+
   LivePartition(Cluster cluster, int partition) throws IOException {
     this.partition = partition;
     KeyFiles keys = cluster.directory().getKeyFiles();
@@ -61,6 +67,19 @@ final class LivePartition implements AutoCloseable {
             SEQUENCERS.getFirst(),
             keys.readNodeKey());
     feed = new FeedClient(environment, settings, keys.readFeedKey());
+    sequencers = listLeaderLast(cluster, partition);
+  }
+
+  private static List<NodeId> listLeaderLast(Cluster cluster, int partition) throws IOException {
+    List<NodeConfig> nodes =
+        SEQUENCERS.stream().map(id -> cluster.config().getNode(partition, id)).toList();
+    ClusterStatus status = cluster.queryStatus(nodes, /* includeMetrics= */ false);
+    List<NodeId> sorted = new ArrayList<>();
+    for (NodeConfig node : nodes) {
+      NodeReport report = status.getSummary(node).report();
+      sorted.add(report == null || report.status().leader() ? sorted.size() : 0, node.id());
+    }
+    return sorted;
   }
 
   /**
@@ -153,13 +172,18 @@ final class LivePartition implements AutoCloseable {
   /** Tries each replica of the stage, and reports the last one's failure. */
   void fetchSnapshot(Role role, RestorePoint point, SnapshotStore target) throws IOException {
     CheckpointId checkpoint = OfflineStage.getCheckpointId(point.getCheckpoint(), role);
-    for (int slot = 0; ; slot++) {
+    TransferPacer pacer = new TransferPacer(transport.getBulkTransport(), sequencers.getFirst());
+    for (int index = 0; ; index++) {
       try {
         SnapshotCopies.fetchSnapshot(
-            transport.getBulkTransport(), NodeId.of(role, slot), checkpoint, target);
+            transport.getBulkTransport(),
+            NodeId.of(role, sequencers.get(index).slot()),
+            checkpoint,
+            target,
+            pacer::pauseAfterChunk);
         return;
       } catch (IOException e) {
-        if (slot == NodeId.GROUP_SIZE - 1) {
+        if (index == NodeId.GROUP_SIZE - 1) {
           throw new IOException(
               "cannot copy " + checkpoint + " of the " + role + " stage: " + e.getMessage(), e);
         }
@@ -171,7 +195,7 @@ final class LivePartition implements AutoCloseable {
   void fetchRecord(RecordStore record, long firstSequence, long lastSequence) throws IOException {
     GapFiller filler =
         new GapFiller(
-            SEQUENCERS,
+            sequencers,
             record,
             new RecordLimits(Long.MAX_VALUE, Long.MAX_VALUE),
             feed,

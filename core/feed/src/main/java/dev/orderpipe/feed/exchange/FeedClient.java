@@ -6,6 +6,7 @@ import dev.orderpipe.feed.message.FetchResponseDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.MessageSource;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches decided entries from the sequencers of one partition. Blocking, and not thread-safe. */
 public final class FeedClient {
@@ -32,15 +35,19 @@ public final class FeedClient {
   private final BulkMessage response = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
   private final Environment environment;
-  private final ClientExchange exchange;
+  private final FeedEnvelope requests;
+  private final FeedEnvelope responses;
   private final List<InetSocketAddress> addresses;
   private final long subscriberId;
   private int slotTableVersion;
   private int timeoutMs = Network.BULK_TIMEOUT_MS;
+  private @Nullable MessageSource stream;
+  private long nextNonce;
 
   public FeedClient(Environment environment, TransportSettings settings, Key feedKey) {
     this.environment = environment;
-    exchange = ClientExchange.forFeed(feedKey, settings.clusterId(), settings.partition());
+    requests = FeedEnvelope.forRequests(feedKey, settings);
+    responses = FeedEnvelope.forResponses(feedKey, settings);
     addresses = new ArrayList<>(settings.nodeAddresses().subList(0, NodeId.GROUP_SIZE));
     slotTableVersion = settings.slotTable().getVersion();
     subscriberId = environment.getRandom().nextLong();
@@ -53,16 +60,56 @@ public final class FeedClient {
 
   /**
    * Fetches entries from {@code sequence} on, and waits up to {@code maxWaitMs} for its decision.
+   * If that is positive, the sequencer may continue with a stream of further answers.
    */
   public Answer fetchEntries(InetSocketAddress sequencer, long sequence, int maxWaitMs)
       throws IOException {
-    Buffer request = new Buffer(FetchRequestEncoder.BLOCK_LENGTH);
+    closeStream();
+    nextNonce = environment.getRandom().nextLong();
+    BulkMessage request = new BulkMessage();
+    requests.beginMessage(request, nextNonce);
+    int offset = request.claim(FetchRequestEncoder.BLOCK_LENGTH);
     new FetchRequestEncoder()
-        .wrap(request, 0)
+        .wrap(new Buffer(request.getArray()), offset)
         .subscriberId(subscriberId)
         .sequence(sequence)
         .maxWaitMs(maxWaitMs);
-    exchange.exchange(environment, sequencer, request.byteArray(), response, timeoutMs);
+    requests.signMessage(request);
+    stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
+    return readAnswer();
+  }
+
+  boolean isStreaming() {
+    return stream != null;
+  }
+
+  boolean hasWaitingAnswer() throws IOException {
+    return stream != null && stream.isReadable();
+  }
+
+  /** Waits for the next answer of the stream. A failure ends the stream. */
+  Answer readAnswer() throws IOException {
+    try {
+      if (!Objects.requireNonNull(stream).readMessage(response)) {
+        stream = null;
+      }
+      if (responses.openMessage(response) != nextNonce++) {
+        throw new IOException("the response answers another request");
+      }
+    } catch (IOException e) {
+      closeStream();
+      throw e;
+    }
+    return decodeAnswer();
+  }
+
+  void closeStream() throws IOException {
+    try (MessageSource _ = stream) {
+      stream = null;
+    }
+  }
+
+  private Answer decodeAnswer() {
     FetchResponseDecoder header =
         new FetchResponseDecoder()
             .wrap(

@@ -9,6 +9,7 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Reads every record of a partition in sequence order. It stays with one sequencer for as long as
  * that has the next record or is up to date. Blocking, and not thread-safe.
  */
-public final class FeedReader {
+public final class FeedReader implements Closeable {
   /** Consumes the current record of {@code entry}, and must not move its cursor. */
   public interface RecordHandler {
     void onRecord(DecidedEntry entry) throws IOException;
@@ -30,10 +31,17 @@ public final class FeedReader {
    */
   private static final int FAILOVER_TIMEOUT_MS = 150;
 
+  /** A poll takes no further answer of a stream once it has passed this many records. */
+  private static final int MAX_RECORDS_PER_POLL = 4096;
+
   private final FeedClient client;
   private long nextSequence;
   private long lastKnownSequence;
   private int slot;
+
+  /** Whether a handler has thrown, so that a stream would continue too far ahead. */
+  private boolean hasUnpassedRecords;
+
   private @Nullable String outageCause;
 
   /** Starts at {@code firstSequence}, with the sequencer in {@code slot}. */
@@ -64,10 +72,22 @@ public final class FeedReader {
    * @throws PositionGoneException if all three sequencers lack the next record
    */
   public void pollRecords(int maxWaitMs, RecordHandler handler) throws IOException {
-    BlockCursor entries = fetchEntries(maxWaitMs);
-    if (entries == null) {
-      return;
-    }
+    long endSequence = nextSequence + MAX_RECORDS_PER_POLL;
+    do {
+      BlockCursor entries = fetchEntries(maxWaitMs);
+      if (entries != null) {
+        passRecords(entries, handler);
+      }
+    } while (nextSequence < endSequence && client.hasWaitingAnswer());
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.closeStream();
+  }
+
+  private void passRecords(BlockCursor entries, RecordHandler handler) throws IOException {
+    hasUnpassedRecords = true;
     for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
       Invariants.check(
           entry.getFirstSequence() <= nextSequence,
@@ -81,6 +101,7 @@ public final class FeedReader {
         }
       }
     }
+    hasUnpassedRecords = false;
   }
 
   /**
@@ -133,7 +154,10 @@ public final class FeedReader {
   /** Returns null, and adds to {@code causes}, if the current sequencer has no usable answer. */
   private @Nullable Answer tryFetch(int maxWaitMs, List<String> causes) {
     try {
-      Answer answer = client.fetchEntries(client.getAddress(slot), nextSequence, maxWaitMs);
+      Answer answer =
+          client.isStreaming() && !hasUnpassedRecords
+              ? client.readAnswer()
+              : client.fetchEntries(client.getAddress(slot), nextSequence, maxWaitMs);
       lastKnownSequence = Math.max(lastKnownSequence, answer.lastSequence());
       if (answer.status() == FetchStatus.BEHIND) {
         causes.add(describeCause("receives no confirmed decisions"));

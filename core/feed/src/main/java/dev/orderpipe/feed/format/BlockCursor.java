@@ -39,6 +39,25 @@ public final class BlockCursor {
     return entry;
   }
 
+  /**
+   * Skips the next block and returns its header, if the cursor is before a compressed block that
+   * lies within the given sequence numbers. Otherwise returns null.
+   */
+  public @Nullable RecordBlockHeaderDecoder pollCompressedBlock(
+      long firstSequence, long lastSequence) throws IOException {
+    if (entryOffset < entriesEnd || blockOffset == blocksEnd) {
+      return null;
+    }
+    RecordBlockHeaderDecoder header = RecordBlocks.decodeHeader(blocks, blockOffset);
+    if (header.compressed() == 0
+        || header.firstSequence() < firstSequence
+        || header.lastSequence() > lastSequence) {
+      return null;
+    }
+    blockOffset = header.limit() + header.bodyBytes();
+    return header;
+  }
+
   private void openBlock(RecordBlockHeaderDecoder header) {
     if (header.compressed() == 0) {
       entries.wrap(blocks);

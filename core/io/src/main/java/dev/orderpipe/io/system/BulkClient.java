@@ -1,6 +1,7 @@
 package dev.orderpipe.io.system;
 
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.MessageSource;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -25,22 +26,72 @@ final class BulkClient {
   /** Oldest first. It has at most one element per target and concurrent caller. */
   private final List<IdleConnection> idleConnections = new ArrayList<>();
 
-  void exchange(InetSocketAddress target, byte[] request, BulkMessage response, int timeoutMs)
-      throws IOException {
-    BulkConnection reused = takeIdleConnection(target);
-    if (reused == null) {
-      exchangeOn(connect(target, timeoutMs), target, request, response);
-      return;
+  /** Sends its request with the first read, and holds a connection until the last. */
+  private final class Exchange implements MessageSource {
+    private final InetSocketAddress target;
+    private final byte[] request;
+    private final int timeoutMs;
+    private @Nullable BulkConnection openConnection;
+
+    Exchange(InetSocketAddress target, byte[] request, int timeoutMs) {
+      this.target = target;
+      this.request = request;
+      this.timeoutMs = timeoutMs;
     }
-    try {
-      reused.setIdleTimeoutMs(timeoutMs);
-      exchangeOn(reused, target, request, response);
-    } catch (SocketTimeoutException e) {
-      throw e;
-    } catch (IOException _) {
-      // The server may have closed the connection. Handlers only read, so a repetition is safe.
-      exchangeOn(connect(target, timeoutMs), target, request, response);
+
+    @Override
+    public boolean readMessage(BulkMessage message) throws IOException {
+      if (openConnection != null) {
+        return readFrom(openConnection, message);
+      }
+      BulkConnection reused = takeIdleConnection(target);
+      if (reused == null) {
+        return readFrom(connect(target, timeoutMs), message);
+      }
+      try {
+        reused.setIdleTimeoutMs(timeoutMs);
+        return readFrom(reused, message);
+      } catch (SocketTimeoutException e) {
+        throw e;
+      } catch (IOException _) {
+        // The server may have closed the connection. Handlers only read, so a repetition is safe.
+        return readFrom(connect(target, timeoutMs), message);
+      }
     }
+
+    @Override
+    public boolean isReadable() throws IOException {
+      return openConnection != null && openConnection.isReadable();
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (BulkConnection _ = openConnection) {
+        openConnection = null;
+      }
+    }
+
+    private boolean readFrom(BulkConnection connection, BulkMessage message) throws IOException {
+      try {
+        if (openConnection == null) {
+          openConnection = connection;
+          connection.writeMessage(request, request.length);
+        }
+        if (connection.readMessage(message)) {
+          return true;
+        }
+      } catch (IOException e) {
+        close();
+        throw e;
+      }
+      openConnection = null;
+      addIdleConnection(target, connection);
+      return false;
+    }
+  }
+
+  MessageSource startExchange(InetSocketAddress target, byte[] request, int timeoutMs) {
+    return new Exchange(target, request, timeoutMs);
   }
 
   private static BulkConnection connect(InetSocketAddress target, int timeoutMs)
@@ -55,19 +106,6 @@ final class BulkClient {
       channel.close();
       throw e;
     }
-  }
-
-  private void exchangeOn(
-      BulkConnection connection, InetSocketAddress target, byte[] request, BulkMessage response)
-      throws IOException {
-    try {
-      connection.writeMessage(request, request.length);
-      connection.readMessage(response);
-    } catch (IOException e) {
-      connection.close();
-      throw e;
-    }
-    addIdleConnection(target, connection);
   }
 
   private synchronized void addIdleConnection(InetSocketAddress target, BulkConnection connection) {

@@ -16,10 +16,12 @@ import java.nio.channels.SocketChannel;
 
 /**
  * Messages over TCP, with timeouts on reads and writes. A frame is a big-endian 32-bit length and
- * that many bytes; the bitwise complement of the length marks an error text.
+ * that many bytes; the bitwise complement of the length marks an error text, and bit 30 an interim
+ * message.
  */
 final class BulkConnection implements Closeable {
 
+  private static final int INTERIM_BIT = 1 << 30;
   private static final long MESSAGE_TIMEOUT_NS = 30_000_000_000L;
 
   /** Bounds the direct buffer that the JDK keeps per thread for copying. */
@@ -29,6 +31,12 @@ final class BulkConnection implements Closeable {
   private final Selector selector;
   private int idleTimeoutMs = Network.BULK_TIMEOUT_MS;
   private long messageStartNs;
+
+  // The unwritten part of the last frame.
+  private final ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES).limit(0);
+  private ByteBuffer body = ByteBuffer.allocate(0);
+  private final ByteBuffer[] frame = {prefix, body};
+  private int bodyLength;
 
   /** The caller closes {@code channel} if this fails. */
   BulkConnection(SocketChannel channel) throws IOException {
@@ -41,15 +49,29 @@ final class BulkConnection implements Closeable {
     idleTimeoutMs = timeoutMs;
   }
 
-  void readMessage(BulkMessage target) throws IOException {
+  /** Returns whether it is an interim message. */
+  boolean readMessage(BulkMessage target) throws IOException {
     messageStartNs = System.nanoTime();
     awaitReadiness(SelectionKey.OP_READ);
     readBytes(Integer.BYTES, target);
     int header = ByteBuffer.wrap(target.getArray()).getInt();
-    readBytes(header < 0 ? ~header : header, target);
+    readBytes(header < 0 ? ~header : header & ~INTERIM_BIT, target);
     if (header < 0) {
       throw new IOException("the peer failed: " + new String(target.toByteArray(), UTF_8));
     }
+    return (header & INTERIM_BIT) != 0;
+  }
+
+  boolean isReadable() throws IOException {
+    channel.register(selector, SelectionKey.OP_READ);
+    return selector.selectNow(_ -> {}) > 0;
+  }
+
+  /** Returns false if a part of {@code message} is left for the next blocking write. */
+  boolean tryWriteInterimMessage(BulkMessage message) throws IOException {
+    beginFrame(
+        checkLength(message.getLength()) | INTERIM_BIT, message.getArray(), message.getLength());
+    return tryFinishFrame();
   }
 
   void writeMessage(byte[] message, int length) throws IOException {
@@ -68,23 +90,48 @@ final class BulkConnection implements Closeable {
     }
   }
 
-  private void writeFrame(int header, byte[] body, int length) throws IOException {
+  private void writeFrame(int header, byte[] bytes, int length) throws IOException {
     messageStartNs = System.nanoTime();
-    ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES).putInt(0, header);
-    for (int offset = 0; prefix.hasRemaining() || offset < length; ) {
-      ByteBuffer slice = sliceFrom(body, offset, length);
-      if (channel.write(new ByteBuffer[] {prefix, slice}) == 0) {
-        awaitReadiness(SelectionKey.OP_WRITE);
-      }
-      offset = slice.position();
+    finishFrame();
+    beginFrame(header, bytes, length);
+    finishFrame();
+  }
+
+  @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"})
+  private void beginFrame(int header, byte[] bytes, int length) {
+    if (body.array() != bytes) {
+      body = ByteBuffer.wrap(bytes);
+      frame[1] = body;
     }
+    prefix.clear().putInt(0, header);
+    body.clear();
+    bodyLength = length;
+  }
+
+  private void finishFrame() throws IOException {
+    while (!tryFinishFrame()) {
+      awaitReadiness(SelectionKey.OP_WRITE);
+    }
+  }
+
+  private boolean tryFinishFrame() throws IOException {
+    while (prefix.hasRemaining() || body.position() < bodyLength) {
+      body.limit(Math.min(bodyLength, body.position() + MAX_TRANSFER_BYTES));
+      if (channel.write(frame) == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void readBytes(int length, BulkMessage target) throws IOException {
     target.clear();
     target.claim(checkLength(length));
     for (int offset = 0; offset < length; ) {
-      int count = channel.read(sliceFrom(target.getArray(), offset, length));
+      int count =
+          channel.read(
+              ByteBuffer.wrap(
+                  target.getArray(), offset, Math.min(length - offset, MAX_TRANSFER_BYTES)));
       if (count < 0) {
         throw new EOFException("connection closed after " + offset + " of " + length + " bytes");
       }
@@ -102,10 +149,6 @@ final class BulkConnection implements Closeable {
       throw new SocketTimeoutException(
           "exchange with " + channel.getRemoteAddress() + " timed out");
     }
-  }
-
-  private static ByteBuffer sliceFrom(byte[] bytes, int offset, int end) {
-    return ByteBuffer.wrap(bytes, offset, Math.min(end - offset, MAX_TRANSFER_BYTES));
   }
 
   private static int checkLength(int length) throws IOException {

@@ -75,6 +75,7 @@ final class BulkServer implements Closeable {
     BulkMessage message = Objects.requireNonNullElseGet(freeMessages.poll(), BulkMessage::new);
     try (channel;
         BulkConnection connection = new BulkConnection(channel)) {
+      message.setInterimSink(connection::tryWriteInterimMessage);
       answerRequests(connection, message);
     } catch (IOException e) {
       LOG.debug("A bulk connection ended: {}", e.toString());

@@ -2,6 +2,7 @@ package dev.orderpipe.io.system;
 
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.DatagramSocket;
+import dev.orderpipe.io.MessageSource;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
 import java.io.Closeable;
@@ -61,14 +62,14 @@ final class SystemNetwork implements Network {
   @Override
   public void exchange(InetSocketAddress target, byte[] request, BulkMessage response)
       throws IOException {
-    exchange(target, request, response, BULK_TIMEOUT_MS);
+    try (MessageSource messages = startExchange(target, request, BULK_TIMEOUT_MS)) {
+      messages.readMessage(response);
+    }
   }
 
   @Override
-  public void exchange(
-      InetSocketAddress target, byte[] request, BulkMessage response, int timeoutMs)
-      throws IOException {
-    bulkClient.exchange(target, request, response, timeoutMs);
+  public MessageSource startExchange(InetSocketAddress target, byte[] request, int timeoutMs) {
+    return bulkClient.startExchange(target, request, timeoutMs);
   }
 
   /** Warns only for fixed ports: a client's socket, on a free port, receives far less. */

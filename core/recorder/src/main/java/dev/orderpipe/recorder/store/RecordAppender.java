@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder.store;
 
+import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
@@ -23,6 +24,7 @@ public final class RecordAppender {
   private static final int EVICTION_INTERVAL_BYTES = 512 << 10;
 
   private final BulkMessage block = new BulkMessage();
+  private final BlockEncoder encoder = new BlockEncoder();
   private final RecordStore store;
   private final long maxFileBytes;
   private @Nullable OpenFile current;
@@ -37,17 +39,22 @@ public final class RecordAppender {
   /** Appends one block with {@code entries}, which are consecutive and missing from the store. */
   public void appendBlock(BulkMessage entries) throws IOException {
     block.clear();
-    RecordBlocks.appendCompressedBlock(entries, block);
-    RecordBlockHeaderDecoder header = RecordBlocks.decodeHeader(block.getArray(), 0);
+    encoder.appendCompressedBlock(entries, block);
+    copyBlock(RecordBlocks.decodeHeader(block.getArray(), 0));
+  }
+
+  /** Appends {@code header} and the body that follows it, whose entries the store lacks. */
+  public void copyBlock(RecordBlockHeaderDecoder header) throws IOException {
+    int length = RecordBlocks.HEADER_BYTES + header.bodyBytes();
     if (current != null && !canContinue(current.description(), header)) {
       completeFile();
     }
     OpenFile target = current == null ? createFile(header) : current;
     long start = target.description().length();
-    long end = start + block.getLength();
+    long end = start + length;
     current = null;
     try {
-      target.file().write(start, block.getArray(), 0, block.getLength());
+      target.file().write(start, header.buffer().byteArray(), header.offset(), length);
     } catch (IOException e) {
       target.file().close();
       if (start == 0) {

@@ -1,6 +1,6 @@
 package dev.orderpipe.recorder.store;
 
-import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
@@ -172,8 +172,9 @@ public final class RecordStore {
     file.sync();
     disk.syncDirectory();
     byte[] footer =
-        RecordBlocks.createFooter(
-            description.lastSequence(), description.lastIndex(), description.lastDigest());
+        new BlockEncoder()
+            .createFooter(
+                description.lastSequence(), description.lastIndex(), description.lastDigest());
     file.write(description.length(), footer, 0, footer.length);
   }
 

@@ -7,6 +7,7 @@ import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
+import java.util.function.IntConsumer;
 
 /** Blocking copies of whole snapshots, for tools that use their stores alone. */
 public final class SnapshotCopies {
@@ -14,9 +15,16 @@ public final class SnapshotCopies {
 
   private SnapshotCopies() {}
 
-  /** Fetches the files that {@code target} lacks. Those that it completed survive a failure. */
+  /**
+   * Fetches the files that {@code target} lacks. Those that it completed survive a failure. {@code
+   * chunkListener} gets the length of each copied chunk.
+   */
   public static void fetchSnapshot(
-      BulkTransport transport, NodeId donor, CheckpointId checkpoint, SnapshotStore target)
+      BulkTransport transport,
+      NodeId donor,
+      CheckpointId checkpoint,
+      SnapshotStore target,
+      IntConsumer chunkListener)
       throws IOException {
     SnapshotClient client = new SnapshotClient(transport, donor);
     Manifest manifest = client.fetchManifest(checkpoint);
@@ -27,6 +35,7 @@ public final class SnapshotCopies {
           FileCopy.Chunk chunk = copy.claimChunk(CHUNK_BYTES);
           client.fetchChunk(file, chunk.position(), chunk.length(), content);
           copy.writeChunk(chunk, content, client);
+          chunkListener.accept(chunk.length());
         }
       }
     }

@@ -1,0 +1,113 @@
+package dev.orderpipe.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.subscriber.FeedAccess;
+import dev.orderpipe.subscriber.FeedHandler;
+import dev.orderpipe.subscriber.FeedSubscriber;
+import dev.orderpipe.supervisor.Cluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The streams of up-to-date subscribers, which the simulated network does not have. */
+@Timeout(300)
+class LiveFeedTest {
+  private static final int DEPOSITS_PER_STEP = 20;
+
+  private final List<Long> expectedSequences = new ArrayList<>();
+  private final List<Long> receivedSequences = new ArrayList<>();
+  private final FeedHandler recorder = event -> receivedSequences.add(event.getSequence());
+  private ClusterFixture fixture;
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    fixture.stopProcesses();
+  }
+
+  @Test
+  void aStreamHasNoGapAndNoRepeatThroughFailures(@TempDir Path directory) throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    startNodes();
+    Cluster cluster = fixture.openCluster();
+    Path clusterPath = cluster.directory().path();
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1);
+        FeedSubscriber feed = FeedSubscriber.openAtOldest(FeedAccess.read(clusterPath), 0)) {
+      do {
+        followDeposits(client, feed);
+      } while (countStreams(cluster) == 0);
+
+      for (int step = 0; step < DEPOSITS_PER_STEP; step++) {
+        submitDeposits(client, 2);
+        assertThatThrownBy(
+                () ->
+                    readEvents(
+                        feed,
+                        _ -> {
+                          throw new IOException("handler failure");
+                        }))
+            .hasMessage("handler failure");
+        readEvents(feed, recorder);
+      }
+
+      for (int number = 1; number <= NodeId.GROUP_SIZE; number++) {
+        followDeposits(client, feed);
+        submitDeposits(client, DEPOSITS_PER_STEP);
+        fixture.killNodes(List.of(cluster.selectNode("sequencer-" + number)));
+        followDeposits(client, feed);
+        startNodes();
+      }
+    }
+  }
+
+  private void startNodes() throws Exception {
+    fixture.runCommand("up", "--no-restart", "--warm-up=0").assertExitCode(0);
+    fixture.awaitStatus(status -> status.isHealthy());
+  }
+
+  private void followDeposits(GatewayClient client, FeedSubscriber feed) throws IOException {
+    for (int count = 0; count < DEPOSITS_PER_STEP; count++) {
+      submitDeposits(client, 1);
+      readEvents(feed, recorder);
+    }
+  }
+
+  private void submitDeposits(GatewayClient client, int count) {
+    for (int index = 0; index < count; index++) {
+      Result result;
+      do {
+        result =
+            client.submit(new Request().setDeposit(1, "D" + expectedSequences.size(), 1)).join();
+      } while (result.getOutcome() == Outcome.REFUSED);
+      expectedSequences.add(result.getSequence());
+    }
+  }
+
+  private void readEvents(FeedSubscriber feed, FeedHandler handler) throws IOException {
+    while (feed.getPosition().sequence() < expectedSequences.getLast()) {
+      feed.poll(handler);
+    }
+    assertThat(receivedSequences).isEqualTo(expectedSequences);
+  }
+
+  private static long countStreams(Cluster cluster) throws IOException {
+    var status = cluster.queryStatus(cluster.config().getNodes(), /* includeMetrics= */ true);
+    return cluster.config().getNodes().stream()
+        .map(node -> status.getSummary(node).report())
+        .mapToLong(
+            report -> report == null ? 0 : report.metrics().getOrDefault("feed_streams_total", 0L))
+        .sum();
+  }
+}

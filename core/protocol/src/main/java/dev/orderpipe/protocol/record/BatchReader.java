@@ -12,6 +12,7 @@ public final class BatchReader {
   private int payloadEnd;
   private int recordOffset;
   private int recordEnd;
+  private int type;
   private int runRecordCount;
   private int indexInRun;
   private int sessionId;
@@ -51,6 +52,7 @@ public final class BatchReader {
       recordOffset += BatchLayout.RUN_HEADER_BYTES;
     }
     recordEnd = recordOffset + BatchLayout.getRecordLength(buffer, recordOffset);
+    type = BatchLayout.getRecordType(buffer, recordOffset);
     sequence++;
     return true;
   }
@@ -101,7 +103,7 @@ public final class BatchReader {
 
   /** Returns the template ID of the record's message in {@code records.xml}. */
   public int getType() {
-    return BatchLayout.getRecordType(buffer, recordOffset);
+    return type;
   }
 
   public RecordType getRecordType() {

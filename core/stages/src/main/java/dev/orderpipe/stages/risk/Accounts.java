@@ -17,7 +17,7 @@ final class Accounts {
   // These two are stale, and read as 0, if OPEN_ORDER_DAY is not CLOSED_DAY_COUNT. So closing a day
   // visits no account.
   private static final int OPEN_VALUE = 1;
-  private static final int OPEN_ORDER_COUNT = 2;
+  private static final int OPEN_ORDER_COUNT = OPEN_VALUE + 1;
   private static final int OPEN_ORDER_DAY = 3;
 
   private static final int FILLED_EXPOSURE = 4;
@@ -108,8 +108,7 @@ final class Accounts {
     if (isStale()) {
       clearOpenOrders();
     }
-    cursor.addToValue(OPEN_VALUE, valueDifference);
-    cursor.addToValue(OPEN_ORDER_COUNT, countDifference);
+    cursor.addToValues(OPEN_VALUE, valueDifference, countDifference);
   }
 
   void recordMassCancel(long sequence) {

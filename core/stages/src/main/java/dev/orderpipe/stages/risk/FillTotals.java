@@ -29,6 +29,7 @@ final class FillTotals {
   private final LongTable table;
   private final RowCursor cursor;
   private final RiskSettings settings;
+  private final long[] newValues = new long[COLUMN_COUNT];
 
   FillTotals(LongTable table, RiskSettings settings) {
     this.table = table;
@@ -37,8 +38,10 @@ final class FillTotals {
   }
 
   void addFill(OrderKey key, long quantity, long value, boolean closesOrder, long sequence) {
-    if (key.findRow(table, cursor).isAbsent()
-        && !(hasCapacity() && key.tryInsertRow(table, cursor))) {
+    if (key.findRow(table, cursor).isAbsent() && hasCapacity()) {
+      cursor.moveTo(key.insertRow(table, newValues));
+    }
+    if (cursor.isAbsent()) {
       settings.setValue(FILL_TOTALS_INCOMPLETE, 1);
       return;
     }

@@ -48,6 +48,7 @@ final class OpenOrders {
   private final LongTable migratedOrders;
   private final Accounts accounts;
   private final RiskSettings settings;
+  private final long[] newValues = new long[COLUMN_COUNT];
 
   private final RowCursor order;
 
@@ -69,13 +70,13 @@ final class OpenOrders {
 
   /** Returns false if the partition holds its maximum number of open orders. */
   boolean tryAddOrder(OrderKey key, OrderFields fields, long sequence) {
-    if (getCount() >= settings.getValue(MAX_OPEN_ORDERS) || !key.tryInsertRow(orders, order)) {
+    newValues[INSTRUMENT] = fields.getInstrument();
+    newValues[PRICE] = fields.getPrice();
+    newValues[QUANTITY] = fields.getQuantity();
+    newValues[SEQUENCE] = sequence;
+    if (getCount() >= settings.getValue(MAX_OPEN_ORDERS) || key.insertRow(orders, newValues) == ABSENT) {
       return false;
     }
-    order.addToValue(INSTRUMENT, fields.getInstrument());
-    order.addToValue(PRICE, fields.getPrice());
-    order.addToValue(QUANTITY, fields.getQuantity());
-    order.addToValue(SEQUENCE, sequence);
     if (settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
       sweepRows(orders, ORDER_SWEEP_ROW);
       sweepRows(migratedOrders, MIGRATED_ORDER_SWEEP_ROW);

@@ -58,19 +58,16 @@ final class OrderKey {
   }
 
   /**
-   * Adds this absent key, and moves {@code cursor} to it. Returns false if other orders have both
-   * row keys.
+   * Adds this absent key with {@code values}, whose column 0 it sets. Returns {@link
+   * LongTable#ABSENT} if other orders have both row keys.
    */
-  boolean tryInsertRow(LongTable table, RowCursor cursor) {
-    long key = high;
-    if (table.findRow(key) != LongTable.ABSENT) {
-      key = ~high;
-      if (table.findRow(key) != LongTable.ABSENT) {
-        return false;
-      }
-      settings.setValue(HAS_KEY_COLLISION, 1);
+  int insertRow(LongTable table, long[] values) {
+    values[TAG] = tag;
+    int row = table.tryInsertRow(high, values);
+    if (row != LongTable.ABSENT) {
+      return row;
     }
-    cursor.moveTo(table.insertRow(key)).addToValue(TAG, tag);
-    return true;
+    settings.setValue(HAS_KEY_COLLISION, 1);
+    return table.tryInsertRow(~high, values);
   }
 }

@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.risk;
 
+import java.util.Set;
+import java.util.EnumSet;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.RecordType;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class RiskTables {
   /** So few rows stay in the processor cache. */
   private static final int MAX_CACHED_CONTROLS = 1024;
+
+  private static final Set<RecordType> ACCOUNT_TYPES = EnumSet.of(RecordType.NEW_DEPOSIT, RecordType.NEW_WITHDRAWAL, RecordType.NEW_SETTLEMENT);
 
   final RiskSettings settings;
   final Accounts accounts;
@@ -55,13 +59,15 @@ final class RiskTables {
     orderPrefetchers[RecordType.NEW_FILL.getCode()] = openOrderPrefetcher;
   }
 
-  /** Loads the rows of the batch's orders, cancels and fills into the processor cache. */
+  /** Loads the rows of the batch's new requests into the processor cache. */
   void prefetchRows(BatchReader batch) {
     while (batch.next()) {
       RowPrefetcher orderPrefetcher = orderPrefetchers[batch.getType()];
       if (orderPrefetcher != null) {
         addKeys(batch, orderPrefetcher);
-      }
+      } else if (ACCOUNT_TYPES.contains(batch.getRecordType())) {
+ accountPrefetcher.addPrefetchKey(RiskStateMachine.readAccount(batch));
+}
     }
     accountPrefetcher.prefetchRows();
     newOrderPrefetcher.prefetchRows();

@@ -64,13 +64,7 @@ final class KeyIndex {
   int findRow(long key) {
     int hash = hashKey(key);
     long[] bucket = getBucket(hash);
-    for (int i = hash; ; i++) {
-      i = findCandidate(bucket, hash, i);
-      int row = getRow(bucket[getOffset(i)]);
-      if (row == LongTable.ABSENT || rows.getKey(row) == key) {
-        return row;
-      }
-    }
+    return getRow(bucket[findEntryOffset(bucket, hash, key)]);
   }
 
   /** Returns the first row that {@link #findRow} would read, or {@link LongTable#ABSENT}. */
@@ -89,12 +83,20 @@ final class KeyIndex {
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
-    long[] bucket = getBucket(hash);
-    while (bucket[SIZE] == MAX_BUCKET_SIZE) {
-      splitBucket(hash);
-      bucket = getBucket(hash);
+    addEntry(getBucketWithRoom(hash), createEntry(hash, row));
+  }
+
+  /** Adds {@code row} under {@code key}, unless another row has that key. */
+  boolean tryAddRow(long key, int row) {
+    int hash = hashKey(key);
+    long[] bucket = getBucketWithRoom(hash);
+    int offset = findEntryOffset(bucket, hash, key);
+    if (bucket[offset] != 0) {
+      return false;
     }
-    addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L));
+    bucket[offset] = createEntry(hash, row);
+    bucket[SIZE]++;
+    return true;
   }
 
   /** Removes {@code row}, and shifts later entries back, so that no probe sequence has a gap. */
@@ -113,6 +115,17 @@ final class KeyIndex {
     }
     bucket[getOffset(gap)] = 0;
     bucket[SIZE]--;
+  }
+
+  /** Returns the offset of the entry of {@code key}, or of the vacant one that ends the search. */
+  private int findEntryOffset(long[] bucket, int hash, long key) {
+    for (int i = hash; ; i++) {
+      i = findCandidate(bucket, hash, i);
+      long entry = bucket[getOffset(i)];
+      if (entry == 0 || rows.getKey(getRow(entry)) == key) {
+        return getOffset(i);
+      }
+    }
   }
 
   /** Returns the index of the first entry from {@code start} on that is vacant or has the hash. */
@@ -136,6 +149,15 @@ final class KeyIndex {
   private static void addEntry(long[] bucket, long entry) {
     bucket[getOffset(findVacancy(bucket, getHash(entry)))] = entry;
     bucket[SIZE]++;
+  }
+
+  private long[] getBucketWithRoom(int hash) {
+    long[] bucket = getBucket(hash);
+    while (bucket[SIZE] == MAX_BUCKET_SIZE) {
+      splitBucket(hash);
+      bucket = getBucket(hash);
+    }
+    return bucket;
   }
 
   /** Moves the upper half of the prefixes of the bucket that holds {@code hash} to a new one. */
@@ -195,6 +217,10 @@ final class KeyIndex {
     long fraction = Integer.toUnsignedLong(hash) >>> ENTRY_BITS;
     return (int)
         ((fraction * ((2L << FRACTION_BITS) + fraction) * ONE_THIRD) >>> (PREFIX_BITS - depth));
+  }
+
+  private static long createEntry(int hash, int row) {
+    return ((long) hash << Integer.SIZE) | (row + 1L);
   }
 
   private static int getHash(long entry) {

@@ -24,6 +24,7 @@ public final class LongTable {
   private final KeyIndex index;
   private final HashSum contentHash;
   private final RowCursor cursor;
+  private final long[] zeroValues;
   private long size;
 
   LongTable(int tableId, int columnCount, HashSum.Total totalHash) {
@@ -34,6 +35,7 @@ public final class LongTable {
     index = new KeyIndex(rows);
     contentHash = new HashSum(totalHash);
     cursor = createCursor();
+    zeroValues = new long[columnCount];
   }
 
   /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
@@ -65,10 +67,22 @@ public final class LongTable {
 
   /** Adds {@code key}, which must be absent, and returns its row. All its values are 0. */
   public int insertRow(long key) {
+    return tryInsertRow(key, zeroValues);
+  }
+
+  /** Adds {@code key} with {@code values}. Returns its row, or {@link #ABSENT} if it had one. */
+  public int tryInsertRow(long key, long[] values) {
     int row = allocator.allocateRow();
-    capture.recordChange(rows.getSlab(row), row);
-    rows.initializeRow(row, key);
-    index.addRow(KeyIndex.hashKey(key), row);
+    long[] slab = rows.getSlab(row);
+    if (!index.tryAddRow(key, row)) {
+      allocator.releaseRow(slab, row);
+      return ABSENT;
+    }
+    capture.recordChange(slab, row);
+    int offset = rows.getOffset(row);
+    slab[offset] = key;
+    System.arraycopy(values, 0, slab, offset + 1, zeroValues.length);
+    contentHash.addTerm(hasher.hashRow(slab, offset));
     size++;
     return row;
   }
@@ -96,8 +110,13 @@ public final class LongTable {
   }
 
   public void removeRow(int row) {
-    index.removeRow(KeyIndex.hashKey(cursor.moveTo(row).vacateRow()), row);
-    allocator.releaseRow(row);
+    long[] slab = rows.getSlab(row);
+    int offset = rows.getOffset(row);
+    capture.recordChange(slab, row);
+    contentHash.addTerm(-hasher.hashRow(slab, offset));
+    allocator.releaseRow(slab, row);
+    index.removeRow(KeyIndex.hashKey(slab[offset]), row);
+    slab[offset] = 0;
     size--;
   }
 

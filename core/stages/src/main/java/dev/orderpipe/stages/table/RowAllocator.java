@@ -50,10 +50,9 @@ final class RowAllocator {
     return row;
   }
 
-  void releaseRow(int row) {
+  void releaseRow(long[] slab, int row) {
     int segment = Rows.getSegment(row);
-    long occupiedMask = rows.getHeaderField(segment, OCCUPIED_MASK);
-    rows.setHeaderField(segment, OCCUPIED_MASK, occupiedMask & ~(1L << row));
+    slab[Rows.getHeaderOffset(segment, OCCUPIED_MASK)] &= ~(1L << row);
     markVacancy(segment);
   }
 

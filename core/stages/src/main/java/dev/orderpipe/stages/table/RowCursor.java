@@ -64,12 +64,11 @@ public final class RowCursor {
     contentHash.addTerm(hasher.hashValue(getKey(), column, difference));
   }
 
-  /** Makes the row vacant, and returns its former key. */
-  long vacateRow() {
-    long key = getKey();
+  /** Adds to {@code column} and to the one after it. */
+  public void addToValues(int column, long difference, long nextDifference) {
     capture.recordChange(slab, row);
-    contentHash.addTerm(-hasher.hashRow(slab, offset));
-    slab[offset] = 0;
-    return key;
+    slab[offset + 1 + column] += difference;
+    slab[offset + 2 + column] += nextDifference;
+    contentHash.addTerm(hasher.hashValue(getKey(), column, difference) + hasher.hashValue(getKey(), column + 1, nextDifference));
   }
 }

@@ -98,16 +98,6 @@ final class Rows {
     getSlab(row)[getOffset(row)] = 0;
   }
 
-  /** Gives {@code row} a key, and sets its values to 0. */
-  void initializeRow(int row, long key) {
-    long[] slab = getSlab(row);
-    int offset = getOffset(row);
-    slab[offset] = key;
-    for (int i = 1; i < width; i++) {
-      slab[offset + i] = 0;
-    }
-  }
-
   long getValue(int row, int column) {
     return getSlab(row)[getOffset(row) + 1 + column];
   }

@@ -26,6 +26,7 @@ final class DecisionPage {
   private final FileScope files;
   private final PageLayout layout;
   private final long number;
+  private final long firstSequence;
   private final ByteBuffer decisions;
   private final TailFiles tailFiles;
   private int count;
@@ -35,6 +36,7 @@ final class DecisionPage {
     this.files = files;
     this.layout = layout;
     this.number = number;
+    firstSequence = layout.getFirstSequence(number);
     this.decisions = decisions;
     tailFiles = new TailFiles(files, TAIL_PREFIX, number, decisions);
   }
@@ -48,7 +50,7 @@ final class DecisionPage {
   }
 
   long getNextSequence() {
-    return layout.getFirstSequence(number) + count;
+    return firstSequence + count;
   }
 
   long getHashSum() {
@@ -113,6 +115,6 @@ final class DecisionPage {
 
   private long hashDecision(int offset, byte decision) {
     return BatchDigest.HASHER.hashLongLongToLong(
-        layout.getFirstSequence(number) + offset, decision);
+        firstSequence + offset, decision);
   }
 }

@@ -46,6 +46,8 @@ public final class DecisionStore implements AutoCloseable {
   /** The current batch's decisions from pages that are not resident: at most one per record. */
   private final Long2LongHashMap coldDecisions = new Long2LongHashMap(NOT_REQUESTED);
 
+  private DecisionPage activePage;
+
   /** A round is a series of requests and the call of {@link #isReady} that ends it. */
   private boolean isInRound;
 
@@ -64,9 +66,9 @@ public final class DecisionStore implements AutoCloseable {
     FileSeries pages = new FileSeries(snapshot, DecisionPage.FILE_PREFIX);
     long activePageNumber = TailFiles.getBufferNumber(tail);
     archive = new PageArchive(runtime, layout, pages, activePageNumber);
-    startPage(activePageNumber);
+    activePage = addPage(activePageNumber);
     if (!tail.getNumbers().isEmpty()) {
-      residentPages.getLast().load(tail);
+      activePage.load(tail);
     }
   }
 
@@ -138,11 +140,11 @@ public final class DecisionStore implements AutoCloseable {
     Invariants.check(
         sequence == getNextSequence(), "decisions are consecutive", sequence, getNextSequence());
     hasAppended = true;
-    DecisionPage page = residentPages.getLast();
+    DecisionPage page = activePage;
     page.append(decision);
     if (page.isFull()) {
       archive.appendPage(page);
-      startPage(page.getNumber() + 1);
+      activePage = addPage(page.getNumber() + 1);
     }
   }
 
@@ -152,7 +154,7 @@ public final class DecisionStore implements AutoCloseable {
   }
 
   public long getStateHash() {
-    return archive.getHashSum() + residentPages.getLast().getHashSum() + getNextSequence();
+    return archive.getHashSum() + activePage.getHashSum() + getNextSequence();
   }
 
   /**
@@ -164,7 +166,7 @@ public final class DecisionStore implements AutoCloseable {
       Consumer<List<StoredFile>> onSuccess,
       Consumer<IOException> onFailure) {
     runtime.writeSnapshot(
-        List.of(archive.captureSnapshot(), residentPages.getLast().captureSnapshot()),
+        List.of(archive.captureSnapshot(), activePage.captureSnapshot()),
         ownerFile,
         onSuccess,
         onFailure);
@@ -176,7 +178,7 @@ public final class DecisionStore implements AutoCloseable {
   }
 
   private long getNextSequence() {
-    return residentPages.getLast().getNextSequence();
+    return activePage.getNextSequence();
   }
 
   private boolean isCold(long sequence) {
@@ -189,12 +191,13 @@ public final class DecisionStore implements AutoCloseable {
     reads.getIdleRead().setTarget(archive.getPageFile(layout.getPageNumber(sequence)), sequence);
   }
 
-  private void startPage(long number) {
+  private DecisionPage addPage(long number) {
     ByteBuffer buffer =
         freeBuffers.isEmpty()
             ? runtime.getMemory().allocate(layout.getPageBytes())
             : freeBuffers.pop();
     residentPages.add(new DecisionPage(runtime.getFiles(), layout, number, buffer));
+    return residentPages.getLast();
   }
 
   /** Releases pages only here, so a page that a request found resident stays so for its batch. */

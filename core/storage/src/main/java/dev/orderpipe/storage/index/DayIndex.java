@@ -21,6 +21,7 @@ final class DayIndex {
   private static final long MIN_PACED_FLUSH_INTERVAL_NS = 1_500_000_000;
 
   private final IndexContext context;
+  private final int day;
   private final IndexFileNames names;
   private final LocatorSet locators;
 
@@ -42,6 +43,7 @@ final class DayIndex {
 
   private DayIndex(IndexContext context, int day, int activeRunNumber) {
     this.context = context;
+    this.day = day;
     names = new IndexFileNames(day);
     locators = context.maintenance().addDay(day);
     firstRecentRun = activeRunNumber;
@@ -75,7 +77,7 @@ final class DayIndex {
   }
 
   int getDay() {
-    return names.day();
+    return day;
   }
 
   LocatorSet getLocators() {

@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import java.util.Arrays;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Worker;
@@ -31,7 +32,9 @@ public final class RequestIndex implements AutoCloseable {
   private final LookupResolver unstampedResolver;
   private final List<DayIndex> days = new ArrayList<>();
   private final AtomicLong writeStallCount;
-  private @Nullable DayIndex lastUsedDay;
+  /** By the parity of the day, because undated requests alternate between two days. */
+  private final @Nullable DayIndex[] lastUsedDays = new DayIndex[2];
+
   private long stateHash;
   private long lastSequence;
   private int batchInsertCount;
@@ -100,9 +103,9 @@ public final class RequestIndex implements AutoCloseable {
     startLookups(resolver, batch, /* isPrefetch= */ false);
     context.runtime().checkFailure();
     batchInsertCount = 0;
-    if (lastUsedDay != null) {
-      lastUsedDay.populateRing();
-      lastUsedDay.prioritizeLateFlush();
+    for (int i = 0; i < days.size(); i++) {
+      days.get(i).populateRing();
+      days.get(i).prioritizeLateFlush();
     }
     return batch.getStartedCount() == batch.size() && !resolver.hasPendingResults();
   }
@@ -156,7 +159,7 @@ public final class RequestIndex implements AutoCloseable {
         days.remove(i).drop();
       }
     }
-    lastUsedDay = null;
+    Arrays.fill(lastUsedDays, null);
     context.recentPool().prepareNextDay();
   }
 
@@ -203,10 +206,12 @@ public final class RequestIndex implements AutoCloseable {
   }
 
   private @Nullable DayIndex getDay(int day) {
-    if (lastUsedDay == null || lastUsedDay.getDay() != day) {
-      lastUsedDay = findDay(day);
+    DayIndex index = lastUsedDays[day & 1];
+    if (index == null || index.getDay() != day) {
+      index = findDay(day);
+      lastUsedDays[day & 1] = index;
     }
-    return lastUsedDay;
+    return index;
   }
 
   private @Nullable DayIndex findDay(int day) {

@@ -277,6 +277,7 @@
     <field name="keyLow" id="3" type="int32"/>
     <field name="orderSequence" id="4" type="int64"/>
     <field name="orderDay" id="5" type="int32"/>
+    <field name="earlierSequence" id="6" type="int64"/>
   </sbe:message>
   <sbe:message name="NewDeposit" id="42">
     <field name="account" id="1" type="int32"/>
@@ -319,7 +320,8 @@
   </sbe:message>
 
   <!-- The risk stage assumes that the request at sequence is an accepted order. The reply stage
-       knows, and corrects status and decision. -->
+       knows, and corrects status and decision. If it is no order, the answer is about the previous
+       day's request with that ID, at earlierSequence, unless that is 0. -->
   <sbe:message name="OrderState" id="53">
     <field name="sequence" id="1" type="int64"/>
     <field name="tradingDay" id="2" type="int32"/>
@@ -331,6 +333,7 @@
     <field name="openQuantity" id="8" type="int64"/>
     <field name="filledQuantity" id="9" type="int64"/>
     <field name="filledValue" id="10" type="int64"/>
+    <field name="earlierSequence" id="11" type="int64"/>
   </sbe:message>
   <sbe:message name="ControlState" id="54">
     <field name="nextCursor" id="1" type="int64"/>

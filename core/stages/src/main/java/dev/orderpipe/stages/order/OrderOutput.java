@@ -131,12 +131,13 @@ final class OrderOutput {
     output.endRecord(type);
   }
 
-  void appendOrderLookup(PlannedRecord plan, Lookup entry, BatchWriter output) {
+  void appendOrderLookup(PlannedRecord plan, Lookup entry, long earlierSequence, BatchWriter output) {
     putOrderKey(plan, output);
     orderLookup
         .wrap(output.getBuffer(), output.getBodyOffset())
         .orderSequence(entry.getSequence())
-        .orderDay(entry.getDay());
+        .orderDay(entry.getDay())
+        .earlierSequence(earlierSequence);
     output.endRecord(RecordType.ORDER_LOOKUP);
   }
 

@@ -233,7 +233,8 @@ public final class OrderStateMachine implements StateMachine {
     } else if (record.type == RecordType.DECISION_QUERY) {
       encoder.appendRetry(entry, output);
     } else {
-      encoder.appendOrderLookup(record, entry, output);
+      Lookup earlier = index.find(lookup) ? findEntry(record.previousDayLookupIndex) : null;
+      encoder.appendOrderLookup(record, entry, earlier == null ? 0 : earlier.getSequence(), output);
     }
   }
 

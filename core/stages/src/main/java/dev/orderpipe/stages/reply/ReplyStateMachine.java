@@ -107,6 +107,9 @@ public final class ReplyStateMachine implements StateMachine {
     while (batch.next()) {
       if (readsDecision(batch)) {
         decisions.request(getOriginalSequence(batch));
+        if (getEarlierSequence(batch) != 0) {
+          decisions.request(getEarlierSequence(batch));
+        }
       }
     }
     return decisions.isReady();
@@ -150,7 +153,7 @@ public final class ReplyStateMachine implements StateMachine {
               buffer.getByte(offset + DecisionDecoder.reasonEncodingOffset()));
       case RETRY -> StoredDecisions.encodeOtherRecord(getOriginalDecision(input));
       case ORDER_STATE ->
-          StoredDecisions.mayBeOrder(getOriginalDecision(input))
+          StoredDecisions.mayBeOrder(decisions.get(selectOrderSequence(input)))
               ? OK
               : StoredDecisions.encodeOtherRecord(Reason.NOT_FOUND.code());
       case SESSION_OPENED -> {
@@ -234,7 +237,16 @@ public final class ReplyStateMachine implements StateMachine {
       return;
     }
     orderState.putBytes(0, input.getBuffer(), input.getBodyOffset(), orderState.capacity());
-    byte stored = getOriginalDecision(input);
+    long sequence = selectOrderSequence(input);
+    if (sequence != getOriginalSequence(input)) {
+      orderStateEncoder
+          .sequence(sequence)
+          .tradingDay(orderState.getInt(OrderStateDecoder.tradingDayEncodingOffset()) - 1)
+          .status(OrderStatus.CLOSED.code())
+          .filledQuantity(0)
+          .filledValue(0);
+    }
+    byte stored = decisions.get(sequence);
     byte decision = StoredDecisions.getReasonCode(stored);
     byte status = orderState.getByte(OrderStateDecoder.statusEncodingOffset());
     if (decision != Reason.OK.code()) {
@@ -243,6 +255,17 @@ public final class ReplyStateMachine implements StateMachine {
       orderStateEncoder.status(OrderStatus.CLOSED.code());
     }
     run.addDetail(reason, RecordType.ORDER_STATE, orderState, 0, orderState.capacity());
+  }
+
+  private long selectOrderSequence(BatchReader input) {
+    return getEarlierSequence(input) == 0 || StoredDecisions.mayBeOrder(getOriginalDecision(input))
+        ? getOriginalSequence(input)
+        : getEarlierSequence(input);
+  }
+
+  private static long getEarlierSequence(BatchReader input) {
+    int offset = input.getBodyOffset() + OrderStateDecoder.earlierSequenceEncodingOffset();
+    return input.getRecordType() == RecordType.ORDER_STATE ? input.getBuffer().getLong(offset) : 0;
   }
 
   private byte getOriginalDecision(BatchReader input) {

@@ -79,6 +79,7 @@ final class RiskQueries {
     orderState
         .wrap(output.getBuffer(), output.getBodyOffset())
         .sequence(lookup.orderSequence())
+        .earlierSequence(lookup.earlierSequence())
         .tradingDay(lookup.orderDay())
         .status(OrderStatus.CLOSED.code())
         .decision(Reason.OK.code())

@@ -164,6 +164,19 @@ class RequestIdentityTest {
   }
 
   @Test
+  void undatedStatusQuerySkipsARequestOfAnotherType() {
+    assertDecision(createOrder(1, 1, "A", 1, 1), "ok");
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createDeposit(2, 1, "A", 1), "ok");
+    assertDecision(createDeposit(2, 1, "D", 1), "ok");
+
+    RecordType type = RecordType.ORDER_STATUS_QUERY;
+    assertDecision(createDecisionQuery(2, 1, "A").withType(type).withoutDate(), "ok");
+    assertDecision(createDecisionQuery(2, 1, "A").withType(type), "not_found");
+    assertDecision(createDecisionQuery(2, 1, "D").withType(type).withoutDate(), "not_found");
+  }
+
+  @Test
   void anotherTypeWithEqualFieldsIsAConflict() {
     assertDecision(createDeposit(1, 1, "D", 100).withType(RecordType.WITHDRAWAL), "id_conflict");
     assertDecision(createDeposit(1, 1, "W", 1).withType(RecordType.WITHDRAWAL), "ok");

@@ -131,7 +131,8 @@ final class OrderOutput {
     output.endRecord(type);
   }
 
-  void appendOrderLookup(PlannedRecord plan, Lookup entry, long earlierSequence, BatchWriter output) {
+  void appendOrderLookup(
+      PlannedRecord plan, Lookup entry, long earlierSequence, BatchWriter output) {
     putOrderKey(plan, output);
     orderLookup
         .wrap(output.getBuffer(), output.getBodyOffset())

@@ -74,7 +74,8 @@ final class OpenOrders {
     newValues[PRICE] = fields.getPrice();
     newValues[QUANTITY] = fields.getQuantity();
     newValues[SEQUENCE] = sequence;
-    if (getCount() >= settings.getValue(MAX_OPEN_ORDERS) || key.insertRow(orders, newValues) == ABSENT) {
+    if (getCount() >= settings.getValue(MAX_OPEN_ORDERS)
+        || key.insertRow(orders, newValues) == ABSENT) {
       return false;
     }
     if (settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {

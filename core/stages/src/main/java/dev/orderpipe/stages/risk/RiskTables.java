@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import java.util.Set;
-import java.util.EnumSet;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.NewFillDecoder;
 import dev.orderpipe.protocol.record.RecordType;
@@ -10,6 +8,8 @@ import dev.orderpipe.stages.table.RowCache;
 import dev.orderpipe.stages.table.RowPrefetcher;
 import dev.orderpipe.stages.table.RowPrefetcher.Operation;
 import dev.orderpipe.stages.table.TableSet;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The risk stage's tables, and the prefetching of the rows that a batch needs. */
@@ -17,7 +17,8 @@ final class RiskTables {
   /** So few rows stay in the processor cache. */
   private static final int MAX_CACHED_CONTROLS = 1024;
 
-  private static final Set<RecordType> ACCOUNT_TYPES = EnumSet.of(RecordType.NEW_DEPOSIT, RecordType.NEW_WITHDRAWAL, RecordType.NEW_SETTLEMENT);
+  private static final Set<RecordType> ACCOUNT_TYPES =
+      EnumSet.of(RecordType.NEW_DEPOSIT, RecordType.NEW_WITHDRAWAL, RecordType.NEW_SETTLEMENT);
 
   final RiskSettings settings;
   final Accounts accounts;
@@ -66,8 +67,8 @@ final class RiskTables {
       if (orderPrefetcher != null) {
         addKeys(batch, orderPrefetcher);
       } else if (ACCOUNT_TYPES.contains(batch.getRecordType())) {
- accountPrefetcher.addPrefetchKey(RiskStateMachine.readAccount(batch));
-}
+        accountPrefetcher.addPrefetchKey(RiskStateMachine.readAccount(batch));
+      }
     }
     accountPrefetcher.prefetchRows();
     newOrderPrefetcher.prefetchRows();

@@ -69,6 +69,8 @@ public final class RowCursor {
     capture.recordChange(slab, row);
     slab[offset + 1 + column] += difference;
     slab[offset + 2 + column] += nextDifference;
-    contentHash.addTerm(hasher.hashValue(getKey(), column, difference) + hasher.hashValue(getKey(), column + 1, nextDifference));
+    contentHash.addTerm(
+        hasher.hashValue(getKey(), column, difference)
+            + hasher.hashValue(getKey(), column + 1, nextDifference));
   }
 }

@@ -114,7 +114,6 @@ final class DecisionPage {
   }
 
   private long hashDecision(int offset, byte decision) {
-    return BatchDigest.HASHER.hashLongLongToLong(
-        firstSequence + offset, decision);
+    return BatchDigest.HASHER.hashLongLongToLong(firstSequence + offset, decision);
   }
 }

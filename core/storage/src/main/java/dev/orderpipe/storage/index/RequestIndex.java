@@ -1,6 +1,5 @@
 package dev.orderpipe.storage.index;
 
-import java.util.Arrays;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Worker;
@@ -11,6 +10,7 @@ import dev.orderpipe.storage.block.ReadPool;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -32,6 +32,7 @@ public final class RequestIndex implements AutoCloseable {
   private final LookupResolver unstampedResolver;
   private final List<DayIndex> days = new ArrayList<>();
   private final AtomicLong writeStallCount;
+
   /** By the parity of the day, because undated requests alternate between two days. */
   private final @Nullable DayIndex[] lastUsedDays = new DayIndex[2];
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,26 +22,33 @@ final class DiskInterrupts {
       for (Path disk : disks) {
         Path interrupts = disk.resolve("device/../msi_irqs");
         if (Files.isDirectory(interrupts) && !Files.exists(disk.resolve("mq/1"))) {
-          addProcessors(root, interrupts, processors);
+          addProcessor(root, interrupts, processors);
         }
       }
-    } catch (IOException e) {
+    } catch (IOException | NumberFormatException e) {
       LOG.debug("Cannot find the disks' interrupts", e);
     }
     return processors;
   }
 
-  private static void addProcessors(Path root, Path interruptDirectory, BitSet processors)
+  /** The busiest interrupt is the queue's. Another one reports changes of the configuration. */
+  private static void addProcessor(Path root, Path interruptDirectory, BitSet processors)
       throws IOException {
+    long maxCount = 0;
+    String targets = "";
     try (DirectoryStream<Path> interrupts = Files.newDirectoryStream(interruptDirectory)) {
       for (Path interrupt : interrupts) {
         String name = "irq/" + interrupt.getFileName();
         String counts = readText(root, "sys/kernel/" + name + "/per_cpu_count");
-        String targets = readText(root, "proc/" + name + "/effective_affinity_list");
-        if (!counts.matches("[0,]*") && targets.matches("\\d{1,4}")) {
-          processors.set(Integer.parseInt(targets));
+        long count = Arrays.stream(counts.split(",", -1)).mapToLong(Long::parseLong).sum();
+        if (count > maxCount) {
+          maxCount = count;
+          targets = readText(root, "proc/" + name + "/effective_affinity_list");
         }
       }
+    }
+    if (targets.matches("\\d{1,4}")) {
+      processors.set(Integer.parseInt(targets));
     }
   }
 

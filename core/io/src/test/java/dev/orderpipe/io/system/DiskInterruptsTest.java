@@ -12,8 +12,8 @@ class DiskInterruptsTest {
   @TempDir Path root;
 
   @Test
-  void findsOnlyActiveInterruptsOfSingleQueueDisks() throws IOException {
-    addInterrupt("vda", 35, "0,0,0,0", 1);
+  void findsOnlyTheBusiestInterruptOfSingleQueueDisks() throws IOException {
+    addInterrupt("vda", 35, "0,1,0,0", 1);
     addInterrupt("vda", 36, "0,0,0,900", 3);
     addInterrupt("vdb", 37, "0,0,900,0", 2);
     Files.createDirectories(root.resolve("sys/block/vdb/mq/1"));

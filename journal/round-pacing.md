@@ -86,3 +86,44 @@ Pacing buys CPU time. It does not shorten the tail, which comes from bursts and 
 | Sequencers pinned to the core of the disk's interrupt | 3.7, and one stall with refusals that was not analysed | 2.3 |
 
 The first row saved up to 0.3 of 5 cores, but only while threads block.
+
+## One controller
+
+The choice above no longer holds. Six classes adapted batches or their timing, and the factor depended on the core count.
+`BatchController` replaces `RoundPacer`, `PendingRound` and `CongestionDetector`, with one rule for every machine.
+
+The factor had to vary because the *delay* included the log write, which pacing cannot shorten: a factor that suits
+one core would have delayed a dedicated server by several writes. The delay now counts from the commit. If the stages take `D`
+for a round, reports see an average age of `D²/2T`, so a factor of 2 settles at `T = D`.
+
+Options rotated every 3 s in one checked run per column, on 8-core VMs. A cell is the median second's p50 / p99 in ms, of six to eight.
+
+| Policy | `run-lan 3 1`, 25,000/s | 12 pinned nodes on 8 cores, 200,000/s |
+|---|---|---|
+| Clocked by the disk | | 1.45 / 5.6 |
+| **Factor 2** | 2.37 / 7.4 | 1.46 / 5.6 |
+| Factor 4 | 2.37 / 7.0 | 1.73 / 7.2 |
+| Factor 8 | 3.26 / 6.5 | |
+| Fixed 2 ms, and gateways send every 1 ms | 3.73 / 7.0 | |
+
+With `--small-machines`, the longest delays of 32 seeds fell into the ranges from 100, 200, 300 and 400 ms as 13, 15, 3 and 1 before,
+and as 15, 12, 4 and 1 after.
+
+Loss needs other responses than a lack of CPU time, and only the log sees it. `LossLimit` replaces `CongestionWindow` and `EntrySizeLimit`.
+The first column is `run-lan 3 2` with 100 Mbit/s and a 256 KB queue per server, offered 130,000/s: one run of 10 s each.
+The others are means of six simulated runs of 5 s, offered 30,000/s. At 1 and 5% loss all rows decided over 29,000/s.
+
+| Limit on uncommitted entries; decisions/s | Full link | 10% loss | 20% loss |
+|---|--:|--:|--:|
+| Additive increase, multiplicative decrease | 56,000 | 12,100 | 2,500 |
+| None | 48,000 | 9,400 | 2,100 |
+| Always 16, which would limit distant sequencers | 60,000 | | |
+| 32 while entries are small | 46,000 | 9,100 | 1,900 |
+| **16 for 5 s after both followers lost one** | 56,000 | 10,300 | 2,300 |
+
+The wrong guess was that one trigger would do for both responses: a full link loses entries, but rarely four repairs in a row.
+The runs at 10% range from 6,000 to 17,000/s, so that column cannot separate the first row from the last.
+
+Two rules remain outside the controller, because they run in other processes and need no signal of their own. A gateway
+sends eight times per round trip; a fixed 400 us changed nothing (1.15 / 4.5 against 1.15 / 4.4 ms on `run-lan 3 2`).
+A stage emits a third of its backlog at a time. Links no longer estimate the round interval, and use their last gap.

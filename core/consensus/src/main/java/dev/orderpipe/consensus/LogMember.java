@@ -142,7 +142,7 @@ public final class LogMember
 
   @Override
   public int getPreferredPayloadBytes() {
-    return context.entrySizeLimit().getPayloadBytes(context.clock().getNowNs());
+    return context.lossLimit().getPayloadBytes(context.clock().getNowNs());
   }
 
   @Override

@@ -17,8 +17,7 @@ record MemberContext(
     Members members,
     Messenger messenger,
     ReorderBuffer reorderBuffer,
-    CongestionWindow congestionWindow,
-    EntrySizeLimit entrySizeLimit,
+    LossLimit lossLimit,
     TransferClient transferClient) {
 
   static MemberContext create(
@@ -43,8 +42,8 @@ record MemberContext(
             new DelayMeter(slot, environment)),
         new Messenger(transport),
         new ReorderBuffer(settings.store().cacheBytes() / 2),
-        new CongestionWindow(),
-        new EntrySizeLimit(Limits.getMaxPayloadBytes(transport.getMaxMessageLength())),
+        new LossLimit(
+            Limits.getMaxPayloadBytes(transport.getMaxMessageLength()), environment.getMetrics()),
         new TransferClient(transport.getBulkTransport()));
   }
 

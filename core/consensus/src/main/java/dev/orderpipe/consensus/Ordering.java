@@ -22,7 +22,6 @@ final class Ordering {
     log = context.getLog();
     view = context.view();
     settings = context.settings();
-    view.addResetAction(context.congestionWindow()::reset);
   }
 
   boolean isLeader() {
@@ -36,7 +35,9 @@ final class Ordering {
   boolean canAppend() {
     if (!isLeadingCurrentView()
         || !log.hasCapacity(settings.getFollowerReserveBytes())
-        || !context.congestionWindow().isOpen(log.getCommitIndex(), log.getLastIndex())) {
+        || !context
+            .lossLimit()
+            .admitsEntry(log.getLastIndex() - log.getCommitIndex(), context.clock().getNowNs())) {
       return false;
     } else if (unflushedBytes > 0) {
       return unflushedBytes + settings.store().getMaxEntryBytes()
@@ -54,9 +55,8 @@ final class Ordering {
     context
         .messenger()
         .broadcastEntry(
-            ledView, entry, context.entrySizeLimit().isActive(context.clock().getNowNs()));
+            ledView, entry, context.lossLimit().needsSmallEntries(context.clock().getNowNs()));
     context.clock().markBusy();
-    context.congestionWindow().recordAppend();
     unflushedBytes += entry.getLength();
     return entry.getIndex();
   }

@@ -22,7 +22,13 @@ final class RepairResponder {
       return;
     }
     if (context.view().isLeaderSlot()) {
-      reportLoss(slot, request.firstIndex());
+      context
+          .lossLimit()
+          .recordRepairRequest(
+              slot,
+              request.firstIndex(),
+              context.getLog().getCommitIndex(),
+              context.clock().getNowNs());
     }
     int entryCount = 0;
     int budgetBytes = context.settings().repairBytes();
@@ -39,26 +45,6 @@ final class RepairResponder {
     }
     resentEntries.addAndGet(entryCount);
     context.messenger().sendRepairEnd(slot, request.view(), request.firstIndex(), entryCount);
-  }
-
-  private void reportLoss(int slot, long lostIndex) {
-    LocalLog log = context.getLog();
-    context
-        .entrySizeLimit()
-        .recordRepairRequest(slot, lostIndex, log.getCommitIndex(), context.clock().getNowNs());
-    Members members = context.members();
-    int followerCount =
-        (isFollowing(members.getFirstPeer()) ? 1 : 0)
-            + (isFollowing(members.getSecondPeer()) ? 1 : 0);
-    if (context
-        .congestionWindow()
-        .recordLoss(slot, lostIndex, followerCount, log.getCommitIndex(), log.getLastIndex())) {
-      context.countEvent("log_congestion_events_total");
-    }
-  }
-
-  private boolean isFollowing(MemberStatus member) {
-    return context.members().isResponsive(member) && member.isActiveIn(context.view().getNumber());
   }
 
   private boolean isSourceFor(int slot, long requestView) {

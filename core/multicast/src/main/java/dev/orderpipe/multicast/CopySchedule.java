@@ -11,9 +11,15 @@ final class CopySchedule {
   private static final long MIN_HEARTBEAT_INTERVAL_NS = 5_000_000;
 
   private static final long MAX_HEARTBEAT_INTERVAL_NS = 1_000_000_000;
+
+  /** A longer gap between two packets with changes is an idle period. */
+  private static final long MAX_STREAM_GAP_NS = 60_000_000;
+
   private static final long NO_CHANGE = Long.MAX_VALUE;
 
   private long oldestChangeNs = NO_CHANGE;
+  private long lastChangeSendNs;
+  private long streamGapNs;
   private long subscriptionEndNs;
   private long heartbeatIntervalNs = MIN_HEARTBEAT_INTERVAL_NS;
   private long deadlineNs;
@@ -26,10 +32,15 @@ final class CopySchedule {
     deadlineNs = Math.min(deadlineNs, waits ? oldestChangeNs + MAX_DEFERRAL_NS : nowNs);
   }
 
-  void recordSend(long roundIntervalNs, long nowNs) {
-    oldestChangeNs = NO_CHANGE;
+  void recordSend(long nowNs) {
+    if (oldestChangeNs != NO_CHANGE) {
+      long gapNs = nowNs - lastChangeSendNs;
+      streamGapNs = gapNs > MAX_STREAM_GAP_NS ? 0 : gapNs;
+      lastChangeSendNs = nowNs;
+      oldestChangeNs = NO_CHANGE;
+    }
     // In a steady stream the next batch reveals a loss, so heartbeats in between are redundant.
-    deadlineNs = nowNs + Math.max(heartbeatIntervalNs, 2 * roundIntervalNs);
+    deadlineNs = nowNs + Math.max(heartbeatIntervalNs, 2 * streamGapNs);
     heartbeatIntervalNs = Math.min(2 * heartbeatIntervalNs, MAX_HEARTBEAT_INTERVAL_NS);
   }
 

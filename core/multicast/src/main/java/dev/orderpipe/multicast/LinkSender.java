@@ -31,7 +31,6 @@ public final class LinkSender implements Agent, MessageHandler {
   private final MarksEncoder marks = new MarksEncoder();
   private final SubscribeDecoder subscribe = new SubscribeDecoder();
   private final NakDecoder nak = new NakDecoder();
-  private final RoundIntervalEstimator rounds = new RoundIntervalEstimator();
   private final long[] upstreamMarks = new long[NodeId.GROUP_SIZE];
   private final CopySchedule[] schedules = new CopySchedule[NodeId.GROUP_SIZE];
 
@@ -215,7 +214,6 @@ public final class LinkSender implements Agent, MessageHandler {
   private void scheduleCopies(long nowNs) {
     hasChanged = false;
     lastChangeNs = nowNs;
-    rounds.recordAnnouncement(highestIndex, nowNs);
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
       schedules[slot].recordChange(getMode(slot, nowNs) != CopyMode.IMMEDIATE, nowNs);
     }
@@ -240,7 +238,7 @@ public final class LinkSender implements Agent, MessageHandler {
     sentIndexes[slot] = highestIndex;
     appendMarks(outbox);
     transport.flush();
-    schedules[slot].recordSend(rounds.getIntervalNs(), nowNs);
+    schedules[slot].recordSend(nowNs);
   }
 
   private void appendMarks(Outbox outbox) {

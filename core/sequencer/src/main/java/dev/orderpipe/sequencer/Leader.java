@@ -13,8 +13,7 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.sequencer.session.SessionIntake;
-import dev.orderpipe.sequencer.stream.CongestionDetector;
-import dev.orderpipe.sequencer.stream.RoundPacer;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +25,12 @@ import java.util.List;
  */
 final class Leader {
   private final List<Policy> policies = new ArrayList<>();
-  private final CongestionDetector congestion = new CongestionDetector();
+
   private final ReplicatedLog log;
   private final ClusterMonitor monitor;
   private final Stamper stamper;
   private final SessionIntake intake;
-  private final RoundPacer pacer;
+  private final BatchController batching;
   private boolean reviewPending;
   private boolean awaitingRound;
 
@@ -42,14 +41,14 @@ final class Leader {
       ClusterMonitor monitor,
       Stamper stamper,
       SessionIntake intake,
-      RoundPacer pacer,
+      BatchController batching,
       List<Policy> abdicatingPolicies) {
     this.log = log;
     this.monitor = monitor;
     this.stamper = stamper;
     this.intake = intake;
-    this.pacer = pacer;
-    pacer.restartAfter(log.getLastIndex());
+    this.batching = batching;
+    batching.startView();
     long nowNs = monitor.getObservedNs();
     policies.add(new ConfigurePolicy(settings.partition(), environment.getRandom()));
     policies.add(new MembershipPolicy(nowNs));
@@ -77,26 +76,27 @@ final class Leader {
   /** Returns the number of batches appended. */
   int stampBatches(long nowNs) {
     intake.getPrefetchGates().advanceGates(nowNs);
-    awaitingRound = nowNs < pacer.getNextRoundNs() && intake.hasIncompleteRound();
+    awaitingRound = nowNs < batching.getNextRoundNs() && intake.hasRequests();
     int batchCount = 0;
     while (log.canAppend() && (stampPolicyRecord() || stampClientInput())) {
       batchCount++;
     }
     if (batchCount > 0) {
-      pacer.recordRound(log.getLastIndex(), nowNs);
+      batching.recordRound(nowNs);
     }
-    congestion.setBacklogged(intake.hasRequests(), nowNs);
+    if (!intake.hasRequests()) {
+      batching.recordEmptyQueues();
+    }
     return batchCount;
   }
 
   boolean pollCongestion(long nowNs) {
-    return congestion.pollCongestion(
-        log.getLastIndex(), monitor.getMajorityIndex(Role.REPLY), nowNs);
+    return batching.pollCongestion(log.getLastIndex(), monitor.getMajorityIndex(Role.REPLY), nowNs);
   }
 
   long getNextDeadlineNs() {
     return Math.min(
-        awaitingRound ? pacer.getNextRoundNs() : Long.MAX_VALUE,
+        awaitingRound ? batching.getNextRoundNs() : Long.MAX_VALUE,
         intake.getPrefetchGates().getNextDeadlineNs());
   }
 

@@ -14,7 +14,7 @@ import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
-import dev.orderpipe.sequencer.stream.RoundPacer;
+import dev.orderpipe.sequencer.stream.BatchController;
 
 /** Dispatches messages by their sender's role and their type. It ignores those of the log. */
 final class MessageRouter implements MessageHandler {
@@ -25,13 +25,14 @@ final class MessageRouter implements MessageHandler {
   private final SequencerReportDecoder sequencerReport = new SequencerReportDecoder();
   private final ClientEndpoint clients;
   private final ClusterMonitor monitor;
-  private final RoundPacer pacer;
+  private final BatchController batching;
   private final LinkSender link;
 
-  MessageRouter(ClientEndpoint clients, ClusterMonitor monitor, RoundPacer pacer, LinkSender link) {
+  MessageRouter(
+      ClientEndpoint clients, ClusterMonitor monitor, BatchController batching, LinkSender link) {
     this.clients = clients;
     this.monitor = monitor;
-    this.pacer = pacer;
+    this.batching = batching;
     this.link = link;
   }
 
@@ -67,7 +68,7 @@ final class MessageRouter implements MessageHandler {
   private void onReplicaReport(NodeId node, long bootId, ReplicaReportDecoder report) {
     monitor.onReplicaReport(node, bootId, report);
     if (node.role() == Role.REPLY) {
-      pacer.recordProgress(node.slot(), report.appliedIndex());
+      batching.recordProgress(node.slot(), report.appliedIndex());
     }
   }
 }

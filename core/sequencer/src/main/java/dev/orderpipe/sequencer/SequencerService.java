@@ -33,9 +33,9 @@ import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.BatchingWarmUp;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Emitter;
 import dev.orderpipe.sequencer.stream.FlowWindow;
-import dev.orderpipe.sequencer.stream.RoundPacer;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final AuditRecord auditRecord;
   private final ClusterMonitor monitor;
   private final FlowWindow window;
-  private final RoundPacer pacer;
+  private final BatchController batching;
   private final Emitter emitter;
   private final ClientEndpoint clients;
   private final CommitHandler commits;
@@ -87,13 +87,13 @@ public final class SequencerService implements NodeService, LogListener {
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
     monitor = new ClusterMonitor(self, environment.getClock(), metrics);
     window = new FlowWindow(settings.getWindowSize());
-    pacer =
-        new RoundPacer(
-            settings.pacing(), settings.getWindowSize(), environment.getClock(), metrics);
+    batching =
+        new BatchController(
+            settings.roundIntervals(), settings.getWindowSize(), environment.getClock(), metrics);
     emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits = new CommitHandler(committed, log, emitter, monitor, clients, metrics);
-    router = new MessageRouter(clients, monitor, pacer, link);
+    router = new MessageRouter(clients, monitor, batching, link);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
         new Heartbeat(
@@ -180,6 +180,7 @@ public final class SequencerService implements NodeService, LogListener {
   @Override
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     window.recordBatch(index, length);
+    batching.recordCommit(index);
     if (commits.applyEntry(index, view, digest, payload, offset, length)) {
       heartbeat.requestTick();
     } else {
@@ -207,12 +208,12 @@ public final class SequencerService implements NodeService, LogListener {
   private void startLeader() {
     Stamper stamper =
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
-    SessionIntake intake = clients.startIntake(stamper, settings.maxPayloadBytes());
+    SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
     List<Policy> policies =
         List.of(
             replacer.startLeading(log::abdicate),
             new HandoverPolicy(self, log::offerHandover, monitor.getObservedNs()));
-    leader = new Leader(settings, environment, log, monitor, stamper, intake, pacer, policies);
+    leader = new Leader(settings, environment, log, monitor, stamper, intake, batching, policies);
   }
 
   private void warnIfSettingsDiffer() {

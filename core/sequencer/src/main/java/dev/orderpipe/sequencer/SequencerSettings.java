@@ -6,7 +6,7 @@ import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
-import dev.orderpipe.sequencer.stream.RoundPacing;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.WindowSize;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record SequencerSettings(
     PartitionSettings partition,
     int maxPayloadBytes,
-    RoundPacing pacing,
+    BatchController.Intervals roundIntervals,
     int heartbeatsPerLossProbe,
     LinkSettings link,
     long checkpointIntervalRequests,
@@ -49,7 +49,7 @@ public record SequencerSettings(
   public static SequencerSettings createDefault(
       PartitionSettings partition,
       int maxPayloadBytes,
-      RoundPacing pacing,
+      BatchController.Intervals roundIntervals,
       int heartbeatsPerLossProbe,
       LinkSettings link,
       long checkpointIntervalRequests,
@@ -58,7 +58,7 @@ public record SequencerSettings(
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
-        pacing,
+        roundIntervals,
         heartbeatsPerLossProbe,
         link,
         checkpointIntervalRequests,
@@ -71,7 +71,7 @@ public record SequencerSettings(
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
-        pacing,
+        roundIntervals,
         heartbeatsPerLossProbe,
         link,
         checkpointIntervalRequests,
@@ -84,7 +84,7 @@ public record SequencerSettings(
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
-        pacing,
+        roundIntervals,
         heartbeatsPerLossProbe,
         link.withCapacity(ringBytes, link.windowBytes(), link.maxBatches()),
         checkpointIntervalRequests,

@@ -12,7 +12,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.RefillConfig;
-import dev.orderpipe.sequencer.stream.RoundPacing;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -32,7 +32,7 @@ final class TestCluster {
       SequencerSettings.createDefault(
           new PartitionSettings(0, 1, 10, 10),
           Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
-          new RoundPacing(0.25, Duration.ZERO, Duration.ofMillis(10)),
+          new BatchController.Intervals(Duration.ZERO, Duration.ofMillis(10)),
           /* heartbeatsPerLossProbe= */ 1,
           LINK,
           1_000_000,

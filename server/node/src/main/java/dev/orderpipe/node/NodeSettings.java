@@ -14,7 +14,7 @@ import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import dev.orderpipe.replica.ReplicaSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
 import dev.orderpipe.sequencer.SequencerSettings;
-import dev.orderpipe.sequencer.stream.RoundPacing;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.tuning.TuningProfile;
@@ -56,10 +56,7 @@ public record NodeSettings(
         SequencerSettings.createDefault(
             partitionSettings,
             MAX_BATCH_BYTES,
-            new RoundPacing(
-                profile.batching().roundIntervalPerDelay(),
-                timers.firstRoundInterval(),
-                timers.maxRoundInterval()),
+            new BatchController.Intervals(timers.firstRoundInterval(), timers.maxRoundInterval()),
             timers.heartbeatsPerLossProbe(),
             link,
             limits.checkpointIntervalRequests(),

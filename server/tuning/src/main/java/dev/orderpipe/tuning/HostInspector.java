@@ -40,7 +40,6 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   /** With more polling threads per core, the cores are saturated under any load. */
   private static final int MAX_UNSATURATED_THREADS_PER_CORE = 2;
 
-  private static final double MAX_ROUND_INTERVAL_PER_DELAY = 4;
   private static final Pattern KERNEL_VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})");
   private static final Pattern AFFINITY_MASK = Pattern.compile("Cpus_allowed:\\s+([0-9a-f,]+)");
   private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx(\\d+[kKmMgG]?)\\b");
@@ -98,7 +97,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         selectNodePolling(cluster, node, sharesHost),
         isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
-            Math.min(nodesPerCore * nodesPerCore / 4, MAX_ROUND_INTERVAL_PER_DELAY),
+
             /* overlapsStages= */ name == ProfileName.DEDICATED,
             /* plansOnSecondThread= */ nodesPerCore <= 0.5),
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || isSmall

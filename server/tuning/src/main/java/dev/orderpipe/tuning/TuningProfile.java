@@ -54,10 +54,8 @@ public record TuningProfile(
   /**
    * The trade between the latency of a round and its cost.
    *
-   * @param roundIntervalPerDelay the leader's round interval, relative to the pipeline's delay
    * @param overlapsStages whether the stages work on a burst in parallel
    * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
    */
-  public record Batching(
-      double roundIntervalPerDelay, boolean overlapsStages, boolean plansOnSecondThread) {}
+  public record Batching(boolean overlapsStages, boolean plansOnSecondThread) {}
 }

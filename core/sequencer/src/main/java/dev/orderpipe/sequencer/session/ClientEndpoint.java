@@ -18,6 +18,7 @@ import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -70,9 +71,9 @@ public final class ClientEndpoint {
   }
 
   /** Starts taking requests as the leader, and tells every client from where to send again. */
-  public SessionIntake startIntake(Stamper stamper, int maxPayloadBytes) {
+  public SessionIntake startIntake(Stamper stamper, BatchController batching, int maxPayloadBytes) {
     SessionIntake started =
-        new SessionIntake(stamper, statusSender, transport, clock, maxPayloadBytes);
+        new SessionIntake(stamper, batching, statusSender, transport, clock, maxPayloadBytes);
     intake = started;
     notifyAllClients();
     return started;

@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RequestsDecoder;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.SessionChanges.OpenRequest;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ public final class SessionIntake {
 
   private final @Nullable ClientSession[] sessions = new ClientSession[Sessions.COUNT];
   private final SessionChanges changes = new SessionChanges();
-  private final PendingRound round = new PendingRound();
+  private final BatchController batching;
   private final Stamper stamper;
   private final SessionTable table;
   private final StatusSender statusSender;
@@ -34,11 +35,13 @@ public final class SessionIntake {
 
   SessionIntake(
       Stamper stamper,
+      BatchController batching,
       StatusSender statusSender,
       Transport transport,
       Clock clock,
       int maxPayloadBytes) {
     this.stamper = stamper;
+    this.batching = batching;
     this.statusSender = statusSender;
     this.clock = clock;
     table = stamper.getState().getSessions();
@@ -107,7 +110,11 @@ public final class SessionIntake {
 
   private void admitRequests(RequestQueue queue, boolean wasEmpty, int recordBytes, long nowNs) {
     gates.recordUnheldRequests(nowNs);
-    round.addMessage(queue, recordBytes);
+    batching.recordRequests(
+        queue.getSessionId(), recordBytes, queue.hasRequestsInPipeline(), nowNs);
+    if (queue.isLowOnCredit()) {
+      batching.completeRound();
+    }
     if (wasEmpty) {
       batcher.addQueue(queue);
     }
@@ -126,11 +133,6 @@ public final class SessionIntake {
         changes.addClose(session);
       }
     }
-  }
-
-  /** Returns whether requests are queued that would gain by sharing a round with later ones. */
-  public boolean hasIncompleteRound() {
-    return batcher.hasRequests() && !round.isComplete();
   }
 
   public boolean hasRequests() {
@@ -174,9 +176,6 @@ public final class SessionIntake {
     }
     batcher.fillBatch(stamper.beginBatch(), stamper.getPreferredPayloadBytes());
     stamper.endBatch();
-    if (!batcher.hasRequests()) {
-      round.clear();
-    }
     return true;
   }
 

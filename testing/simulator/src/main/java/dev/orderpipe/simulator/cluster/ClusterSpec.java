@@ -16,7 +16,7 @@ import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.replica.ReplicaSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
 import dev.orderpipe.sequencer.SequencerSettings;
-import dev.orderpipe.sequencer.stream.RoundPacing;
+import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.tuning.TuningProfile;
@@ -179,10 +179,9 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
         new SequencerSettings(
             sequencer.partition(),
             payloadBytes,
-            new RoundPacing(
-                selectProfile(random.nextInt(5)).batching().roundIntervalPerDelay(),
-                sequencer.pacing().firstInterval(),
-                sequencer.pacing().maxInterval()),
+            new BatchController.Intervals(
+                sequencer.roundIntervals().first(),
+                sequencer.roundIntervals().max().multipliedBy(random.nextInt(5)).dividedBy(4)),
             sequencer.heartbeatsPerLossProbe(),
             link,
             Draws.drawLogUniform(random, 50, 2000),

@@ -119,6 +119,14 @@ abstract class GatewayResendCases extends GatewayCases {
     treasury.postDeposit(20, "A", 1);
     assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).get("status").asText())
         .isEqualTo("closed");
+    assertFields(trader.requestStatus(20, "A"), "39=3");
+    Result status = submitThroughLibrary(new Request().setOrderStatusQuery(20, "A"));
+    Result order =
+        submitThroughLibrary(
+            new Request().setDecisionQuery(20, "A").setTradingDay(status.getTradingDay()));
+    assertThat(treasury.getAccountField(20, "trading_day"))
+        .isEqualTo("%d", status.getTradingDay() + 1);
+    assertThat(status.getOrderState().sequence()).isEqualTo(order.getSequence());
   }
 
   @Test

@@ -9,7 +9,6 @@ import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.gateway.dispatch.Answer.Decided;
 import dev.orderpipe.gateway.dispatch.BlockingPipeline;
-import dev.orderpipe.gateway.dispatch.OrderQueries;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.input.JsonFields;
 import dev.orderpipe.protocol.Reason;
@@ -51,27 +50,17 @@ record Operations(BlockingPipeline pipeline, Client client) {
 
   Response getOrder(String accountText, String id, int tradingDay) {
     Request query = new Request().setOrderStatusQuery(parseAccount(accountText), id);
-    Answer answer = searchOrder(query, tradingDay);
+    Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
     checkFound(answer, tradingDay, "order '" + id + "'");
     return answer instanceof Decided(Result result) && result.getOrderState() != null
         ? Response.fromOrderState(result.getOrderState(), result.getTradingDay())
         : createDecisionResponse(answer);
   }
 
-  private Answer searchOrder(Request query, int tradingDay) {
-    Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
-    if (answer instanceof Decided(Result result)
-        && OrderQueries.needsPreviousDay(tradingDay, result)) {
-      Answer earlier = pipeline.awaitAnswer(query.setTradingDay(result.getTradingDay() - 1));
-      return earlier.reason() == Reason.NOT_FOUND ? answer : earlier;
-    }
-    return answer;
-  }
-
   private static void checkFound(Answer answer, int tradingDay, String subject) {
     if (answer instanceof Decided(Result result) && answer.reason() == Reason.NOT_FOUND) {
       int lastDay = result.getTradingDay();
-      boolean coversTwoDays = OrderQueries.needsPreviousDay(tradingDay, result);
+      boolean coversTwoDays = tradingDay == Request.CURRENT_TRADING_DAY && lastDay > 1;
       throw new HttpError(
           HTTP_NOT_FOUND,
           subject

@@ -121,16 +121,6 @@ class FixRequestTest {
   }
 
   @Test
-  void findsYesterdaysOrderAlthoughAnotherRequestHasItsIdToday() {
-    TestConnection connection = fixture.logOn();
-    connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1");
-    pipeline.answerCall(0, Reason.NOT_FOUND, 3, false);
-    assertThat(pipeline.calls.element().tradingDay()).isEqualTo(2);
-    pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
-    connection.expectMessage("150=I", "39=3", "37=2-1-A");
-  }
-
-  @Test
   void aRepeatedCancelDoesNotConfirmItsSymbol() {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, "97=Y|" + CANCEL);

@@ -121,9 +121,7 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
       assertThat((long) LibraryInternals.getTradingDay(request))
           .isEqualTo(expected.getTradingDay());
     }
-    assertThat(reasons)
-        .as("the answers before a further attempt")
-        .isSubsetOf(expected.isPost() ? Reason.DAY_CLOSED : Reason.NOT_FOUND);
+    assertThat(reasons).as("the answers before a further attempt").isSubsetOf(Reason.DAY_CLOSED);
     reasons.add(
         mutator.selectIndex(2) == 0 ? Reason.OK : mutator.selectElement(List.of(Reason.values())));
     return Answer.fromResult(Result.create(reasons.getLast(), 0, 2, 7, /* duplicate= */ false));

@@ -35,15 +35,12 @@ final class Exchange {
     return mayNameAnotherOrder && FieldRules.isValidId(request.getOrderClOrdId());
   }
 
-  int selectStatusDay(@Nullable TradingCalendar calendar) {
+  Request createStatusQuery(@Nullable TradingCalendar calendar) {
+    int day = request.orderDay;
     // An order collides only with an ID of its own day.
     if (request.type == RequestType.ORDER && calendar != null) {
-      return answer.error == null ? answer.tradingDay : calendar.currentDay();
+      day = answer.error == null ? answer.tradingDay : calendar.currentDay();
     }
-    return request.orderDay;
-  }
-
-  Request createStatusQuery(int day) {
     return new Request()
         .setOrderStatusQuery(request.account, request.getOrderClOrdId())
         .setTradingDay(day);

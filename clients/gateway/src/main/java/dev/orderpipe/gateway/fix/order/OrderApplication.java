@@ -2,7 +2,6 @@ package dev.orderpipe.gateway.fix.order;
 
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.PermissionException;
-import dev.orderpipe.gateway.dispatch.OrderQueries;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.Application;
@@ -104,20 +103,12 @@ public final class OrderApplication implements Application {
   }
 
   private void queryOrderStatus(Exchange exchange) {
-    queryOrderStatus(exchange, exchange.selectStatusDay(pipeline.getCalendar(exchange.partition)));
-  }
-
-  private void queryOrderStatus(Exchange exchange, int day) {
     Reason refusal =
         pipeline.submitRequest(
-            exchange.createStatusQuery(day),
+            exchange.createStatusQuery(pipeline.getCalendar(exchange.partition)),
             result -> {
-              if (OrderQueries.needsPreviousDay(day, result)) {
-                queryOrderStatus(exchange, result.getTradingDay() - 1);
-              } else {
-                exchange.applyStatus(result);
-                finishExchange(exchange);
-              }
+              exchange.applyStatus(result);
+              finishExchange(exchange);
             });
     if (refusal != null) {
       exchange.applyStatusFailure(refusal);

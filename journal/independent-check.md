@@ -440,6 +440,7 @@ One 8-core VM held all 24 nodes, the gateways and the clients, and was saturated
 | 8 | 3 | af5e5f81 | 175 | 41,963 | `fail`: finding 9, and no accepted order after the restore |
 | 9 | 2 | af5e5f81 | 186 | 39,794 | `fail`: the same |
 | 10 | 5 | 9b6acc20 | 184 | 37,423 | `fail`: finding 9 |
+| 11 | 3 | 6ee55753 | 167 | | `pass` |
 
 From run 4 on, one day always closes while a clock is wrong. Runs 6 and 7 did not count finding 6 apart from 5.
 Finding 9 appeared when runs 4 to 9 were checked again with a corrected model. That model also has a later rule for
@@ -457,7 +458,7 @@ retries with an assumed day, and rejects 8 more `replay` answers of run 5, whose
 | 6 | A FIX `id_conflict` with a filled order of the previous day had CumQty 0, without `not stored` | 1 | Fixed |
 | 7 | A FIX cancel that repeated an HTTP cancel was reported with its own, wrong, symbol | 1 | Fixed |
 | 8 | An account query just after a close had the new day's state and the old day's number | 1 | Fixed |
-| 9 | FIX reports no such order for yesterday's order, if a request of another type has its ID today | 2 | Changed after run 10; not checked |
+| 9 | FIX reports no such order for yesterday's order, if a request of another type has its ID today | 2 | Changed after run 10; did not recur in run 11 |
 
 Finding 1 makes the model diverge, so run 1 was checked again without that comparison to see the others.
 
@@ -468,3 +469,8 @@ Finding 1 makes the model diverge, so run 1 was checked again without that compa
 - Run 8 restored an engaged kill switch of the firm, so no order was accepted afterwards. The operator now releases it.
 - Run 1 saw only 6 partially filled orders. Queries and cancels now prefer orders with fills, which gave 48.
 - `decisions.py` needed Python 3.11, although the README says 3.10.
+- `decisions.py` failed a fault schedule because it required `id_conflict` of an undated request that crossed the close,
+  after the [rule](request-identity.md#undated-requests) had become `day_closed`. Neither answer has an effect, and the ID keeps its
+  decision, so P2 holds. The checker now requires `id_conflict` before the close and `day_closed` after it.
+- `record.py` dropped the sign of an assumed day, so it never sent the retry that the manual prescribes. It now sends that
+  one and the dated one. The first alone can hide a recorded `day_closed`, which would make a later `id_conflict` look wrong.

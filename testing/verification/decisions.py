@@ -28,17 +28,45 @@ class AccountChecker:
         self.originals = {}
 
     def check_decision(self, attempt):
+        if not self._is_answered_by_right_day(attempt):
+            raise Violation(f"P2: {attempt} must have the answer of another trading day")
         original = self.originals.get((attempt.day, attempt.request_id))
         if attempt.reason == "ambiguous_day":
-            if attempt.is_dated or not self._was_decided_on(attempt.day, attempt):
+            is_repeated = self._was_decided_on(attempt.day, attempt)
+            if attempt.requested_day > 0 or attempt.is_duplicate or not is_repeated:
                 raise Violation(f"P5: {attempt} is not ambiguous")
         elif original is None:
             self._check_first_decision(attempt)
         elif original.get_content() != attempt.get_content():
-            if attempt.reason != "id_conflict" or attempt.is_duplicate:
-                raise Violation(f"P2: {attempt} must be an id_conflict with {original}")
+            expected = self._get_conflict_reasons(attempt)
+            if attempt.reason not in expected or attempt.is_duplicate:
+                raise Violation(f"P2: {attempt} must get a new {expected} because of {original}")
         elif (attempt.sequence, attempt.reason) != (original.sequence, original.reason):
             raise Violation(f"P2: the retry {attempt} differs from {original}")
+
+    def _is_answered_by_right_day(self, attempt):
+        day, assumed_day = attempt.day, -attempt.requested_day
+        if attempt.requested_day > 0:
+            return True
+        is_in_next_day = (day + 1, attempt.request_id) in self.originals
+        if attempt.requested_day == 0:
+            return not is_in_next_day
+        if attempt.reason == "ambiguous_day":
+            return day == assumed_day - 1 and not is_in_next_day
+        if self._was_decided_on(assumed_day, attempt):
+            return day == assumed_day
+        if day == assumed_day:
+            return not self._was_decided_on(day + 1, attempt)
+        return day == assumed_day + 1 and attempt.is_duplicate
+
+    def _get_conflict_reasons(self, attempt):
+        """An undated request does not conflict with a closed day, because it may be sent again."""
+        if attempt.requested_day != 0:
+            return {"id_conflict"}
+        return {
+            "day_closed" if attempt.day < current_day else "id_conflict"
+            for current_day in self.days.get_possible_days(attempt.sequence)
+        }
 
     def _was_decided_on(self, day, attempt):
         original = self.originals.get((day, attempt.request_id))
@@ -53,7 +81,7 @@ class AccountChecker:
             raise Violation(f"refusal: {attempt} repeats a request that was refused or never sent")
         earliest_day, latest_day = self.days.get_possible_days(attempt.sequence)
         current_day = latest_day if attempt.reason == "day_closed" else earliest_day
-        if not attempt.is_dated and self._was_decided_on(attempt.day - 1, attempt):
+        if attempt.requested_day <= 0 and self._was_decided_on(attempt.day - 1, attempt):
             expected = "ambiguous_day"
         elif attempt.day < current_day:
             expected = "day_closed"

@@ -15,7 +15,10 @@ class Violation(Exception):
 
 
 class Attempt(NamedTuple):
-    """One row of a request file with its result. `sequence` is None unless it was decided."""
+    """One row of a request file with its result. `sequence` is None unless it was decided.
+
+    `requested_day` is 0 for an undated row, and negative for an assumed day. `day` has no sign.
+    """
 
     row: int
     time_us: int
@@ -30,10 +33,13 @@ class Attempt(NamedTuple):
     is_duplicate: bool
     latency_us: int
     day: int
-    is_dated: bool
+    requested_day: int
 
     def get_content(self):
         return self.day, self.request_id, self.request_type, self.values
+
+    def has_assumed_day(self):
+        return self.sequence is None and self.requested_day <= 0 < self.day
 
 
 def get_request_path(directory, phase):
@@ -59,17 +65,24 @@ def read_rows(directory, phase):
             raise Violation(f"record: phase {phase} has no requests or over {row} results")
 
 
+def is_possible_result_day(day, requested_day, is_decided):
+    if is_decided and requested_day <= 0:
+        return day > 0
+    return day == requested_day if requested_day else day <= 0
+
+
 def parse_attempt(row, request, result):
     if not result.startswith(f"{row},"):
         raise Violation(f"record: row {row} has the result {result!r}")
     time_us, gateway, request_type, account, request_id, rest = request.split(",", 5)
-    values, _, requested_day = rest.rstrip().rpartition(",")
-    _, outcome, reason, _, sequence, duplicate, latency_us, day = result.rstrip().split(",")
+    values, _, requested_day_text = rest.rstrip().rpartition(",")
+    _, outcome, reason, _, sequence, duplicate, latency_us, day_text = result.rstrip().split(",")
     if bool(sequence) != (outcome in ("accepted", "rejected")):
         raise Violation(f"record: outcome and sequence contradict each other in {result!r}")
     if (outcome == "accepted") != (reason == "ok"):
         raise Violation(f"record: outcome and reason contradict each other in {result!r}")
-    if requested_day and day and day != requested_day:
+    requested_day, day = int(requested_day_text or 0), int(day_text or 0)
+    if not is_possible_result_day(day, requested_day, is_decided=bool(sequence)):
         raise Violation(f"P2: a request of trading day {requested_day} has the result {result!r}")
     return Attempt(
         row,
@@ -84,8 +97,8 @@ def parse_attempt(row, request, result):
         int(sequence) if sequence else None,
         duplicate == "true",
         int(latency_us),
-        abs(int(day or 0)),
-        bool(requested_day),
+        abs(day),
+        requested_day,
     )
 
 

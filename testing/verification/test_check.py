@@ -2,13 +2,17 @@
 
 import contextlib
 import io
+import itertools
 import json
 import tempfile
 import unittest
 from pathlib import Path
 
 from check import find_violations
-from record_files import REQUEST_HEADER
+from decisions import check_account
+from record import write_retries
+from record_files import REQUEST_HEADER, Violation, parse_attempt
+from trading_days import TradingDays
 
 RESULT_HEADER = "row,outcome,reason,partition,sequence,duplicate,latency_us,trading_day\n"
 
@@ -49,9 +53,9 @@ CORRECT_RECORD = {
     + "4,accepted,ok,0,20,true,900,1\n"
     + "5,rejected,id_conflict,0,40,false,900,1\n"
     + "6,accepted,ok,0,50,false,901,1\n"
-    + "7,unknown,timeout,0,,false,3000000,1\n"
-    + "8,refused,unavailable,0,,false,5,1\n"
-    + "9,refused,unavailable,0,,false,6,1\n"
+    + "7,unknown,timeout,0,,false,3000000,-1\n"
+    + "8,refused,unavailable,0,,false,5,-1\n"
+    + "9,refused,unavailable,0,,false,6,-1\n"
     + "10,accepted,ok,0,70,false,902,1\n"
     + "11,accepted,ok,0,80,false,900,2\n",
     "retry-requests.csv": REQUEST_HEADER
@@ -102,6 +106,8 @@ CORRUPTIONS = {
     "diverged digest": ("status.jsonl", '"bb"', '"bc"', "P3"),
     "ejected as diverged": ("status.jsonl", "inbound_loss", "digest_mismatch", "P3"),
     "executed on another day": ("load-requests.csv", "buy,10,10,,,", "buy,10,10,,,1", "P2"),
+    "assumed day stated as certain": ("load-results.csv", "3000000,-1", "3000000,1", "P2"),
+    "decision with an assumed day": ("load-results.csv", "40,false,900,1", "40,false,900,-1", "P2"),
     "missing result": ("load-results.csv", "11,accepted,ok,0,80,false,900,2\n", "", "record"),
     "unresolved": ("retry-results.csv", "accepted,ok,0,50", "unknown,timeout,0,", "record"),
     "pause": ("load-results.csv", ",901,", ",200000,", "P6"),
@@ -118,6 +124,59 @@ CORRUPTIONS = {
     "active but behind": ("status.jsonl", '"applied": 1029', '"applied": 1022', "P9"),
     "no rejoin": ("status.jsonl", '"active"', '"recovering"', "P9"),
 }
+
+
+# Day 1 closes between sequence numbers 20 and 30. (ID, amount, day, sequence) of accepted deposits:
+DEPOSITS = [("A", 1, 1, 10), ("B", 1, 1, 20), ("B", 2, 2, 30), ("C", 1, 2, 40)]
+
+# (ID, amount, requested day, sequence) of one more deposit: all its correct results.
+# A result is (reason, sequence, day), and is a duplicate if it has another sequence number.
+RESULTS_AROUND_CLOSE = {
+    ("A", 9, "", 15): {("id_conflict", 15, 1)},
+    ("A", 9, "", 25): {("id_conflict", 25, 1), ("day_closed", 25, 1), ("ok", 25, 2)},
+    ("A", 9, "", 50): {("day_closed", 50, 1), ("ok", 50, 2)},
+    ("A", 9, 1, 50): {("id_conflict", 50, 1)},
+    ("A", 9, -1, 50): {("id_conflict", 50, 1)},
+    ("B", 9, "", 50): {("id_conflict", 50, 2)},
+    # A duplicate's own sequence number is not reported, so it may have preceded the close.
+    ("B", 1, "", 50): {("id_conflict", 50, 2), ("ok", 20, 1)},
+    ("A", 1, -1, 50): {("ok", 10, 1)},
+    ("A", 1, -2, 50): {("ambiguous_day", 50, 1)},
+    ("B", 2, -1, 50): {("ok", 30, 2)},
+    ("C", 1, -1, 50): {("ok", 40, 2)},
+    ("C", 9, -1, 50): {("day_closed", 50, 1)},
+    ("D", 1, -1, 50): {("day_closed", 50, 1)},
+    ("D", 1, -2, 50): {("ok", 50, 2)},
+}
+
+
+def format_deposit(row, request, result):
+    """Returns the lines of the request file and the result file."""
+    request_id, amount, requested_day, own_sequence = request
+    reason, sequence, day = result
+    outcome = "accepted" if reason == "ok" else "rejected"
+    duplicate = str(sequence != own_sequence).lower()
+    return (
+        f"0,1,deposit,7,{request_id},,,,,{amount},,{requested_day}\n",
+        f"{row},{outcome},{reason},0,{sequence},{duplicate},900,{day}\n",
+    )
+
+
+def accepts_deposit_result(request, result):
+    deposits = [(deposit, ("ok", deposit[3], deposit[2])) for deposit in DEPOSITS]
+    deposits.append((request, result))
+    lines = [format_deposit(row, *deposit) for row, deposit in enumerate(deposits, 1)]
+    with tempfile.TemporaryDirectory() as path:
+        results = "".join(result_line for _, result_line in lines)
+        Path(path, "load-results.csv").write_text(RESULT_HEADER + results)
+        Path(path, "retry-results.csv").write_text(RESULT_HEADER)
+        days = TradingDays(Path(path))
+    try:
+        attempts = [parse_attempt(row, *pair) for row, pair in enumerate(lines, 1)]
+        check_account(7, attempts, [], days)
+    except Violation:
+        return False
+    return True
 
 
 def check_files(files):
@@ -141,6 +200,25 @@ class CheckTest(unittest.TestCase):
             with self.subTest(name):
                 content = CORRECT_RECORD[file].replace(correct, corrupt, 1)
                 self.assert_violation({file: content}, expected_prefix)
+
+    def test_accepts_only_the_correct_results_around_a_close(self):
+        reasons = ("ok", "id_conflict", "day_closed", "ambiguous_day")
+        for request, expected in RESULTS_AROUND_CLOSE.items():
+            with self.subTest(request):
+                sequences = [deposit[3] for deposit in (*DEPOSITS, request)]
+                results = itertools.product(reasons, sequences, (1, 2))
+                accepted = {result for result in results if accepts_deposit_result(request, result)}
+                self.assertEqual(expected, accepted)
+
+    def test_retries_an_unknown_row_with_its_assumed_day_and_then_dated(self):
+        with tempfile.TemporaryDirectory() as path:
+            for name in ("load-requests.csv", "load-results.csv"):
+                Path(path, name).write_text(CORRECT_RECORD[name])
+            write_retries(Path(path))
+            self.assertEqual(
+                REQUEST_HEADER + "0,2,cancel,7,C,,,,,,A,-1\n20,2,cancel,7,C,,,,,,A,1\n",
+                Path(path, "retry-requests.csv").read_text(),
+            )
 
     def test_rejects_lossy_node_that_stays_admitted(self):
         samples = CORRECT_RECORD["status.jsonl"].replace('"host": "a"', '"host": "b"')

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * close it. See journal/warm-up.md.
  */
 public final class WarmUp implements Closeable {
-  private static final long REQUEST_COUNT = 120_000;
+  /** Three replicas then pass the optimizing compiler's threshold for per-round code. */
+  private static final long REQUEST_COUNT = 300_000;
+
   private static final long REQUESTS_PER_FAILOVER = 40_000;
   private static final long LEADER_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(150);
 

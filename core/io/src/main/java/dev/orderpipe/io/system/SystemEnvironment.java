@@ -168,6 +168,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (ownCore != null) {
       ownCore.close();
     }
+    if (stealMonitor != null) {
+      stealMonitor.close();
+    }
     closeWatcher();
     try {
       poller.close();

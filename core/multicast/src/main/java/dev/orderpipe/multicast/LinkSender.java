@@ -192,10 +192,14 @@ public final class LinkSender implements Agent, MessageHandler {
     if (nowNs - lastChangeNs > RING_RELEASE_DELAY_NS) {
       discardBefore(stableCheckpointIndex + 1);
     }
+    if (isSameCopyDueForAll(nowNs)) {
+      sendGroupCopy(nowNs);
+    }
     for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
       int slot = (self.slot() + i) % NodeId.GROUP_SIZE;
       if (nowNs >= schedules[slot].getDeadlineNs()) {
-        sendCopy(slot, nowNs);
+        sendCopy(transport.getOutbox(NodeId.of(receiverRole, slot)), getFirstIndex(slot, nowNs));
+        recordSend(slot, nowNs);
       }
     }
     preallocator.replenishChunks();
@@ -225,19 +229,42 @@ public final class LinkSender implements Agent, MessageHandler {
         : CopyMode.select(transport, transport.getNode(), NodeId.of(receiverRole, slot));
   }
 
-  private void sendCopy(int slot, long nowNs) {
-    Outbox outbox = transport.getOutbox(NodeId.of(receiverRole, slot));
-    if (getMode(slot, nowNs) != CopyMode.MARKS_ONLY) {
-      for (long index = Math.max(sentIndexes[slot] + 1, ring.getFirstIndex());
-          index <= highestIndex;
-          index++) {
-        outbox.append(
-            MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), ring.getLength(index));
-      }
+  /** Returns the first batch of the next packet for {@code slot}, which may not exist yet. */
+  private long getFirstIndex(int slot, long nowNs) {
+    return getMode(slot, nowNs) == CopyMode.MARKS_ONLY
+        ? highestIndex + 1
+        : Math.max(sentIndexes[slot] + 1, ring.getFirstIndex());
+  }
+
+  private void sendCopy(Outbox outbox, long firstIndex) {
+    for (long index = firstIndex; index <= highestIndex; index++) {
+      outbox.append(
+          MessageType.BATCH, ring.getBuffer(index), ring.getOffset(index), ring.getLength(index));
     }
-    sentIndexes[slot] = highestIndex;
     appendMarks(outbox);
     transport.flush();
+  }
+
+  private boolean isSameCopyDueForAll(long nowNs) {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      if (nowNs < schedules[slot].getDeadlineNs()
+          || (slot > 0 && getFirstIndex(slot, nowNs) != getFirstIndex(0, nowNs))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Builds and signs each packet once. */
+  private void sendGroupCopy(long nowNs) {
+    sendCopy(transport.getGroupOutbox(receiverRole), getFirstIndex(0, nowNs));
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      recordSend(slot, nowNs);
+    }
+  }
+
+  private void recordSend(int slot, long nowNs) {
+    sentIndexes[slot] = highestIndex;
     schedules[slot].recordSend(nowNs);
   }
 

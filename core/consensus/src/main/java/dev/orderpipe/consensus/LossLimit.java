@@ -5,9 +5,9 @@ import dev.orderpipe.protocol.NodeId;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A leader's response to losses that delay the commit. If both followers lose entries, the network
- * may be congested, so few entries may be uncommitted. If repairs are lost too, new entries fit one
- * datagram: at 20% loss, an entry of nine datagrams needs seven attempts on every link.
+ * A leader's response to losses that delay the commit. If all running followers lose entries, the
+ * network may be congested, so few entries may be uncommitted. If repairs are lost too, new entries
+ * fit one datagram: at 20% loss, an entry of nine datagrams needs seven attempts on every link.
  */
 final class LossLimit {
   /** At 1% loss, fewer than one repair in a thousand needs this many requests. */
@@ -25,6 +25,7 @@ final class LossLimit {
 
   private final int datagramPayloadBytes;
   private final AtomicLong congestionCount;
+  private long congestionEndNs;
   private long smallEntriesEndNs;
 
   LossLimit(int datagramPayloadBytes, Metrics metrics) {
@@ -33,17 +34,22 @@ final class LossLimit {
   }
 
   /** Ignores a committed entry, because one lossy follower must not slow the group down. */
-  void recordRepairRequest(int slot, long index, long commitIndex, long nowNs) {
+  void recordRepairRequest(
+      int slot, boolean isOnlyFollower, long index, long commitIndex, long nowNs) {
     requestCounts[slot] = index == requestedIndexes[slot] ? requestCounts[slot] + 1 : 1;
     requestedIndexes[slot] = index;
     if (index <= commitIndex) {
       return;
     }
-    boolean wasCongested = isCongested(nowNs);
     lossEndsNs[slot] = nowNs + DURATION_NS;
-    if (!wasCongested && isCongested(nowNs)) {
+    long endNs =
+        isOnlyFollower
+            ? lossEndsNs[slot]
+            : NodeId.getMajorityMark(lossEndsNs[0], lossEndsNs[1], lossEndsNs[2]);
+    if (nowNs >= congestionEndNs && nowNs < endNs) {
       congestionCount.incrementAndGet();
     }
+    congestionEndNs = endNs;
     if (requestCounts[slot] >= MIN_REQUEST_COUNT) {
       smallEntriesEndNs = lossEndsNs[slot];
     }
@@ -54,14 +60,10 @@ final class LossLimit {
   }
 
   boolean admitsEntry(long uncommittedCount, long nowNs) {
-    return uncommittedCount < MAX_UNCOMMITTED_ENTRIES || !isCongested(nowNs);
+    return uncommittedCount < MAX_UNCOMMITTED_ENTRIES || nowNs >= congestionEndNs;
   }
 
   int getPayloadBytes(long nowNs) {
     return needsSmallEntries(nowNs) ? datagramPayloadBytes : Integer.MAX_VALUE;
-  }
-
-  private boolean isCongested(long nowNs) {
-    return nowNs < NodeId.getMajorityMark(lossEndsNs[0], lossEndsNs[1], lossEndsNs[2]);
   }
 }

@@ -26,6 +26,7 @@ final class RepairResponder {
           .lossLimit()
           .recordRepairRequest(
               slot,
+              !hasTwoFollowers(),
               request.firstIndex(),
               context.getLog().getCommitIndex(),
               context.clock().getNowNs());
@@ -45,6 +46,15 @@ final class RepairResponder {
     }
     resentEntries.addAndGet(entryCount);
     context.messenger().sendRepairEnd(slot, request.view(), request.firstIndex(), entryCount);
+  }
+
+  private boolean hasTwoFollowers() {
+    return isFollowing(context.members().getFirstPeer())
+        && isFollowing(context.members().getSecondPeer());
+  }
+
+  private boolean isFollowing(MemberStatus member) {
+    return context.members().isResponsive(member) && member.isActiveIn(context.view().getNumber());
   }
 
   private boolean isSourceFor(int slot, long requestView) {

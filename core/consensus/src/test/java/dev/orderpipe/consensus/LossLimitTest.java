@@ -13,14 +13,21 @@ class LossLimitTest {
 
   @Test
   void limitsUncommittedEntriesOnlyWhileBothFollowersLoseThem() {
-    limit.recordRepairRequest(1, 10, /* commitIndex= */ 9, 0);
-    limit.recordRepairRequest(2, 9, /* commitIndex= */ 9, 0);
+    limit.recordRepairRequest(1, /* isOnlyFollower= */ false, 10, /* commitIndex= */ 9, 0);
+    limit.recordRepairRequest(2, /* isOnlyFollower= */ false, 9, /* commitIndex= */ 9, 0);
     assertThat(limit.admitsEntry(/* uncommittedCount= */ 1000, 0)).isTrue();
 
-    limit.recordRepairRequest(2, 10, /* commitIndex= */ 9, 0);
+    limit.recordRepairRequest(2, /* isOnlyFollower= */ false, 10, /* commitIndex= */ 9, 0);
     assertThat(limit.admitsEntry(15, 0)).isTrue();
     assertThat(limit.admitsEntry(16, 0)).isFalse();
     assertThat(limit.admitsEntry(16, Duration.ofSeconds(5).toNanos())).isTrue();
+  }
+
+  @Test
+  void limitsUncommittedEntriesWhileTheOnlyFollowerLosesThem() {
+    limit.recordRepairRequest(1, /* isOnlyFollower= */ true, 10, /* commitIndex= */ 9, 0);
+
+    assertThat(limit.admitsEntry(16, 0)).isFalse();
   }
 
   @ParameterizedTest
@@ -28,7 +35,7 @@ class LossLimitTest {
   void appliesOnlyAfterRepeatedRequestsForOneUncommittedEntry(
       int requestCount, long commitIndex, boolean expected) {
     for (int i = 0; i < requestCount; i++) {
-      limit.recordRepairRequest(1, 10, commitIndex, 0);
+      limit.recordRepairRequest(1, /* isOnlyFollower= */ false, 10, commitIndex, 0);
     }
 
     assertThat(limit.getPayloadBytes(0) == 1200).isEqualTo(expected);

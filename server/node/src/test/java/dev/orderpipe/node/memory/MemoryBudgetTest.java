@@ -88,6 +88,8 @@ class MemoryBudgetTest {
     assertThat(createBudget(16 * GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
         .isEqualTo(192 << 20);
     assertThat(createServerBudget(16 * GIB, GIB / 4).getSequencerRingBytes()).isEqualTo(32 << 20);
+    MemoryBudget minimal = createBudget(3694 * MIB, LOOPBACK_HOSTS, "127.0.0.1");
+    assertThat(minimal.getSequencerRingBytes()).isLessThan(minimal.getRingBytes() + MIB);
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PrefetchGateTest {
   private final TestCluster cluster = new TestCluster();
@@ -54,13 +56,33 @@ class PrefetchGateTest {
     assertThat(stamps).hasSize(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 12", "800000, 4"})
+  void windowGrowsOnlyWhileReadsAreCheap(int costPerRequestNs, int expectedCount) {
+    otherGateway.sendRequests(0, 1);
+    heldGateway.sendRequests(3, 9);
+
+    // A confirmation of requests that were not sent is ignored.
+    for (long endNumber : new long[] {4, 12}) {
+      confirmPrefetch(0, heldGateway.sessionNumber, endNumber, costPerRequestNs);
+      confirmPrefetch(1, heldGateway.sessionNumber, endNumber, costPerRequestNs);
+    }
+
+    assertThat(stamps).filteredOn(stamp -> stamp.sessionId() == 1).hasSize(expectedCount);
+  }
+
   private void confirmPrefetch(int slot, long sessionNumber, long endNumber) {
+    confirmPrefetch(slot, sessionNumber, endNumber, 0);
+  }
+
+  private void confirmPrefetch(int slot, long sessionNumber, long endNumber, int costPerRequestNs) {
     Buffer body = new Buffer(PrefetchDoneEncoder.BLOCK_LENGTH);
     new PrefetchDoneEncoder()
         .wrap(body, 0)
         .sessionId(heldGateway.sessionId)
         .sessionNumber(sessionNumber)
-        .endRequestNumber(endNumber);
+        .endRequestNumber(endNumber)
+        .costPerRequestNs(costPerRequestNs);
     sendFromOrderReplica(slot, MessageType.PREFETCH_DONE, body);
   }
 

@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,31 +27,36 @@ final class PrefetchGate {
   /** A leader that runs late makes up for this much of the paced time. */
   private static final long MAX_BURST_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private static final int MAX_UNCONFIRMED_REQUESTS = 256;
+  /** The cost of a paced window. The replicas start all its reads before they continue. */
+  private static final long MAX_WINDOW_COST_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int MIN_WINDOW = 4;
+  private static final int MAX_WINDOW = 256;
   private static final int MAX_COST_PER_REQUEST_NS = 1_000_000;
 
   private final PrefetchRequestsEncoder header = new PrefetchRequestsEncoder();
-  private final long[] confirmedNumbers = new long[NodeId.GROUP_SIZE];
   private final ClientSession session;
   private final RequestQueue queue;
+  // By order replica. The median applies.
+  private final long[] confirmedNumbers = new long[NodeId.GROUP_SIZE];
+  private final long[] windows = new long[NodeId.GROUP_SIZE];
+  private final long[] nextSendTimesNs = new long[NodeId.GROUP_SIZE];
+
   private long expiryNs;
 
   /** The requests before this number have been sent to the order replicas. */
   private long sentNumber;
 
   private long timeoutNs;
-  private long nextSendNs;
-
-  /** The highest cost among the confirmations that end at {@link #costEndNumber}, or later ones. */
-  private int costPerRequestNs;
-
-  private long costEndNumber;
+  private boolean isPaced;
 
   PrefetchGate(ClientSession session) {
     this.session = session;
     queue = session.getQueue();
     queue.holdRequests();
     sentNumber = queue.getReleasedNumber();
+    Arrays.fill(confirmedNumbers, sentNumber);
+    Arrays.fill(windows, MIN_WINDOW);
   }
 
   RequestQueue getQueue() {
@@ -65,56 +71,58 @@ final class PrefetchGate {
     return nowNs >= expiryNs;
   }
 
-  void recordDone(int slot, PrefetchDoneDecoder done) {
+  void recordDone(int slot, PrefetchDoneDecoder done, long nowNs) {
     long endNumber = done.endRequestNumber();
     if (done.sessionNumber() != session.getNumber()
         || endNumber > sentNumber
         || endNumber <= confirmedNumbers[slot]) {
       return;
     }
+    long requestCount = Math.min(endNumber - confirmedNumbers[slot], MAX_WINDOW);
+    int costNs = Math.clamp(done.costPerRequestNs(), 1, MAX_COST_PER_REQUEST_NS);
     confirmedNumbers[slot] = endNumber;
-    int costNs = Math.clamp(done.costPerRequestNs(), 0, MAX_COST_PER_REQUEST_NS);
-    // A replica that answers late has waited for its disk, so its cost replaces a lower one.
-    costPerRequestNs = endNumber > costEndNumber ? costNs : Math.max(costPerRequestNs, costNs);
-    costEndNumber = Math.max(costEndNumber, endNumber);
+    windows[slot] =
+        Math.clamp(MAX_WINDOW_COST_NS / costNs, MIN_WINDOW, Math.min(2 * windows[slot], MAX_WINDOW));
+    if (isPaced) {
+      nextSendTimesNs[slot] =
+          Math.max(nextSendTimesNs[slot], nowNs - MAX_BURST_NS) + requestCount * costNs;
+    }
   }
 
   /** Releases the requests that two replicas have confirmed, or that have timed out. */
   void releaseRequests(long nowNs) {
-    long lowerOfTwo = Math.min(confirmedNumbers[0], confirmedNumbers[1]);
-    long median =
-        Math.clamp(
-            confirmedNumbers[2], lowerOfTwo, Math.max(confirmedNumbers[0], confirmedNumbers[1]));
-    long endNumber = nowNs >= timeoutNs ? sentNumber : median;
+    long endNumber = nowNs >= timeoutNs ? sentNumber : getMedian(confirmedNumbers);
     if (endNumber > queue.getReleasedNumber()) {
       queue.releaseRequests(endNumber);
       timeoutNs = nowNs + TIMEOUT_NS;
     }
   }
 
-  /** With {@code isPaced}, each request delays the next by the cost of the recent ones' reads. */
+  /** With {@code isPaced}, the cost of the confirmed reads delays the next requests. */
   void sendRequests(Transport transport, boolean isPaced, long nowNs) {
-    while (canSend() && nowNs >= nextSendNs) {
+    this.isPaced = isPaced;
+    while (sentNumber < getSendLimit() && nowNs >= getMedian(nextSendTimesNs)) {
       if (sentNumber == queue.getReleasedNumber()) {
         timeoutNs = nowNs + TIMEOUT_NS;
       }
-      long requestCount = sendMessage(transport);
-      sentNumber += requestCount;
-      nextSendNs =
-          Math.max(nextSendNs, nowNs - MAX_BURST_NS)
-              + (isPaced ? requestCount * costPerRequestNs : 0);
+      sentNumber += sendMessage(transport);
     }
   }
 
   long getNextDeadlineNs() {
     return Math.min(
-        canSend() ? nextSendNs : Long.MAX_VALUE,
+        sentNumber < getSendLimit() ? getMedian(nextSendTimesNs) : Long.MAX_VALUE,
         sentNumber > queue.getReleasedNumber() ? timeoutNs : Long.MAX_VALUE);
   }
 
-  private boolean canSend() {
-    return sentNumber < queue.getNextRequestNumber()
-        && sentNumber - queue.getReleasedNumber() < MAX_UNCONFIRMED_REQUESTS;
+  /** Returns the number of the first request that cannot be sent yet. */
+  private long getSendLimit() {
+    long window = isPaced ? getMedian(windows) : MAX_WINDOW;
+    return Math.min(queue.getNextRequestNumber(), queue.getReleasedNumber() + window);
+  }
+
+  private static long getMedian(long[] values) {
+    return Math.clamp(values[2], Math.min(values[0], values[1]), Math.max(values[0], values[1]));
   }
 
   /** Returns the number of requests in the message. */
@@ -123,7 +131,8 @@ final class PrefetchGate {
     int start = queue.findOffset(sentNumber);
     int length = 0;
     int count = 0;
-    while (sentNumber + count < queue.getNextRequestNumber()
+    long maxCount = getSendLimit() - sentNumber;
+    while (count < maxCount
         && length + BatchLayout.getRecordLength(records, start + length)
             <= Limits.MAX_PREFETCH_RECORD_BYTES) {
       length += BatchLayout.getRecordLength(records, start + length);

@@ -42,7 +42,7 @@ public final class PrefetchGates {
     } else if (type == MessageType.PREFETCH_DONE && length == PrefetchDoneDecoder.BLOCK_LENGTH) {
       PrefetchGate gate = findGate(done.wrap(buffer, offset, length, VERSION).sessionId());
       if (gate != null) {
-        gate.recordDone(slot, done);
+        gate.recordDone(slot, done, nowNs);
       }
     }
   }

@@ -137,6 +137,7 @@ final class Ledger {
   void closeDay() {
     orders.clear();
     fills.clear();
+    settings.setValue(RiskSettings.Column.HAS_KEY_COLLISION, 0);
     settings.addToValue(RiskSettings.Column.CLOSED_DAY_COUNT, 1);
   }
 

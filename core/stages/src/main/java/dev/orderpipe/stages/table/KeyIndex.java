@@ -83,13 +83,13 @@ final class KeyIndex {
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
-    addEntry(getBucketWithRoom(hash), createEntry(hash, row));
+    addEntry(splitUntilNotFull(hash), createEntry(hash, row));
   }
 
   /** Adds {@code row} under {@code key}, unless another row has that key. */
   boolean tryAddRow(long key, int row) {
     int hash = hashKey(key);
-    long[] bucket = getBucketWithRoom(hash);
+    long[] bucket = splitUntilNotFull(hash);
     int offset = findEntryOffset(bucket, hash, key);
     if (bucket[offset] != 0) {
       return false;
@@ -151,7 +151,8 @@ final class KeyIndex {
     bucket[SIZE]++;
   }
 
-  private long[] getBucketWithRoom(int hash) {
+  /** Returns the bucket of {@code hash}. */
+  private long[] splitUntilNotFull(int hash) {
     long[] bucket = getBucket(hash);
     while (bucket[SIZE] == MAX_BUCKET_SIZE) {
       splitBucket(hash);

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Reuses the memory of dropped days, and takes the page faults of new memory on a worker. */
 final class RecentMemoryPool {
-  /** A ring becomes resident in steps of 1 MiB, at least two steps ahead of its inserts. */
+  /** A ring becomes resident in steps of about 1 MiB, at least two steps ahead of its inserts. */
   private static final int POPULATION_STEP_ENTRIES = 1 << 15;
 
   private static final int POPULATION_LEAD_ENTRIES = 2 * POPULATION_STEP_ENTRIES;

@@ -27,6 +27,11 @@ public interface StateMachine extends Agent, AutoCloseable {
    */
   default void prefetchBatch(BatchReader batch) {}
 
+  /** Returns false if a further {@link #prefetchBatch} would delay the waiting batch. */
+  default boolean acceptsPrefetch() {
+    return true;
+  }
+
   /**
    * Offers a later batch for the work that another thread can do in advance. The runtime offers
    * each batch at most once, in order, and only if a core is free. Has no effect on the state.

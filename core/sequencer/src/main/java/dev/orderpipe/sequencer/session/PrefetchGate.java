@@ -82,7 +82,8 @@ final class PrefetchGate {
     int costNs = Math.clamp(done.costPerRequestNs(), 1, MAX_COST_PER_REQUEST_NS);
     confirmedNumbers[slot] = endNumber;
     windows[slot] =
-        Math.clamp(MAX_WINDOW_COST_NS / costNs, MIN_WINDOW, Math.min(2 * windows[slot], MAX_WINDOW));
+        Math.clamp(
+            MAX_WINDOW_COST_NS / costNs, MIN_WINDOW, Math.min(2 * windows[slot], MAX_WINDOW));
     if (isPaced) {
       nextSendTimesNs[slot] =
           Math.max(nextSendTimesNs[slot], nowNs - MAX_BURST_NS) + requestCount * costNs;

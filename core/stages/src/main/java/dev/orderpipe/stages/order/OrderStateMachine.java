@@ -95,6 +95,12 @@ public final class OrderStateMachine implements StateMachine {
     index.prefetch(prefetchPlan.getLookups());
   }
 
+  /** A prefetch costs as much as preparing its batch, which is then repeated. */
+  @Override
+  public boolean acceptsPrefetch() {
+    return index.hasRunningReads();
+  }
+
   @Override
   public void applyRecord(BatchReader input, BatchWriter output) {
     PlannedRecord record = plan.getRecord(input);

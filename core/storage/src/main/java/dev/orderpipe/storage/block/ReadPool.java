@@ -4,6 +4,7 @@ import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ public final class ReadPool<R extends ReadPool.Read> {
   private final AtomicLong blockingReadCount;
   private int pendingResultCount;
 
+  /** The pending results whose worker has not finished. */
+  private final AtomicInteger runningReadCount = new AtomicInteger();
+
   public ReadPool(StoreRuntime runtime, Purpose purpose, Supplier<R> factory) {
     this.purpose = purpose;
     this.runtime = runtime;
@@ -87,6 +91,11 @@ public final class ReadPool<R extends ReadPool.Read> {
     return pendingResultCount > 0;
   }
 
+  /** Returns false once the pending results only await their completions. */
+  public boolean hasRunningReads() {
+    return runningReadCount.get() > 0;
+  }
+
   private final class ReadJob implements Worker.Job {
     private final R read;
     private final String workerName;
@@ -117,7 +126,11 @@ public final class ReadPool<R extends ReadPool.Read> {
 
     @Override
     public void run() throws IOException {
-      read.execute(ReadMode.BLOCKING);
+      try {
+        read.execute(ReadMode.BLOCKING);
+      } finally {
+        runningReadCount.addAndGet(isPrefetch ? 0 : -1);
+      }
     }
 
     @Override
@@ -142,6 +155,7 @@ public final class ReadPool<R extends ReadPool.Read> {
         worker = runtime.getWorker(workerName, Priority.LATENCY_CRITICAL);
       }
       blockingReadCount.incrementAndGet();
+      runningReadCount.addAndGet(isPrefetch ? 0 : 1);
       read.prepareBlockingRead();
       worker.submit(this);
     }

@@ -20,6 +20,10 @@ final class LookupResolver {
     return reads.hasPendingResults();
   }
 
+  boolean hasRunningReads() {
+    return reads.hasRunningReads();
+  }
+
   boolean hasIdleRead() {
     return reads.hasIdleRead();
   }

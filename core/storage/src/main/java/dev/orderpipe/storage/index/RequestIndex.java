@@ -111,6 +111,11 @@ public final class RequestIndex implements AutoCloseable {
     return batch.getStartedCount() == batch.size() && !resolver.hasPendingResults();
   }
 
+  /** Returns whether {@link #resolve} waits for a read that is still in progress. */
+  public boolean hasRunningReads() {
+    return resolver.hasRunningReads();
+  }
+
   /** Hints that a later batch looks up the keys of {@code batch}, which may be reused at once. */
   public void prefetch(LookupBatch batch) {
     startLookups(resolver, batch, /* isPrefetch= */ true);

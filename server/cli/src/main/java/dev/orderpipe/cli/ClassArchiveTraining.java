@@ -8,6 +8,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.TemporaryCluster;
 import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.warmup.StageWarmUp;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,8 @@ final class ClassArchiveTraining {
     Cluster cluster =
         Cluster.create(new ClusterDirectory(Path.of(directory)), TemporaryCluster.createConfig(1));
     loadAllClasses();
+    StageWarmUp.warmUpStage(
+        Role.RISK, cluster.directory().getRunDirectory().resolve("stage-warm-up"), () -> false);
     try {
       startNodes(cluster, node -> !joinsLate(node));
       if (Polling.waitUntil(START_TIMEOUT, () -> runCommand("status", directory, "--json") == 0)) {

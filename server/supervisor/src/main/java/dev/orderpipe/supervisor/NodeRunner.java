@@ -100,10 +100,14 @@ public final class NodeRunner {
       return warmUp;
     }
 
-    warmUp.start(
-        cluster.config(),
-        profile,
-        cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
+    Path runDirectory = cluster.directory().getRunDirectory();
+    if (!isNewNode) {
+      StageWarmUpStarter.startWarmUp(
+          node.id().role(),
+          environment.getMetrics(),
+          runDirectory.resolve(node.getFileName() + ".stage-warm-up"));
+    }
+    warmUp.start(cluster.config(), profile, runDirectory.resolve(node.getFileName() + ".warm-up"));
     return warmUp;
   }
 

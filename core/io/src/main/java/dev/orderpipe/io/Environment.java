@@ -1,5 +1,6 @@
 package dev.orderpipe.io;
 
+import java.io.IOException;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,15 @@ public interface Environment {
   /** Returns a writer for writes of up to {@code maxLength} bytes, for which requests wait. */
   default AsyncWriter createAsyncWriter(String name, int maxLength) {
     return new WorkerWriter(createWorker(name, Priority.LATENCY_CRITICAL));
+  }
+
+  /**
+   * Runs both tasks, at the same time if this environment has threads. For a worker's job. {@code
+   * sideTask} must do no I/O, and neither may wait for the other.
+   */
+  default <T> T runConcurrently(Worker.Task<T> task, Runnable sideTask) throws IOException {
+    sideTask.run();
+    return task.call();
   }
 
   /** Makes the polling thread call its agent soon. Thread-safe, and cheap while it is running. */

@@ -15,6 +15,7 @@ import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -193,6 +194,17 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         new ThreadWorker(name, workerSpinner, () -> initializeWorkerThread(priority), this::wakeUp);
     workers.add(worker);
     return worker;
+  }
+
+  @Override
+  public <T> T runConcurrently(Worker.Task<T> task, Runnable sideTask) throws IOException {
+    CompletableFuture<Void> result =
+        CompletableFuture.runAsync(sideTask, body -> Threads.startDaemon("side-task", body));
+    try {
+      return task.call();
+    } finally {
+      result.join();
+    }
   }
 
   @Override

@@ -27,11 +27,15 @@ public final class CheckpointPolicy implements Policy {
   /** The first snapshots load classes and so pause the stream. This puts them in the warm-up. */
   private static final long MAX_FIRST_INTERVAL_RECORDS = 50_000;
 
-  private final long intervalNs;
+  /** Applies after that many records, so that frequent view changes do not prevent checkpoints. */
+private static final long NEW_LEADER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+private final long intervalNs;
   private final long intervalRecords;
   private long issuedNs;
   private long stableNs;
-  private int timeoutCount;
+  private boolean hasIssued;
+private int timeoutCount;
   private int requestCount;
 
   /**
@@ -68,14 +72,13 @@ public final class CheckpointPolicy implements Policy {
     } else if (!isPeriodElapsed(state, nowNs)) {
       return null;
     }
-    issuedNs = nowNs;
-    return new Checkpoint();
+    issuedNs = nowNs; hasIssued = true; return new Checkpoint();
   }
 
   private boolean isPeriodElapsed(SequencerState state, long nowNs) {
     long recordCount = state.getRecordsSinceCheckpoint();
-    return recordCount >= intervalRecords
-        || (state.getCheckpointIndex() == 0 && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
+    boolean isFirstDue = state.getCheckpointIndex() == 0 || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
+return recordCount >= intervalRecords || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
         || (recordCount > 0 && nowNs - issuedNs >= intervalNs);
   }
 

@@ -39,6 +39,19 @@ class CheckpointPolicyTest {
   }
 
   @Test
+  void newLeaderOfABusyPartitionDoesNotWaitForAWholeInterval() {
+    storeOnMajorities(issueCheckpoint());
+    assertThat(runner.runForMillis(10)).hasSize(1);
+    for (int i = 0; i < 50_000; i++) {
+      runner.log.appendRequest(1);
+    }
+    CheckpointPolicy successor = new CheckpointPolicy(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+
+    assertThat(successor.selectRecord(runner.log.getState(), health, TimeUnit.SECONDS.toNanos(1))).isNull();
+    assertThat(successor.selectRecord(runner.log.getState(), health, TimeUnit.SECONDS.toNanos(2))).isEqualTo(new Checkpoint());
+  }
+
+  @Test
   void declaresCheckpointStableAndThenStaysIdle() {
     long index = issueCheckpoint();
     storeOnMajorities(index);

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.table;
 
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
@@ -29,7 +30,12 @@ final class SnapshotChain {
   /** The snapshot whose rows are in the tables' memory before the load, if any. */
   private List<Link> preloadedLinks = List.of();
 
-  SnapshotChain(FileStore store) {
+  @SuppressWarnings("unused")
+SnapshotChain(Environment environment, FileStore store) {
+this(store);
+}
+
+SnapshotChain(FileStore store) {
     this.store = store;
   }
 

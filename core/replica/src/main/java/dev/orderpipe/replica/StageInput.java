@@ -48,7 +48,9 @@ final class StageInput {
       return true;
     }
     prefetchedIndex = Math.max(prefetchedIndex, index);
-    while (prefetchedIndex < index + MAX_PREFETCHED_BATCHES && readBatch(prefetchedIndex + 1)) {
+    while (prefetchedIndex < index + MAX_PREFETCHED_BATCHES
+        && machine.acceptsPrefetch()
+        && readBatch(prefetchedIndex + 1)) {
       machine.prefetchBatch(reader);
       prefetchedIndex++;
     }

@@ -28,14 +28,14 @@ public final class CheckpointPolicy implements Policy {
   private static final long MAX_FIRST_INTERVAL_RECORDS = 50_000;
 
   /** Applies after that many records, so that frequent view changes do not prevent checkpoints. */
-private static final long NEW_LEADER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long NEW_LEADER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
-private final long intervalNs;
+  private final long intervalNs;
   private final long intervalRecords;
   private long issuedNs;
   private long stableNs;
   private boolean hasIssued;
-private int timeoutCount;
+  private int timeoutCount;
   private int requestCount;
 
   /**
@@ -72,13 +72,18 @@ private int timeoutCount;
     } else if (!isPeriodElapsed(state, nowNs)) {
       return null;
     }
-    issuedNs = nowNs; hasIssued = true; return new Checkpoint();
+    issuedNs = nowNs;
+    hasIssued = true;
+    return new Checkpoint();
   }
 
   private boolean isPeriodElapsed(SequencerState state, long nowNs) {
     long recordCount = state.getRecordsSinceCheckpoint();
-    boolean isFirstDue = state.getCheckpointIndex() == 0 || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
-return recordCount >= intervalRecords || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
+    boolean isFirstDue =
+        state.getCheckpointIndex() == 0
+            || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
+    return recordCount >= intervalRecords
+        || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
         || (recordCount > 0 && nowNs - issuedNs >= intervalNs);
   }
 

@@ -47,8 +47,10 @@ class CheckpointPolicyTest {
     }
     CheckpointPolicy successor = new CheckpointPolicy(Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
-    assertThat(successor.selectRecord(runner.log.getState(), health, TimeUnit.SECONDS.toNanos(1))).isNull();
-    assertThat(successor.selectRecord(runner.log.getState(), health, TimeUnit.SECONDS.toNanos(2))).isEqualTo(new Checkpoint());
+    assertThat(successor.selectRecord(runner.log.getState(), health, TimeUnit.SECONDS.toNanos(1)))
+        .isNull();
+    assertThat(successor.selectRecord(runner.log.getState(), health, TimeUnit.SECONDS.toNanos(2)))
+        .isEqualTo(new Checkpoint());
   }
 
   @Test

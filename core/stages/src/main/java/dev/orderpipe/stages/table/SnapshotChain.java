@@ -31,11 +31,11 @@ final class SnapshotChain {
   private List<Link> preloadedLinks = List.of();
 
   @SuppressWarnings("unused")
-SnapshotChain(Environment environment, FileStore store) {
-this(store);
-}
+  SnapshotChain(Environment environment, FileStore store) {
+    this(store);
+  }
 
-SnapshotChain(FileStore store) {
+  SnapshotChain(FileStore store) {
     this.store = store;
   }
 

@@ -129,6 +129,12 @@ class RequestCommandsTest {
   void fencesTheOlderOfTwoProcessesWithOneGatewayId() throws Exception {
     CommandProcess older = startSlowReplay(4);
     Signals.sendSignal("STOP", older.getHandle().pid());
+    CommandProcess.Result refusal =
+        fixture.runCommand(
+            "replay",
+            writeRequests(4, 2, 0).toString(),
+            "--output=" + directory.resolve("refused.csv"));
+    assertThat(refusal.assertExitCode(2).errorOutput()).contains("gateway 1 is in use");
     resendAllRequests(4, "--take-over");
     Signals.sendSignal("CONT", older.getHandle().pid());
     older.awaitResult().assertExitCode(1);

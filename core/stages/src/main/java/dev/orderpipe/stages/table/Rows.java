@@ -121,7 +121,7 @@ final class Rows {
     return FIRST_ROW_OFFSET + (row & (SLAB_ROWS - 1)) * width;
   }
 
-  private static int getSlabIndex(int segment) {
+  static int getSlabIndex(int segment) {
     return segment >>> (SLAB_SHIFT - SEGMENT_SHIFT);
   }
 

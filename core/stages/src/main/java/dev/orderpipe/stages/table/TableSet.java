@@ -26,7 +26,7 @@ public final class TableSet implements Agent, AutoCloseable {
 
   public TableSet(Environment environment, FileStore store) {
     this.store = store;
-    chain = new SnapshotChain(store);
+    chain = new SnapshotChain(environment, store);
     writer = environment.createWorker("table-writer", Environment.Priority.BACKGROUND);
     allocator = environment.createWorker("table-allocator", Environment.Priority.BACKGROUND);
   }

@@ -52,7 +52,8 @@ public final class Audit {
       Optional<String> shortfall =
           files.isEmpty()
               ? Optional.of("this machine has no sequencer of it")
-              : new PartitionAudit(files, query.range(), report).exportEvents(filter);
+              : new PartitionAudit(files, query.range(), report)
+                  .exportEvents(query.createRecordFilter(), filter);
       shortfall.ifPresent(text -> shortfalls.add("partition " + files.partition() + ": " + text));
     }
     if (!shortfalls.isEmpty()) {

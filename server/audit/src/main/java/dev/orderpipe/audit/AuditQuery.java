@@ -2,7 +2,10 @@ package dev.orderpipe.audit;
 
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.subscriber.FeedEvent;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,16 @@ public record AuditQuery(
     return sequencerName == null
         || sequencerName.equals(node.name())
         || sequencerName.equals(node.getFileName());
+  }
+
+  /** Returns a test that spares most requests of other accounts from being decoded. */
+  Predicate<BatchReader> createRecordFilter() {
+    RequestReader request = new RequestReader();
+    return record ->
+        account == null
+            || !record.getRecordType().hasRequestId()
+            || (record.getBodyLength() >= record.getRecordType().getBlockLength()
+                && request.wrap(record).getAccount() == account);
   }
 
   boolean includesEvent(FeedEvent event) {

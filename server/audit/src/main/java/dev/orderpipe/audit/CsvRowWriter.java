@@ -7,46 +7,58 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a header, and one line for each event. */
 final class CsvRowWriter implements RowWriter {
 
-  /** Text that a spreadsheet may read as a formula, a number, a date or a truth value. */
+  /** The start of a text that a spreadsheet may read as a formula, number, date or truth value. */
   private static final Pattern CONVERTIBLE_TEXT =
       Pattern.compile(
-          "(?is)\\P{L}.*|true|false|"
-              + "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-./, \\d]+");
+          "(?i)\\P{L}|(?:true|false|"
+              + "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-./, \\d]+)\\z");
 
-  private final CSVPrinter printer;
+  private final Matcher convertibleText = CONVERTIBLE_TEXT.matcher("");
+  private final RowValues row = new RowValues();
+
+  /** A writer takes a lock for each of a row's many small writes. */
+  private final StringBuilder line = new StringBuilder();
+
+  private final Writer writer;
 
   CsvRowWriter(OutputStream output) throws IOException {
-    printer = Exports.CSV_FORMAT.print(new BufferedWriter(new OutputStreamWriter(output, UTF_8)));
-    printer.printRecord(AuditColumn.ALL);
+    writer = new BufferedWriter(new OutputStreamWriter(output, UTF_8));
+    Exports.CSV_FORMAT.printRecord(writer, AuditColumn.ALL.toArray());
   }
 
   @Override
   public void writeRow(FeedEvent event) throws IOException {
-    for (AuditColumn column : AuditColumn.ALL) {
-      Object value = column.getValue(event);
-      printer.print(column.isFreeText() && value != null ? protectText(value.toString()) : value);
+    @Nullable Object[] values = row.computeValues(event);
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] instanceof String text && AuditColumn.ALL.get(index).isFreeText()) {
+        values[index] = protectText(text);
+      }
     }
-    printer.println();
+    line.setLength(0);
+    Exports.CSV_FORMAT.printRecord(line, values);
+    writer.append(line);
   }
 
   @Override
   public void flush() throws IOException {
-    printer.flush();
+    writer.flush();
   }
 
   @Override
   public void close() throws IOException {
-    printer.close();
+    writer.close();
   }
 
   /** Text that starts with an apostrophe gets one too, so removing the first restores any text. */
-  private static String protectText(String text) {
-    return CONVERTIBLE_TEXT.matcher(text).matches() ? "'" + text : text;
+  private String protectText(String text) {
+    return convertibleText.reset(text).lookingAt() ? "'" + text : text;
   }
 }

@@ -6,6 +6,7 @@ import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedHandler;
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventMerger implements LogReplay.RecordHandler {
   private final RecordCursor cursor;
+  private final Predicate<BatchReader> filter;
   private final EventDecoder decoder;
   private final Coverage coverage;
   private final FeedHandler handler;
   private @Nullable DecidedEntry recorded;
   private long comparedCount;
 
-  EventMerger(RecordCursor cursor, EventDecoder decoder, Coverage coverage, FeedHandler handler)
+  EventMerger(
+      RecordCursor cursor,
+      Predicate<BatchReader> filter,
+      EventDecoder decoder,
+      Coverage coverage,
+      FeedHandler handler)
       throws IOException {
     this.cursor = cursor;
+    this.filter = filter;
     this.decoder = decoder;
     this.coverage = coverage;
     this.handler = handler;
@@ -66,7 +74,8 @@ final class EventMerger implements LogReplay.RecordHandler {
 
   private void exportRecord(
       BatchReader record, int entryDay, byte reasonCode, long originalSequence) throws IOException {
-    FeedEvent event = decoder.decodeEvent(record, reasonCode, originalSequence);
+    FeedEvent event =
+        filter.test(record) ? decoder.decodeEvent(record, reasonCode, originalSequence) : null;
     if (coverage.addRecord(record, entryDay, event) && event != null) {
       handler.onEvent(event);
     }

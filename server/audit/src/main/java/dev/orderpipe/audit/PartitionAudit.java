@@ -4,6 +4,7 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedHandler;
@@ -12,6 +13,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +38,8 @@ final class PartitionAudit {
   }
 
   /** Returns in which way less was covered than was asked for, if that is so. */
-  Optional<String> exportEvents(FeedHandler handler) throws IOException {
+  Optional<String> exportEvents(Predicate<BatchReader> filter, FeedHandler handler)
+      throws IOException {
     long liveSequence = LiveEnd.awaitRecorded(files);
     try (WorkDirectory work = new WorkDirectory();
         RecordCursor cursor =
@@ -45,7 +48,7 @@ final class PartitionAudit {
       long recordedIndex = cursor.getLastIndex();
       EventDecoder decoder =
           new EventDecoder(files.cluster().config().clusterId(), files.partition());
-      EventMerger merger = new EventMerger(cursor, decoder, coverage, handler);
+      EventMerger merger = new EventMerger(cursor, filter, decoder, coverage, handler);
       ReplayEnd end = replayLog(work, merger);
       merger.exportRecordedBefore(Long.MAX_VALUE);
       coverage.skipThrough(Math.max(liveSequence, end.lastRequestSequence()));

@@ -8,9 +8,11 @@ import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a gateway process says about a cluster with low or reverted disks. */
@@ -33,6 +35,7 @@ class GatewayStateTest {
   }
 
   @Test
+  @Timeout(300)
   void healthNamesLowDisksWhileCancelsStillWork() throws Exception {
     Path config = cluster.directory().getConfigFile();
     Files.writeString(
@@ -41,8 +44,10 @@ class GatewayStateTest {
 
     try (HttpTestClient http = new HttpTestClient(fixture.startGateway(1), fixture.getTreasury())) {
       http.postJson("/v1/mass-cancels", "{'account':1,'id':'M'}", 200);
-      http.awaitStatus("/health", 503);
-      assertThat(http.getJson("/health", 503).get("reason").asText()).isEqualTo("low_disk");
+      while (http.getJson("/health", 200).get("available").asBoolean()) {
+        Thread.sleep(Duration.ofMillis(50));
+      }
+      assertThat(http.getJson("/health", 200).get("reason").asText()).isEqualTo("low_disk");
       http.postJson("/v1/deposits", "{'account':1,'id':'D','amount':1}", 503);
       http.postJson("/v1/cancels", "{'account':1,'id':'C','order_id':'A'}", 200);
     }

@@ -84,11 +84,14 @@ record Response(int status, String contentType, String body, Map<String, String>
     return new Response(HTTP_OK, body);
   }
 
+  /** A low disk is status 200, because a load balancer must keep forwarding cancels. */
   static Response fromHealth(@Nullable Reason refusalReason) {
     ObjectNode body = createObject().put("available", refusalReason == null);
     return refusalReason == null
         ? new Response(HTTP_OK, body)
-        : new Response(HTTP_UNAVAILABLE, body.put("reason", refusalReason.toString()));
+        : new Response(
+            refusalReason == Reason.LOW_DISK ? HTTP_OK : HTTP_UNAVAILABLE,
+            body.put("reason", refusalReason.toString()));
   }
 
   void writeTo(HttpExchange exchange) throws IOException {

@@ -151,14 +151,14 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Decision"}
     Health:
-      description: Available with status 200, and otherwise 503
+      description: Status 200 while every partition decides cancels, and otherwise 503
       content:
         application/json:
           schema:
             type: object
             required: [available]
             properties:
-              available: {type: boolean}
+              available: {type: boolean, description: Whether orders are decided too}
               reason: {type: string, example: low_disk, description: Why orders are refused}
     Undecided:
       description: >-

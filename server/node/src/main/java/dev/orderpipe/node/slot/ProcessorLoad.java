@@ -46,7 +46,9 @@ final class ProcessorLoad {
    */
   boolean wouldSaturate(int runningNodeCount, int plannedNodeCount) {
     double load = Arrays.stream(samples).min().orElseThrow();
-    return plannedNodeCount > coreCount
-        && load * plannedNodeCount / Math.max(1, runningNodeCount) > MAX_LOAD;
+    if (runningNodeCount == 0) {
+      return load > MAX_LOAD; // Other programs cause this load.
+    }
+    return plannedNodeCount > coreCount && load * plannedNodeCount / runningNodeCount > MAX_LOAD;
   }
 }

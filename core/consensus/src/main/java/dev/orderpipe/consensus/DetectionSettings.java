@@ -13,7 +13,7 @@ public record DetectionSettings(
     Duration minSilenceMargin, Duration minSlowExcess, Duration delayWindow) {
   /** For a polling thread that has a core of its own. */
   public static final DetectionSettings FAST =
-      new DetectionSettings(Duration.ofMillis(15), Duration.ofMillis(1), Duration.ofMillis(25));
+      new DetectionSettings(Duration.ofMillis(6), Duration.ofMillis(1), Duration.ofMillis(25));
 
   /** For a polling thread that waits for its core. */
   public static final DetectionSettings TOLERANT =

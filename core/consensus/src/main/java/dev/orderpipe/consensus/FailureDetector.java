@@ -13,6 +13,9 @@ final class FailureDetector {
   /** The time constant of the peak's exponential decay. */
   private static final double DECAY_NS = 5e9;
 
+  /** An idle peer has a long interval, and wakes up less punctually than a busy one. */
+  private static final int MAX_INTERVAL_PER_MARGIN = 2;
+
   private final long minMarginNs;
 
   private long lastArrivalNs;
@@ -46,7 +49,8 @@ final class FailureDetector {
   }
 
   boolean isSilent(long nowNs) {
-    long marginNs = Math.clamp(2 * (long) peakLatenessNs, minMarginNs, MAX_MARGIN_NS);
+    long adaptedNs = Math.max(2 * (long) peakLatenessNs, intervalNs / MAX_INTERVAL_PER_MARGIN);
+    long marginNs = Math.clamp(adaptedNs, minMarginNs, MAX_MARGIN_NS);
     return terminated || getLatenessNs(nowNs) > marginNs;
   }
 }

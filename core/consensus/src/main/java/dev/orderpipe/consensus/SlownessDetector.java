@@ -14,7 +14,7 @@ final class SlownessDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlownessDetector.class);
 
   /** The product of excess delay and its duration at which the member is slow. */
-  private static final double SLOW_EXCESS_MICROS_TIMES_NS = 1000 * 1.5e9;
+  private static final double SLOW_EXCESS_MICROS_TIMES_NS = 1000 * 0.6e9;
 
   /** One pause can raise the means of two windows. */
   private static final double MAX_EVIDENCE_PER_WINDOW = 0.25;

@@ -63,3 +63,19 @@ The wrong step was to choose a layout from median seconds of a warm cluster, whe
 
 Not tried: pinning only after the compilers have become idle, a longer warm-up in `up`, and writing index runs and
 snapshots at different times in the three replicas. A layout that confines the compilers needs one of the first two.
+
+## Pairs
+
+[Own cores](own-core.md) later combined pinning with one session, idle-class workers and an idle-class spinner. That also works with two nodes per core.
+`run-lan 3 2` at 100,000/s on an 8-core VM; the settings rotated every 3 s in one checked run, and a cell is the median of six seconds.
+
+| Layout | p50 / p99, ms |
+|---|---|
+| As built: unpinned and blocking | 3.2 / 9.5 |
+| One session, idle-class workers and spinners | 2.2 / 6.8 |
+| That, with the sequencer on one core and the three stages on the other | 1.8 / 8.9 |
+| That, with sequencer and risk on one core, order and reply on the other | 1.8 / 5.0 |
+| **The same, with less pacing** | 1.8 / 3.2 |
+
+The pairs are two stages apart, so a burst still passes consecutive stages in parallel. Built into the nodes, a cold run
+with steps of 100,000, 250,000 and 400,000/s went from 5.8 / 16.4 to 2.1 / 7.5 ms (one run each, no refusal).

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * @param minFreeDiskBytes the free space below which it reports a low disk
  * @param openOrderCapacity supplies the memory that it reports for the risk tables, or 0 if unknown
  * @param overlapsStages whether a stage emits a backlog in several steps. The extra datagrams cost
- *     more than they gain where nodes share cores; see journal/data-path.md.
+ *     more than they gain where consecutive stages share cores; see journal/data-path.md.
  * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
  */
 public record ReplicaSettings(

@@ -92,13 +92,14 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
     boolean isSaturated =
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE && !cluster.isSingleMachine();
     boolean isSmall = coreCount <= MAX_SMALL_MACHINE_CORES && nodeCount >= coreCount;
+    PollingSettings polling = selectNodePolling(cluster, node, sharesHost);
     return new TuningProfile(
         name,
-        selectNodePolling(cluster, node, sharesHost),
+        polling,
         isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
 
-            /* overlapsStages= */ name == ProfileName.DEDICATED,
+            /* overlapsStages= */ name == ProfileName.DEDICATED || polling.hasOwnCore(),
             /* plansOnSecondThread= */ nodesPerCore <= 0.5),
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || isSmall
             ? Duration.ZERO
@@ -134,8 +135,9 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   }
 
   /**
-   * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. Nodes
-   * on loopback addresses share their machine with the gateways, and are not pinned.
+   * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. With
+   * too few cores, two nodes share each. They are two stages apart, so consecutive stages still
+   * overlap. Nodes on loopback addresses share their machine with the gateways, and are not pinned.
    */
   private int selectOwnCore(ClusterConfig cluster, NodeConfig node) {
     List<InetSocketAddress> localAddresses =
@@ -144,14 +146,16 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
             .filter(address -> node.isOn(address.getAddress()))
             .toList();
     int nodeCount = Math.max(localAddresses.size(), countLocalNodes(cluster, node));
-
+    int nodeIndex = localAddresses.indexOf(node.address());
+    int pinnedCoreCount =
+        nodeCount <= coreCount
+            ? nodeCount
+            : Math.ceilDiv(nodeCount, MAX_UNSATURATED_THREADS_PER_CORE);
     boolean isServer =
         !cluster.isSingleMachine() && !node.address().getAddress().isLoopbackAddress();
-    return isServer
-            && !hasCpuQuota
-            && nodeCount <= coreCount
-            && !selectPolling(nodeCount).spinsForDisk()
-        ? localAddresses.indexOf(node.address())
+    boolean fits = isServer && pinnedCoreCount <= coreCount;
+    return fits && nodeIndex >= 0 && !hasCpuQuota && !selectPolling(nodeCount).spinsForDisk()
+        ? nodeIndex % pinnedCoreCount
         : PollingSettings.NO_CORE;
   }
 

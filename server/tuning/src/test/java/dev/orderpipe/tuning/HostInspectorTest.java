@@ -44,7 +44,7 @@ class HostInspectorTest {
   }
 
   @Test
-  void givesEachNodeOfASmallServerItsOwnCore() {
+  void pinsAtMostTwoNodesToEachCoreOfASmallServer() {
     List<String> servers = List.of("192.0.2.1", "192.0.2.2", "192.0.2.3");
     ClusterConfig config =
         ClusterConfig.createDefault(1, 1, 1, Placement.placeNodes(servers, 9100, 1));
@@ -55,6 +55,13 @@ class HostInspectorTest {
     assertThat(nodes)
         .map(node -> server.selectProfile(config, node).polling().ownCoreIndex())
         .containsExactly(0, 1, 2, 3);
+    assertThat(nodes)
+        .map(
+            node -> new HostInspector(2, true).selectProfile(config, node).polling().ownCoreIndex())
+        .containsExactly(0, 1, 0, 1);
+    assertThat(nodes)
+        .noneMatch(
+            node -> new HostInspector(1, true).selectProfile(config, node).polling().hasOwnCore());
     assertThat(nodes)
         .noneMatch(node -> container.selectProfile(config, node).polling().hasOwnCore());
     assertThat(selectProfile(createConfig(3), 4).polling().hasOwnCore()).isFalse();

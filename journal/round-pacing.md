@@ -109,6 +109,9 @@ Options rotated every 3 s in one checked run per column, on 8-core VMs. A cell i
 With `--small-machines`, the longest delays of 32 seeds fell into the ranges from 100, 200, 300 and 400 ms as 13, 15, 3 and 1 before,
 and as 15, 12, 4 and 1 after.
 
+The simulator missed a regression. `T = D` keeps a core that carries all stages fully busy at any rate. On 81 one-core VMs at 1,555/s per partition, rounds rose from
+100 to 200-600 per second, the cores from 63% to over 90% busy, and leaders handed over as slow. So on such machines a round under 2 KiB waits 10 ms.
+
 Loss needs other responses than a lack of CPU time, and only the log sees it. `LossLimit` replaces `CongestionWindow` and `EntrySizeLimit`.
 The first column is `run-lan 3 2` with 100 Mbit/s and a 256 KB queue per server, offered 130,000/s: one run of 10 s each.
 The others are means of six simulated runs of 5 s, offered 30,000/s. At 1 and 5% loss all rows decided over 29,000/s.

@@ -56,7 +56,10 @@ public record NodeSettings(
         SequencerSettings.createDefault(
             partitionSettings,
             MAX_BATCH_BYTES,
-            new BatchController.Intervals(timers.firstRoundInterval(), timers.maxRoundInterval()),
+            new BatchController.Intervals(
+                timers.firstRoundInterval(),
+                timers.sparseRoundInterval(),
+                timers.maxRoundInterval()),
             timers.heartbeatsPerLossProbe(),
             link,
             limits.checkpointIntervalRequests(),

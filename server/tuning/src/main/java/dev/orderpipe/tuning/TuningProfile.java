@@ -21,12 +21,14 @@ public record TuningProfile(
    * The intervals of periodic work under load.
    *
    * @param firstRoundInterval applies to a new leader until it has measured the pipeline's delay
+   * @param sparseRoundInterval the minimum interval before a round of a few requests
    * @param defersHandover whether a lossy or lagging leader stays while its successor is cold
    * @param pollsPerCycle a node that waits for its core between cycles must read more in each
    */
   public record Timers(
       Duration logHeartbeatInterval,
       Duration firstRoundInterval,
+      Duration sparseRoundInterval,
       Duration maxRoundInterval,
       int heartbeatsPerLossProbe,
       boolean defersHandover,
@@ -35,6 +37,7 @@ public record TuningProfile(
         new Timers(
             Duration.ofMillis(5),
             Duration.ZERO,
+            /* sparseRoundInterval= */ Duration.ZERO,
             Duration.ofMillis(10),
             /* heartbeatsPerLossProbe= */ 1,
             /* defersHandover= */ false,
@@ -45,6 +48,7 @@ public record TuningProfile(
         new Timers(
             Duration.ofMillis(20),
             Duration.ofMillis(30),
+            /* sparseRoundInterval= */ Duration.ofMillis(10),
             Duration.ofMillis(40),
             /* heartbeatsPerLossProbe= */ 4,
             /* defersHandover= */ true,

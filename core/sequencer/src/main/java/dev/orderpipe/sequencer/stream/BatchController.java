@@ -19,11 +19,20 @@ public final class BatchController {
    * The bounds of the round interval.
    *
    * @param first applies to a new leader until it has measured the stages' delay
+   * @param sparse the minimum for a round of a few requests
    */
-  public record Intervals(Duration first, Duration max) {}
+  public record Intervals(Duration first, Duration sparse, Duration max) {
+    /** Sets no minimum. */
+    public Intervals(Duration first, Duration max) {
+      this(first, Duration.ZERO, max);
+    }
+  }
 
   /** About 1,000 requests, whose own cost is several times the fixed cost of a round. */
   static final int FULL_ROUND_BYTES = 64 << 10;
+
+  /** About 30 requests. Back-to-back rounds of fewer would fill a core with their fixed cost. */
+  static final int SPARSE_ROUND_BYTES = 2 << 10;
 
   /** A report finds a round half done on average, so the interval settles at a round's duration. */
   private static final int INTERVAL_PER_DELAY = 2;
@@ -116,7 +125,8 @@ public final class BatchController {
 
   /** Returns the time until which the queued requests should accumulate. */
   public long getNextRoundNs() {
-    return lastRoundNs + (isRoundComplete ? 0 : intervalNs.get());
+    long minIntervalNs = queuedBytes < SPARSE_ROUND_BYTES ? intervals.sparse().toNanos() : 0;
+    return lastRoundNs + (isRoundComplete ? 0 : Math.max(minIntervalNs, intervalNs.get()));
   }
 
   /**

@@ -78,6 +78,21 @@ class BatchControllerTest {
     assertThat(measureIntervalNs()).isZero();
   }
 
+  @Test
+  void delaysOnlyASparseRoundByTheMinimumInterval() {
+    controller =
+        new BatchController(
+            new BatchController.Intervals(Duration.ZERO, DELAY, MAX_INTERVAL),
+            new WindowSize(1, 4),
+            clock,
+            new Metrics());
+    addRequests(BatchController.SPARSE_ROUND_BYTES - 1, 0);
+    assertThat(measureIntervalNs()).isEqualTo(DELAY.toNanos());
+
+    addRequests(1, 0);
+    assertThat(measureIntervalNs()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false, true", "2, false, false", "1, true, false"})
   void startsAtOnceOnlyForTheLoneRequestOfASoleClient(

@@ -14,7 +14,10 @@ import dev.orderpipe.subscriber.FeedSubscriber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Formatter;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,8 +26,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures the feed of a cluster that another process loads. First it follows live, and times how
- * much later than a gateway it learns the decisions of its own probes. Then it reads the history.
+ * Measures the feed in the phases of {@code benchmarks/run-feed}. First it follows live, and times
+ * how much later than a gateway it learns the decisions of its own probes. Then it reads the
+ * history.
  */
 public final class FeedBenchmark {
   /** It does not exist, so the probes change no state that the load checks. */
@@ -32,10 +36,17 @@ public final class FeedBenchmark {
 
   private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final int LIVE_PHASE_COUNT = 2;
+  private static final long MAX_HISTORY_LENGTH = 5_000_000;
+
   private record Arrival(Reason reason, long timeNs) {}
 
   private final Map<Long, Arrival> atGateway = new ConcurrentHashMap<>(1 << 16);
   private final Map<Long, Arrival> atSubscriber = new HashMap<>(1 << 16);
+
+  /** Is printed at once, because the load generator shares the standard output. */
+  private final Formatter report = new Formatter(Locale.ROOT);
+
   private final Path directory;
   private final FeedAccess access;
   private final int partition;
@@ -46,33 +57,33 @@ public final class FeedBenchmark {
     partition = Partitions.getPartition(PROBE_ACCOUNT, access.config().getPartitionCount());
   }
 
-  /** Takes the cluster directory, the seconds of warm-up and the measured seconds. */
-  public static void main(String[] args) throws IOException {
+  /** Takes the cluster directory, the Unix time of the first phase, and the seconds per phase. */
+  public static void main(String[] args) throws IOException, InterruptedException {
     FeedBenchmark benchmark = new FeedBenchmark(Path.of(args[0]));
-    long lastSequence =
-        benchmark.followLive(
-            Duration.ofSeconds(Long.parseLong(args[1])),
-            Duration.ofSeconds(Long.parseLong(args[2])));
-    benchmark.printLag();
+    Instant start = Instant.ofEpochSecond(Long.parseLong(args[1]));
+    long startNs = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
+    Duration phase = Duration.ofSeconds(Long.parseLong(args[2]));
+    long lastSequence = benchmark.followLive(startNs, startNs + LIVE_PHASE_COUNT * phase.toNanos());
+    Thread.sleep(phase.plusSeconds(1));
+    for (int index = 0; index < LIVE_PHASE_COUNT; index++) {
+      benchmark.printLag(index, startNs + index * phase.toNanos(), phase);
+    }
     benchmark.readHistory(lastSequence);
+    System.out.print(benchmark.report);
   }
 
-  private long followLive(Duration warmUp, Duration duration) throws IOException {
+  private long followLive(long startNs, long endNs) throws IOException {
     try (FeedSubscriber feed = FeedSubscriber.openAfter(access, findLivePosition());
         GatewayClient client =
             GatewayClient.connect(ClusterAccess.readOperator(directory), GatewaySettings.DEFAULT)) {
-      long startNs = System.nanoTime() + warmUp.toNanos();
       CompletableFuture<Long> lastProbe =
-          CompletableFuture.supplyAsync(
-              () -> sendProbes(client, startNs, startNs + duration.toNanos()));
+          CompletableFuture.supplyAsync(() -> sendProbes(client, startNs, endNs));
       long eventCount = 0;
       while (feed.getPosition().sequence() < lastProbe.getNow(Long.MAX_VALUE)) {
         int count = feed.poll(this::recordEvent);
         eventCount += System.nanoTime() >= startNs ? count : 0;
       }
-      System.out.printf("feed_live_rate=%.0f%n", eventCount * 1e9 / (System.nanoTime() - startNs));
-      // The load must have a subscriber until it ends.
-      while (feed.poll(_ -> {}) > 0) {}
+      report.format("feed_live_rate=%.0f%n", eventCount * 1e9 / (System.nanoTime() - startNs));
       return feed.getPosition().sequence();
     }
   }
@@ -100,7 +111,7 @@ public final class FeedBenchmark {
     }
   }
 
-  private void printLag() {
+  private void printLag(int phaseIndex, long startNs, Duration duration) {
     Histogram lagsMicros = new Histogram(3);
     atGateway.forEach(
         (sequence, answer) -> {
@@ -109,10 +120,13 @@ public final class FeedBenchmark {
             throw new IllegalStateException(
                 "at " + sequence + " the gateway got " + answer + ", and the feed " + event);
           }
-          lagsMicros.recordValue(Math.max(0, event.timeNs() - answer.timeNs()) / 1000);
+          if (answer.timeNs() >= startNs && answer.timeNs() - startNs < duration.toNanos()) {
+            lagsMicros.recordValue(Math.max(0, event.timeNs() - answer.timeNs()) / 1000);
+          }
         });
-    System.out.printf(
-        "feed_probes=%d lag_p50_us=%d lag_p99_us=%d lag_p999_us=%d lag_max_us=%d%n",
+    report.format(
+        "phase=%d feed_probes=%d lag_p50_us=%d lag_p99_us=%d lag_p999_us=%d lag_max_us=%d%n",
+        phaseIndex + 1,
         lagsMicros.getTotalCount(),
         lagsMicros.getValueAtPercentile(50),
         lagsMicros.getValueAtPercentile(99),
@@ -124,10 +138,10 @@ public final class FeedBenchmark {
     try (FeedSubscriber feed = FeedSubscriber.openAtOldest(access, partition)) {
       long startNs = System.nanoTime();
       long eventCount = 0;
-      while (feed.getPosition().sequence() < lastSequence) {
+      while (feed.getPosition().sequence() < lastSequence && eventCount < MAX_HISTORY_LENGTH) {
         eventCount += feed.poll(this::recordEvent);
       }
-      System.out.printf(
+      report.format(
           "feed_history_events=%d feed_history_rate=%.0f%n",
           eventCount, eventCount * 1e9 / (System.nanoTime() - startNs));
     }

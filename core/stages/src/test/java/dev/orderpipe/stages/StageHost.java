@@ -60,6 +60,11 @@ public final class StageHost implements Agent, AutoCloseable {
     simulation.runFor(TIMEOUT);
   }
 
+  /** Hints at {@code records} as a later batch. */
+  public void prefetchBatch(long firstSequence, List<LoggedRecord> records) {
+    machine.prefetchBatch(createBatch(firstSequence, records));
+  }
+
   private static BatchReader createBatch(long firstSequence, List<LoggedRecord> records) {
     int maxRunBytes = BatchLayout.RUN_HEADER_BYTES + BatchLayout.MAX_RECORD_BYTES;
     BatchWriter batch = new BatchWriter(BatchLayout.HEADER_BYTES + records.size() * maxRunBytes);

@@ -3,9 +3,10 @@ package dev.orderpipe.stages.order;
 import static dev.orderpipe.stages.order.PlannedRecord.NO_LOOKUP;
 
 import dev.orderpipe.protocol.AccountNumbers;
-import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordValidator;
@@ -13,6 +14,7 @@ import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.storage.block.ReadMode;
 import dev.orderpipe.storage.index.LookupBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
 
@@ -28,14 +30,12 @@ final class BatchPlan {
 
   private final RecordValidator validator = new RecordValidator();
   private final OrderOutput encoder = new OrderOutput();
-  private final BatchWriter output;
-  private final boolean isForPrefetch;
   private final LookupBatch lookups;
   private final IntArrayList lookupSessionIds = new IntArrayList();
 
-  /** Both lists grow to the size of the largest batch. */
+  // These three grow to the size of the largest batch.
+  private final BatchWriter output = new BatchWriter(2 * BatchLayout.MAX_RECORD_BYTES);
   private final List<PlannedRecord> records = new ArrayList<>();
-
   private final List<PlannedRecord> undatedRequests = new ArrayList<>();
 
   /** Each plan has its own, because a hasher is not thread-safe. */
@@ -43,10 +43,7 @@ final class BatchPlan {
 
   private long firstSequence;
 
-  /** A plan for a prefetch has no output, so its batch may be of any size. */
-  BatchPlan(SessionReadListener listener, boolean isForPrefetch) {
-    this.isForPrefetch = isForPrefetch;
-    output = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
+  BatchPlan(SessionReadListener listener) {
     lookups =
         new LookupBatch(
             (index, mode) -> listener.onReadStarted(lookupSessionIds.getInt(index), index, mode));
@@ -84,9 +81,7 @@ final class BatchPlan {
         state = state.applyRecord(batch);
         hasher = hasher.withKeyOf(state.hasher());
       }
-      if (!isForPrefetch) {
-        encodeOutput(batch, record);
-      }
+      encodeOutput(batch, record);
     }
     addPreviousDayLookups();
     batch.reset();
@@ -114,6 +109,10 @@ final class BatchPlan {
   }
 
   private void encodeOutput(BatchReader input, PlannedRecord record) {
+    Buffer buffer = output.getBuffer();
+    if (output.getLength() + BatchLayout.MAX_RECORD_BYTES > buffer.capacity()) {
+      buffer.wrap(Arrays.copyOf(buffer.byteArray(), 2 * buffer.capacity()));
+    }
     record.outputOffset = output.getLength();
     encoder.appendForwardedRecord(
         input, validator.getRequest(), record, null, hasher.getKeyHash(), output);

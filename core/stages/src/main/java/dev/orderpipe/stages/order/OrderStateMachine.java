@@ -28,7 +28,6 @@ public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
   private final BatchPlanner planner;
-  private final BatchPlan prefetchPlan;
   private final ReadBudgets budgets;
   private final Metrics metrics;
   private final RequestReader request = new RequestReader();
@@ -46,8 +45,7 @@ public final class OrderStateMachine implements StateMachine {
     BatchPlan.SessionReadListener listener =
         (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
     planner = new BatchPlanner(environment, listener);
-    prefetchPlan = new BatchPlan(listener, /* isForPrefetch= */ true);
-    plan = prefetchPlan;
+    plan = new BatchPlan(listener);
   }
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
@@ -91,14 +89,15 @@ public final class OrderStateMachine implements StateMachine {
 
   @Override
   public void prefetchBatch(BatchReader batch) {
-    prefetchPlan.build(batch, state);
-    index.prefetch(prefetchPlan.getLookups());
+    BatchPlan laterPlan = planner.getLaterPlan(batch, state);
+    if (laterPlan != null) {
+      index.prefetch(laterPlan.getLookups());
+    }
   }
 
-  /** A prefetch costs as much as preparing its batch, which is then repeated. */
   @Override
   public boolean acceptsPrefetch() {
-    return index.hasRunningReads();
+    return index.hasRunningReads() && planner.hasFreeJob();
   }
 
   @Override

@@ -50,7 +50,7 @@ final class RequestPrefetcher implements Prefetcher {
   /** Collects the messages that arrive during the reads for {@link #plan}, one run each. */
   private final BatchWriter queue = new BatchWriter(MAX_QUEUED_BYTES);
 
-  private final BatchPlan plan = new BatchPlan(this::onReadStarted, /* isForPrefetch= */ true);
+  private final BatchPlan plan = new BatchPlan(this::onReadStarted);
   private final IntArrayList readLookupIndexes = new IntArrayList();
   private final Supplier<OrderStageState> state;
   private final RequestIndex index;

@@ -26,8 +26,11 @@ import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderStateMachineTest {
   private static final StorageSettings SETTINGS = new StorageSettings(4, 4, 0);
@@ -117,15 +120,18 @@ class OrderStateMachineTest {
     assertOutputs();
   }
 
-  @Test
-  void usesPlansOfTheWorkerUnlessTheDayHasChanged() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesEarlierPlansUnlessTheDayHasChanged(boolean isPrefetch) throws IOException {
     List<LoggedRecord> first = List.of(createDeposit(1, ACCOUNT, "A", 5));
     List<LoggedRecord> repeat = List.of(createDeposit(1, ACCOUNT, "A", 5).withoutDate());
     try (StageHost host = createHost()) {
       host.applyRecords(inputs);
-      host.planAhead(2, first);
-      host.planAhead(3, repeat);
-      host.planAhead(5, repeat);
+      BiConsumer<Integer, List<LoggedRecord>> planner =
+          isPrefetch ? host::prefetchBatch : host::planAhead;
+      planner.accept(2, first);
+      planner.accept(3, repeat);
+      planner.accept(5, repeat);
       assertThat(describeBatch(host.applyRecords(first))).containsExactly("deposit 17 5");
       assertThat(describeBatch(host.applyRecords(repeat))).containsExactly("retry 2");
       host.applyRecords(List.of(createEndOfDay(1)));

@@ -9,6 +9,7 @@ public final class Lookup {
   private long fingerprint;
   private long tags;
   private long searchedCount;
+  private int excludedRunCount;
 
   Lookup() {}
 
@@ -46,6 +47,15 @@ public final class Lookup {
     this.searchedCount = searchedCount;
   }
 
+  /** Returns how many of the day's first runs are known to lack the key. Runs never change. */
+  int getExcludedRunCount() {
+    return excludedRunCount;
+  }
+
+  void setExcludedRunCount(int excludedRunCount) {
+    this.excludedRunCount = excludedRunCount;
+  }
+
   boolean isFound() {
     return sequence != 0;
   }
@@ -59,6 +69,7 @@ public final class Lookup {
     this.keyHigh = keyHigh;
     this.keyLow = keyLow;
     searchedCount = 0;
+    excludedRunCount = 0;
     setEntry(0, 0, 0);
   }
 

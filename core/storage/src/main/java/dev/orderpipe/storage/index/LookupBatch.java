@@ -12,6 +12,7 @@ public final class LookupBatch {
   private Lookup[] lookups = {new Lookup()};
   private int size;
   private int startedCount;
+  private boolean isPrefetched;
 
   public LookupBatch() {
     this((_, _) -> {});
@@ -28,6 +29,7 @@ public final class LookupBatch {
   public void clear() {
     size = 0;
     startedCount = 0;
+    isPrefetched = false;
   }
 
   /** Adds a lookup of a 96-bit key. Keys must be uniformly distributed, as a keyed hash is. */
@@ -66,6 +68,16 @@ public final class LookupBatch {
 
   void setStartedCount(int startedCount) {
     this.startedCount = startedCount;
+  }
+
+  boolean isPrefetched() {
+    return isPrefetched;
+  }
+
+  /** Lets the lookups start again, with what the prefetch has learned. */
+  void endPrefetch() {
+    startedCount = 0;
+    isPrefetched = true;
   }
 
   private void doubleCapacity() {

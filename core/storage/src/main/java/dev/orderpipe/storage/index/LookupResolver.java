@@ -35,8 +35,14 @@ final class LookupResolver {
   int startGroup(DayIndex day, LookupBatch batch, int first, int end, boolean isPrefetch) {
     int missingCount =
         recentSearch.search(day.getRecentEntries(), day.getExactCount(), batch, first, end);
-    search.search(
-        day.getLocators(), day.getFirstExactRun(), recentSearch.getMissingKeys(), missingCount);
+    int endRun = day.getFirstExactRun();
+    if (batch.isPrefetched()) {
+      missingCount = recentSearch.dropExcludedKeys(batch, missingCount, endRun);
+    }
+    search.search(day.getLocators(), endRun, recentSearch.getMissingKeys(), missingCount);
+    for (int i = 0; isPrefetch && i < missingCount; i++) {
+      batch.get(recentSearch.getBatchIndex(i)).setExcludedRunCount(search.hasMatch(i) ? 0 : endRun);
+    }
     for (int i = search.findNextMatch(0); i >= 0; i = search.findNextMatch(i + 1)) {
       int batchIndex = recentSearch.getBatchIndex(i);
       if (!reads.hasIdleRead()) {

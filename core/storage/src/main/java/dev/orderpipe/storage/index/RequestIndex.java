@@ -116,9 +116,13 @@ public final class RequestIndex implements AutoCloseable {
     return resolver.hasRunningReads();
   }
 
-  /** Hints that a later batch looks up the keys of {@code batch}, which may be reused at once. */
+  /**
+   * Starts the reads of a later {@code batch}. It may be reused at once, or be passed to {@link
+   * #resolve} in its turn, which then repeats few probes of the locators.
+   */
   public void prefetch(LookupBatch batch) {
     startLookups(resolver, batch, /* isPrefetch= */ true);
+    batch.endPrefetch();
   }
 
   /**

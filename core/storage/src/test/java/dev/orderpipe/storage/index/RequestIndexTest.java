@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestIndexTest {
   private static final int RUN_BITS = 6;
@@ -48,6 +50,28 @@ class RequestIndexTest {
 
     assertThat(other.takeSnapshot()).isEqualTo(checked.takeSnapshot());
     assertThat(other.getIndex().getStateHash()).isEqualTo(checked.getIndex().getStateHash());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 8})
+  void prefetchedBatchFindsTheKeysInsertedBeforeItsTurn(int laterRunCount) throws IOException {
+    List<DayKey> keys = createKeys(3);
+    checked.applyBatch(keys.subList(0, 1));
+    checked.applyBatch(createKeys(8 * RUN_ENTRIES));
+    host.finishBackgroundWork();
+    RequestIndex index = checked.getIndex();
+    LookupBatch batch = CheckedIndex.fillBatch(new LookupBatch(), keys);
+
+    index.prefetch(batch);
+    assertThat(batch.get(1).getExcludedRunCount()).isPositive();
+    checked.applyBatch(keys.subList(1, 2));
+    checked.applyBatch(createKeys(laterRunCount * RUN_ENTRIES));
+    host.finishBackgroundWork();
+    host.waitUntil(() -> index.resolve(batch));
+
+    assertThat(List.of(batch.get(0), batch.get(1), batch.get(2)))
+        .map(index::find)
+        .containsExactly(true, true, false);
   }
 
   @Test

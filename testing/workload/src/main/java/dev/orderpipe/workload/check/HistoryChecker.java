@@ -153,6 +153,11 @@ public final class HistoryChecker {
     counts.countAnswer(answer);
     if (answer.isResubmitted()) {
       retries.recordUnknownAttempt(request, answer.getTradingDay());
+      // A retry with an assumed day can get the next day's decision, although the assumed day has
+      // recorded the earlier attempt as DAY_CLOSED.
+      if (request.isUndated() && answer.isDuplicate() && answer.getTradingDay() > 1) {
+        retries.recordUnknownAttempt(request, answer.getTradingDay() - 1);
+      }
     }
     switch (answer.getReason().outcome()) {
       case ACCEPTED, REJECTED -> addDecision();

@@ -55,6 +55,8 @@ final class SlownessDetector {
     members = context.members();
     minExcessMicros = TimeUnit.MICROSECONDS.convert(context.settings().detection().minSlowExcess());
     windowNs = context.settings().detection().delayWindow().toNanos();
+    // On a saturated core, leading alone causes a severe excess, and a handover is expensive.
+    earliestOverrideNs = context.settings().defersHandover() ? Long.MAX_VALUE : 0;
     excessGauge = context.registerMetric("log_excess_delay_nanoseconds");
     context.view().addResetAction(this::startView);
   }

@@ -5,7 +5,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Recycles the buffers of file streams. Thread-safe. */
 final class BufferPool {
-  /** At most as many as files were open at once. */
+  private static final int MAX_FREE_BYTES = 1 << 20;
+
+
   private final Queue<byte[]> freeBuffers = new ConcurrentLinkedQueue<>();
 
   private final int bufferBytes;
@@ -20,6 +22,6 @@ final class BufferPool {
   }
 
   void releaseBuffer(byte[] buffer) {
-    freeBuffers.add(buffer);
+    if (buffer.length == bufferBytes && freeBuffers.size() < MAX_FREE_BYTES / bufferBytes) { freeBuffers.add(buffer); }
   }
 }

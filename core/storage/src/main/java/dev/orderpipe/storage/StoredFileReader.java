@@ -1,5 +1,6 @@
 package dev.orderpipe.storage;
 
+import dev.orderpipe.io.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,8 @@ public final class StoredFileReader extends InputStream {
   StoredFileReader(DirectReader source, BufferPool buffers) {
     this.source = source;
     this.buffers = buffers;
-    chunk = buffers.takeBuffer();
+    long alignedBytes = Math.ceilDiv(FileHeader.LENGTH + source.getFile().length(), Disk.BLOCK_SIZE) * Disk.BLOCK_SIZE;
+chunk = alignedBytes < CHUNK_BYTES ? new byte[(int) alignedBytes] : buffers.takeBuffer();
   }
 
   public boolean hasRemaining() throws IOException {

@@ -21,7 +21,8 @@ final class SnapshotChain {
 
   private record Link(StoredFile file, long checkpointNumber, int stripes) {}
 
-  private final FileStore store;
+  private final Environment environment;
+private final FileStore store;
   private final List<LongTable> tables = new ArrayList<>();
   private final List<TableReader> readers = new ArrayList<>();
   private final List<TableWriter> writers = new ArrayList<>();
@@ -30,29 +31,21 @@ final class SnapshotChain {
   /** The snapshot whose rows are in the tables' memory before the load, if any. */
   private List<Link> preloadedLinks = List.of();
 
-  @SuppressWarnings("unused")
   SnapshotChain(Environment environment, FileStore store) {
-    this(store);
-  }
-
-  SnapshotChain(FileStore store) {
+this.environment = environment;
     this.store = store;
   }
 
   void addTable(LongTable table) {
     tables.add(table);
-    readers.add(new TableReader(table));
+    readers.add(new TableReader(environment, table));
     writers.add(new TableWriter(table));
   }
 
   /** Reads the rows of {@code files}. After a failure, {@link #loadFiles} overwrites them all. */
   void preloadFiles(List<StoredFile> files) {
     try {
-      List<Link> readLinks = new ArrayList<>();
-      for (StoredFile file : files) {
-        readLinks.add(readFile(file, readers));
-      }
-      preloadedLinks = readLinks;
+      preloadedLinks = readFiles(files, readers);
     } catch (IOException e) {
       LOG.warn("Cannot preload the tables: {}", e.toString());
     }
@@ -66,10 +59,8 @@ final class SnapshotChain {
     int preloadedCount =
         preloadedLinks.isEmpty() ? 0 : files.indexOf(preloadedLinks.getLast().file()) + 1;
     List<Link> loadedLinks = new ArrayList<>();
-    for (StoredFile file : files) {
-      loadedLinks.add(
-          loadedLinks.size() < preloadedCount ? skipFile(file) : readFile(file, readers));
-    }
+    for (StoredFile file : files.subList(0, preloadedCount)) { loadedLinks.add(skipFile(file)); }
+loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
     for (int i = 0; i < tables.size(); i++) {
       writers.get(i).setSegmentHashes(readers.get(i).finishTable());
     }
@@ -135,18 +126,33 @@ final class SnapshotChain {
         return link;
       }
     }
-    return readFile(file, List.of());
+    return readFiles(List.of(file), List.of()).getFirst();
   }
 
-  private Link readFile(StoredFile file, List<TableReader> readers) throws IOException {
-    try (StoredFileReader bytes = store.openReader(file)) {
-      PackedLongReader input = new PackedLongReader(bytes);
-      Link link = new Link(file, input.readLong(), (int) input.readLong());
-      for (TableReader reader : readers) {
-        reader.readTable(input);
+  private List<Link> readFiles(List<StoredFile> files, List<TableReader> readers) throws IOException {
+    if (files.isEmpty()) {
+      return List.of();
+    }
+    List<StoredFileReader> streams = new ArrayList<>();
+    try {
+      List<PackedLongReader> inputs = new ArrayList<>();
+      List<Link> readLinks = new ArrayList<>();
+      for (StoredFile file : files) {
+        streams.add(store.openReader(file));
+        inputs.add(new PackedLongReader(streams.getLast()));
+        readLinks.add(new Link(file, inputs.getLast().readLong(), (int) inputs.getLast().readLong()));
       }
-      bytes.verifyToEnd();
-      return link;
+      for (TableReader reader : readers) {
+        reader.readTable(inputs, files.stream().mapToLong(StoredFile::length).sum());
+      }
+      for (StoredFileReader stream : streams) {
+        stream.verifyToEnd();
+      }
+      return readLinks;
+    } finally {
+      for (StoredFileReader stream : streams) {
+        stream.close();
+      }
     }
   }
 

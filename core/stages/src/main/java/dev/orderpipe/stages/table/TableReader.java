@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.table;
 
+import java.util.List;
+import dev.orderpipe.io.Environment;
 import java.io.IOException;
 
 /**
@@ -7,28 +9,37 @@ import java.io.IOException;
  * later file overwrites an earlier one.
  */
 final class TableReader {
-  private final LongTable table;
+  private final Environment environment;
+private final LongTable table;
   private final Rows rows;
-  private int segmentCount;
+  private final SlabSupplier slabs;
+private int segmentCount;
   private long rowCount;
 
-  TableReader(LongTable table) {
+  TableReader(Environment environment, LongTable table) {
+this.environment = environment;
     this.table = table;
     rows = table.getRows();
+slabs = new SlabSupplier(rows);
   }
 
-  /** Reads the table's part of the next file of a chain. */
-  void readTable(PackedLongReader input) throws IOException {
-    segmentCount = (int) input.readLong();
-    rowCount = input.readLong();
-    int previous = -1;
-    int segment;
-    while ((segment = (int) input.readLong()) != TableWriter.END_OF_TABLE) {
-      // Every file has a stripe, so a corrupt index cannot allocate much memory.
-      input.checkContent(segment > previous && segment <= previous + Stripes.COUNT);
-      readSegment(segment, input);
-      previous = segment;
+  /**
+   * Reads the table's part of consecutive files of a chain, whose length is {@code totalBytes}. It
+   * completes one segment at a time, so that another thread can allocate the memory ahead.
+   */
+  void readTable(List<PackedLongReader> inputs, long totalBytes) throws IOException {
+    for (PackedLongReader input : inputs) {
+      segmentCount = (int) input.readLong();
+      rowCount = input.readLong();
     }
+    // The counts are not verified yet, but a row takes more than a long.
+    int maxRowCount = Math.clamp(totalBytes / Long.BYTES, 0, Integer.MAX_VALUE);
+    environment.runConcurrently(
+        () -> readSegments(inputs.toArray(PackedLongReader[]::new)),
+        () -> {
+          slabs.allocateAhead(Math.clamp(segmentCount, 0, Rows.getSegment(maxRowCount)));
+          table.getIndex().reset(Math.clamp(rowCount, 0, maxRowCount));
+        });
   }
 
   /** Makes the table usable after the last file, and returns the hash of each segment. */
@@ -36,8 +47,40 @@ final class TableReader {
     return table.adoptLoadedRows(segmentCount, rowCount);
   }
 
-  private void readSegment(int segment, PackedLongReader input) throws IOException {
-    rows.requireSegment(segment);
+  /** Returns the number of segments through the last one that any file has. */
+  private int readSegments(PackedLongReader[] inputs) throws IOException {
+    int[] nextSegments = new int[inputs.length];
+    for (int i = 0; i < inputs.length; i++) {
+      nextSegments[i] = readSegmentIndex(inputs[i], -1);
+    }
+    int segment = 0;
+    while (tryMergeSegment(segment, inputs, nextSegments)) {
+      segment++;
+    }
+    return segment;
+  }
+
+  /** Returns false if the table has ended in all files. */
+  private boolean tryMergeSegment(int segment, PackedLongReader[] inputs, int[] nextSegments) throws IOException {
+    boolean hasRemaining = false;
+    for (int i = 0; i < inputs.length; i++) {
+      hasRemaining |= nextSegments[i] != TableWriter.END_OF_TABLE;
+      if (nextSegments[i] == segment) {
+        readSegment(segment, inputs[i]);
+        nextSegments[i] = readSegmentIndex(inputs[i], segment);
+      }
+    }
+    return hasRemaining;
+  }
+
+  private static int readSegmentIndex(PackedLongReader input, int previous) throws IOException {
+    int segment = (int) input.readLong();
+    // Every file has a stripe, so a corrupt index cannot allocate much memory.
+    input.checkContent(segment == TableWriter.END_OF_TABLE || (segment > previous && segment <= previous + Stripes.COUNT));
+    return segment;
+  }
+
+  private void readSegment(int segment, PackedLongReader input) throws IOException { slabs.requireSegment(segment);
     long savedMask = input.readLong();
     long occupiedMask = input.readLong();
     for (long mask = savedMask & ~occupiedMask; mask != 0; mask &= mask - 1) {

@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class BufferPool {
   private static final int MAX_FREE_BYTES = 1 << 20;
 
-
   private final Queue<byte[]> freeBuffers = new ConcurrentLinkedQueue<>();
 
   private final int bufferBytes;
@@ -22,6 +21,8 @@ final class BufferPool {
   }
 
   void releaseBuffer(byte[] buffer) {
-    if (buffer.length == bufferBytes && freeBuffers.size() < MAX_FREE_BYTES / bufferBytes) { freeBuffers.add(buffer); }
+    if (buffer.length == bufferBytes && freeBuffers.size() < MAX_FREE_BYTES / bufferBytes) {
+      freeBuffers.add(buffer);
+    }
   }
 }

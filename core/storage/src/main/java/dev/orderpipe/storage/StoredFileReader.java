@@ -25,8 +25,10 @@ public final class StoredFileReader extends InputStream {
   StoredFileReader(DirectReader source, BufferPool buffers) {
     this.source = source;
     this.buffers = buffers;
-    long alignedBytes = Math.ceilDiv(FileHeader.LENGTH + source.getFile().length(), Disk.BLOCK_SIZE) * Disk.BLOCK_SIZE;
-chunk = alignedBytes < CHUNK_BYTES ? new byte[(int) alignedBytes] : buffers.takeBuffer();
+    long alignedBytes =
+        Math.ceilDiv(FileHeader.LENGTH + source.getFile().length(), Disk.BLOCK_SIZE)
+            * Disk.BLOCK_SIZE;
+    chunk = alignedBytes < CHUNK_BYTES ? new byte[(int) alignedBytes] : buffers.takeBuffer();
   }
 
   public boolean hasRemaining() throws IOException {

@@ -3,6 +3,7 @@ package dev.orderpipe.warmup;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.DepositEncoder;
@@ -22,12 +23,13 @@ final class SyntheticLog {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final BatchWriter batch = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
+  private final BatchReader reader = new BatchReader();
   private final OrderEncoder order = new OrderEncoder();
   private final DepositEncoder deposit = new DepositEncoder();
   private int nextNumber;
 
   /** Returns a batch that is valid until the next call. */
-  BatchWriter createBatch(long firstSequence) {
+  BatchReader createBatch(long firstSequence) {
     batch.beginBatch(firstSequence, 0);
     if (firstSequence == 1) {
       appendConfigure();
@@ -36,7 +38,7 @@ final class SyntheticLog {
     for (int count = random.nextInt(MAX_BATCH_SIZE); count >= 0; count--) {
       appendRequest(random.nextInt(50) == 0 ? random.nextInt(nextNumber + 1) : nextNumber++);
     }
-    return batch;
+    return reader.wrap(batch.getBuffer(), 0, batch.getLength());
   }
 
   private void appendConfigure() {
@@ -50,7 +52,7 @@ final class SyntheticLog {
     batch.endRecord(RecordType.CONFIGURE);
   }
 
-  /** Most even numbers are orders. The highest account does not exist. */
+  /** Most even numbers are orders. */
   private void appendRequest(int number) {
     RecordType type = number % 2 == 0 ? RecordType.ORDER : RecordType.CANCEL;
     int orderNumber = number & -2;
@@ -67,9 +69,7 @@ final class SyntheticLog {
     } else {
       orderNumber -= 2 * (number % 5);
     }
-    order
-        .tradingDay(1 | RequestReader.UNDATED_FLAG)
-        .account(1 + orderNumber / 2 % (ACCOUNT_COUNT + 1));
+    order.tradingDay(1 | RequestReader.UNDATED_FLAG).account(1 + orderNumber / 2 % ACCOUNT_COUNT);
     int end = putId(batch.getBodyOffset() + type.getBlockLength(), number);
     end = type.hasOrderId() ? putId(end, orderNumber) : end;
     batch.endRecord(type.getCode(), end - batch.getBodyOffset());

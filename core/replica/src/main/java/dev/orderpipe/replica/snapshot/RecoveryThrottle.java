@@ -19,8 +19,8 @@ public final class RecoveryThrottle {
 
   private static final int INITIAL_GROWTH_PER_SECOND = 12;
 
-/** Undoes a halving in 170 ms, because the stalls of a busy host also look like congestion. */
-private static final int GROWTH_PER_SECOND = 4;
+  /** Undoes a halving in 170 ms, because the stalls of a busy host also look like congestion. */
+  private static final int GROWTH_PER_SECOND = 4;
 
   /** Three times the growth of the index, and well below what a request sends between machines. */
   private static final long MIN_BYTES_PER_REQUEST = 100;

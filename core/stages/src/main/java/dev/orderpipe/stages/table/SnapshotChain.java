@@ -22,7 +22,7 @@ final class SnapshotChain {
   private record Link(StoredFile file, long checkpointNumber, int stripes) {}
 
   private final Environment environment;
-private final FileStore store;
+  private final FileStore store;
   private final List<LongTable> tables = new ArrayList<>();
   private final List<TableReader> readers = new ArrayList<>();
   private final List<TableWriter> writers = new ArrayList<>();
@@ -32,7 +32,7 @@ private final FileStore store;
   private List<Link> preloadedLinks = List.of();
 
   SnapshotChain(Environment environment, FileStore store) {
-this.environment = environment;
+    this.environment = environment;
     this.store = store;
   }
 
@@ -59,8 +59,10 @@ this.environment = environment;
     int preloadedCount =
         preloadedLinks.isEmpty() ? 0 : files.indexOf(preloadedLinks.getLast().file()) + 1;
     List<Link> loadedLinks = new ArrayList<>();
-    for (StoredFile file : files.subList(0, preloadedCount)) { loadedLinks.add(skipFile(file)); }
-loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
+    for (StoredFile file : files.subList(0, preloadedCount)) {
+      loadedLinks.add(skipFile(file));
+    }
+    loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
     for (int i = 0; i < tables.size(); i++) {
       writers.get(i).setSegmentHashes(readers.get(i).finishTable());
     }
@@ -129,7 +131,8 @@ loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), reader
     return readFiles(List.of(file), List.of()).getFirst();
   }
 
-  private List<Link> readFiles(List<StoredFile> files, List<TableReader> readers) throws IOException {
+  private List<Link> readFiles(List<StoredFile> files, List<TableReader> readers)
+      throws IOException {
     if (files.isEmpty()) {
       return List.of();
     }
@@ -140,7 +143,8 @@ loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), reader
       for (StoredFile file : files) {
         streams.add(store.openReader(file));
         inputs.add(new PackedLongReader(streams.getLast()));
-        readLinks.add(new Link(file, inputs.getLast().readLong(), (int) inputs.getLast().readLong()));
+        readLinks.add(
+            new Link(file, inputs.getLast().readLong(), (int) inputs.getLast().readLong()));
       }
       for (TableReader reader : readers) {
         reader.readTable(inputs, files.stream().mapToLong(StoredFile::length).sum());

@@ -1,8 +1,8 @@
 package dev.orderpipe.stages.table;
 
-import java.util.List;
 import dev.orderpipe.io.Environment;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Loads what a {@link TableWriter} wrote. It copies each row to its index, without a lookup, so a
@@ -10,17 +10,17 @@ import java.io.IOException;
  */
 final class TableReader {
   private final Environment environment;
-private final LongTable table;
+  private final LongTable table;
   private final Rows rows;
   private final SlabSupplier slabs;
-private int segmentCount;
+  private int segmentCount;
   private long rowCount;
 
   TableReader(Environment environment, LongTable table) {
-this.environment = environment;
+    this.environment = environment;
     this.table = table;
     rows = table.getRows();
-slabs = new SlabSupplier(rows);
+    slabs = new SlabSupplier(rows);
   }
 
   /**
@@ -61,7 +61,8 @@ slabs = new SlabSupplier(rows);
   }
 
   /** Returns false if the table has ended in all files. */
-  private boolean tryMergeSegment(int segment, PackedLongReader[] inputs, int[] nextSegments) throws IOException {
+  private boolean tryMergeSegment(int segment, PackedLongReader[] inputs, int[] nextSegments)
+      throws IOException {
     boolean hasRemaining = false;
     for (int i = 0; i < inputs.length; i++) {
       hasRemaining |= nextSegments[i] != TableWriter.END_OF_TABLE;
@@ -76,11 +77,14 @@ slabs = new SlabSupplier(rows);
   private static int readSegmentIndex(PackedLongReader input, int previous) throws IOException {
     int segment = (int) input.readLong();
     // Every file has a stripe, so a corrupt index cannot allocate much memory.
-    input.checkContent(segment == TableWriter.END_OF_TABLE || (segment > previous && segment <= previous + Stripes.COUNT));
+    input.checkContent(
+        segment == TableWriter.END_OF_TABLE
+            || (segment > previous && segment <= previous + Stripes.COUNT));
     return segment;
   }
 
-  private void readSegment(int segment, PackedLongReader input) throws IOException { slabs.requireSegment(segment);
+  private void readSegment(int segment, PackedLongReader input) throws IOException {
+    slabs.requireSegment(segment);
     long savedMask = input.readLong();
     long occupiedMask = input.readLong();
     for (long mask = savedMask & ~occupiedMask; mask != 0; mask &= mask - 1) {

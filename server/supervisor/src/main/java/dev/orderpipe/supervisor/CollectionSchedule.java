@@ -17,13 +17,18 @@ final class CollectionSchedule {
   /** With a quarter of the live heap, the growth at which a node collects out of turn. */
   private static final long MAX_GROWTH_BYTES = 192 << 20;
 
+  /** Less growth includes no new page for arrays above 256 KB, so none of those will move. */
+  private static final long MIN_GROWTH_FOR_RESERVE_BYTES = 16 << 20;
+
   private final NodeId node;
   private final LongSupplier collector;
+  private final Runnable reserveCommitter;
   private long liveBytes;
   private long previousTurn;
 
   /** {@code collector} collects garbage, and returns the bytes that remain in use. */
-  CollectionSchedule(NodeId node, LongSupplier collector) {
+  CollectionSchedule(NodeId node, Runnable reserveCommitter, LongSupplier collector) {
+    this.reserveCommitter = reserveCommitter;
     this.node = node;
     this.collector = collector;
   }
@@ -33,7 +38,7 @@ final class CollectionSchedule {
    * different times, which separates their collections out of turn.
    */
   static void start(NodeId node) {
-    CollectionSchedule schedule = new CollectionSchedule(node, CollectionSchedule::collectGarbage);
+    CollectionSchedule schedule = new CollectionSchedule(node, RelocationReserve::commitReserve, CollectionSchedule::collectGarbage);
     long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
     long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), TURN_MS);
     var _ =
@@ -55,6 +60,9 @@ final class CollectionSchedule {
     boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
     previousTurn = turn;
     if (isOwnTurn || usedBytes - liveBytes >= MAX_GROWTH_BYTES + liveBytes / 4) {
+      if (usedBytes - liveBytes >= MIN_GROWTH_FOR_RESERVE_BYTES) {
+        reserveCommitter.run();
+      }
       liveBytes = collector.getAsLong();
     }
   }

@@ -11,6 +11,7 @@ class CollectionScheduleTest {
   private static final long LIVE_BYTES = 400 << 20;
 
   private final List<NodeId> collectingNodes = new ArrayList<>();
+  private final List<NodeId> reservingNodes = new ArrayList<>();
   private final List<CollectionSchedule> schedules =
       NodeId.ALL.stream().map(this::createSchedule).toList();
 
@@ -43,9 +44,22 @@ class CollectionScheduleTest {
     assertThat(collectingNodes).hasSize(2);
   }
 
+  @Test
+  void commitsTheReserveOnlyBeforeCollectingAHeapThatHasGrown() {
+    CollectionSchedule schedule = schedules.getFirst();
+    schedule.collectIfDue(62_500, 0);
+    schedule.collectIfDue(122_500, LIVE_BYTES + (15 << 20));
+    schedule.collectIfDue(127_500, LIVE_BYTES + (16 << 20));
+    assertThat(reservingNodes).isEmpty();
+
+    schedule.collectIfDue(182_500, LIVE_BYTES + (16 << 20));
+    assertThat(reservingNodes).hasSize(1);
+  }
+
   private CollectionSchedule createSchedule(NodeId node) {
     return new CollectionSchedule(
         node,
+        () -> reservingNodes.add(node),
         () -> {
           collectingNodes.add(node);
           return LIVE_BYTES;

@@ -85,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
         "system=orderpipe %s datagram_bytes=%d threads=%d"
             .formatted(options.formatKeyValues(), config.datagramBytes(), scope.threadCount());
     if (plan.warmUpSeconds() == 0
-        && plan.phases().getFirst().getRequestCount() >= Replay.MIN_WARM_UP_ROWS
+        && plan.createSchedule().getRequestCount() >= Replay.MIN_WARM_UP_ROWS
         && shareOptions == null) {
       SenderWarmUp.warmUpProcess(config);
     }

@@ -1,6 +1,10 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
+import dev.orderpipe.tuning.TuningProfile;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -8,7 +12,8 @@ import java.util.function.LongSupplier;
 /**
  * Starts a node's garbage collections. By itself ZGC lets gigabytes accumulate, and with a timer
  * all nodes collect at once. Here the nodes of a partition take turns by the wall clock, so the
- * other two of a group hide the one that collects.
+ * other two of a group hide the one that collects. Nothing hides the leader, so with spare memory a
+ * sequencer defers its collections while it writes its log. See journal/heap-commits.md.
  */
 final class CollectionSchedule {
   private static final long TURN_MS = 5000;
@@ -17,17 +22,32 @@ final class CollectionSchedule {
   /** With a quarter of the live heap, the growth at which a node collects out of turn. */
   private static final long MAX_GROWTH_BYTES = 192 << 20;
 
+  /** Exceeds the growth from filling a sequencer's ring. */
+  private static final long MAX_DEFERRED_GROWTH_BYTES = 448 << 20;
+
+  /** With this much per node, the memory outside the budgets covers reserves and deferrals. */
+  private static final long MIN_AMPLE_MEMORY_BYTES = 1792L << 20;
+
+  private static final String LOG_WRITES = "log_writes_total";
+
   /** Less growth includes no new page for arrays above 256 KB, so none of those will move. */
   private static final long MIN_GROWTH_FOR_RESERVE_BYTES = 16 << 20;
 
   private final NodeId node;
   private final LongSupplier collector;
   private final Runnable reserveCommitter;
+  private final LongSupplier logWriteCounter;
+  private long previousLogWriteCount;
   private long liveBytes;
   private long previousTurn;
 
   /** {@code collector} collects garbage, and returns the bytes that remain in use. */
-  CollectionSchedule(NodeId node, Runnable reserveCommitter, LongSupplier collector) {
+  CollectionSchedule(
+      NodeId node,
+      Runnable reserveCommitter,
+      LongSupplier collector,
+      LongSupplier logWriteCounter) {
+    this.logWriteCounter = logWriteCounter;
     this.reserveCommitter = reserveCommitter;
     this.node = node;
     this.collector = collector;
@@ -37,9 +57,24 @@ final class CollectionSchedule {
    * Checks the heap once per turn. The heaps of a group grow together, so its slots check at
    * different times, which separates their collections out of turn.
    */
+  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode, Metrics metrics) {
+    boolean hasSpareMemory = memoryBytesPerNode >= MIN_AMPLE_MEMORY_BYTES;
+    boolean defers = hasSpareMemory && profile.name() == ProfileName.DEDICATED;
+    CollectionSchedule schedule =
+        new CollectionSchedule(
+            node,
+            hasSpareMemory ? RelocationReserve::commitReserve : () -> {},
+            CollectionSchedule::collectGarbage,
+            () -> defers ? metrics.getValues(List.of(LOG_WRITES)).getOrDefault(LOG_WRITES, 0L) : 0);
+    start(schedule);
+  }
+
   static void start(NodeId node) {
-    CollectionSchedule schedule = new CollectionSchedule(node, RelocationReserve::commitReserve, CollectionSchedule::collectGarbage);
-    long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
+    start(new CollectionSchedule(node, () -> {}, CollectionSchedule::collectGarbage, () -> 0));
+  }
+
+  private static void start(CollectionSchedule schedule) {
+    long offsetMs = (schedule.node.slot() + 1) * SLOT_OFFSET_MS;
     long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), TURN_MS);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
@@ -59,7 +94,11 @@ final class CollectionSchedule {
     // After a pause of the process, the executor makes all missed calls in one turn.
     boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
     previousTurn = turn;
-    if (isOwnTurn || usedBytes - liveBytes >= MAX_GROWTH_BYTES + liveBytes / 4) {
+    long logWriteCount = logWriteCounter.getAsLong();
+    boolean isDeferred = logWriteCount != previousLogWriteCount;
+    previousLogWriteCount = logWriteCount;
+    long maxGrowthBytes = isDeferred ? MAX_DEFERRED_GROWTH_BYTES : MAX_GROWTH_BYTES + liveBytes / 4;
+    if ((isOwnTurn && !isDeferred) || usedBytes - liveBytes >= maxGrowthBytes) {
       if (usedBytes - liveBytes >= MIN_GROWTH_FOR_RESERVE_BYTES) {
         reserveCommitter.run();
       }

@@ -1,8 +1,8 @@
 package dev.orderpipe.supervisor;
 
-import java.util.Arrays;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.util.Arrays;
 
 /**
  * Makes ZGC commit the memory that its next collection moves objects into. A thread that moves an
@@ -27,7 +27,11 @@ final class RelocationReserve {
       long reserveBytes =
           Math.min(MAX_RESERVE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_RESERVE_RATIO);
       byte[][] arrays = new byte[(int) (reserveBytes / ARRAY_BYTES)][];
- try { Arrays.setAll(arrays, _ -> new byte[ARRAY_BYTES]); } finally { Reference.reachabilityFence(arrays); }
+      try {
+        Arrays.setAll(arrays, _ -> new byte[ARRAY_BYTES]);
+      } finally {
+        Reference.reachabilityFence(arrays);
+      }
     }
   }
 }

@@ -12,6 +12,7 @@ class CollectionScheduleTest {
 
   private final List<NodeId> collectingNodes = new ArrayList<>();
   private final List<NodeId> reservingNodes = new ArrayList<>();
+  private long logWriteCount;
   private final List<CollectionSchedule> schedules =
       NodeId.ALL.stream().map(this::createSchedule).toList();
 
@@ -56,6 +57,21 @@ class CollectionScheduleTest {
     assertThat(reservingNodes).hasSize(1);
   }
 
+  @Test
+  void skipsItsTurnsWhileTheLogIsWrittenUntilAGrowthOf448Mib() {
+    CollectionSchedule schedule = schedules.getFirst();
+    logWriteCount++;
+    schedule.collectIfDue(62_500, 447 << 20);
+    assertThat(collectingNodes).isEmpty();
+
+    logWriteCount++;
+    schedule.collectIfDue(67_500, 448 << 20);
+    assertThat(collectingNodes).hasSize(1);
+
+    schedule.collectIfDue(122_500, LIVE_BYTES);
+    assertThat(collectingNodes).hasSize(2);
+  }
+
   private CollectionSchedule createSchedule(NodeId node) {
     return new CollectionSchedule(
         node,
@@ -63,6 +79,7 @@ class CollectionScheduleTest {
         () -> {
           collectingNodes.add(node);
           return LIVE_BYTES;
-        });
+        },
+        () -> logWriteCount);
   }
 }

@@ -19,9 +19,6 @@ public final class RecoveryThrottle {
 
   private static final int INITIAL_GROWTH_PER_SECOND = 12;
 
-  /** Undoes a halving in 170 ms, because the stalls of a busy host also look like congestion. */
-  private static final int GROWTH_PER_SECOND = 4;
-
   /** Three times the growth of the index, and well below what a request sends between machines. */
   private static final long MIN_BYTES_PER_REQUEST = 100;
 
@@ -80,7 +77,7 @@ public final class RecoveryThrottle {
         pauseEndNs = nowNs;
       }
       bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond / 2);
-      growthPerSecond = GROWTH_PER_SECOND;
+      growthPerSecond = 1;
     }
     congestionEndNs = nowNs + PAUSE_NS;
     if (nowNs <= pauseEndNs) {

@@ -22,7 +22,7 @@ final class RecoveryThrottleTest {
   void congestionPausesTheTransferAndHalvesItsRate() {
     transferForMillis(2000, /* congested= */ false);
     assertThat(transferForMillis(200, /* congested= */ true)).isZero();
-    assertThat(transferForMillis(140, /* congested= */ false)).isBetween(14 * MIB, 17 * MIB);
+    assertThat(transferForMillis(140, /* congested= */ false)).isBetween(12 * MIB, 15 * MIB);
   }
 
   @Test

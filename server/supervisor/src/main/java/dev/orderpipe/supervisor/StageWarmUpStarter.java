@@ -18,6 +18,10 @@ final class StageWarmUpStarter {
   private StageWarmUpStarter() {}
 
   static void startWarmUp(Role role, Metrics metrics, Path scratchDirectory) {
+    startWarmUp(role, metrics);
+  }
+
+  static void startWarmUp(Role role, Metrics metrics) {
     if (role == Role.ORDER) {
       AtomicLong appliedBatches = metrics.register("replica_applied_batches_total");
       Thread.ofPlatform().name("stage-warm-up").daemon().start(() -> runWarmUp(appliedBatches));

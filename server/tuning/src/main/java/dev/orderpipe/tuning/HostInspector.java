@@ -40,6 +40,9 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   /** With more polling threads per core, the cores are saturated under any load. */
   private static final int MAX_UNSATURATED_THREADS_PER_CORE = 2;
 
+  /** A single machine keeps these cores for its gateways, the disk and the compilers. */
+  private static final int GATEWAY_CORES = 2;
+
   private static final Pattern KERNEL_VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})");
   private static final Pattern AFFINITY_MASK = Pattern.compile("Cpus_allowed:\\s+([0-9a-f,]+)");
   private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx(\\d+[kKmMgG]?)\\b");
@@ -85,8 +88,8 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         name == ProfileName.DEDICATED
             ? Math.min(1, (double) nodeCount / coreCount)
             : Math.max(1, (double) nodeCount / coreCount);
-    // With the shared profile and a core per node, other programs need those cores.
-    boolean sharesHost = name == ProfileName.SHARED && nodeCount <= coreCount;
+    // A configured shared profile means that other programs need the cores.
+    boolean sharesHost = tuning.profile() == ProfileName.SHARED;
 
     // Datagrams on loopback cost far less than those on a network.
     boolean isSaturated =
@@ -137,7 +140,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   /**
    * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. With
    * too few cores, two nodes share each. They are two stages apart, so consecutive stages still
-   * overlap. Nodes on loopback addresses share their machine with the gateways, and are not pinned.
+   * overlap. Several hosts on loopback addresses are one machine, and are not pinned.
    */
   private int selectOwnCore(ClusterConfig cluster, NodeConfig node) {
     List<InetSocketAddress> localAddresses =
@@ -151,9 +154,11 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         nodeCount <= coreCount
             ? nodeCount
             : Math.ceilDiv(nodeCount, MAX_UNSATURATED_THREADS_PER_CORE);
-    boolean isServer =
-        !cluster.isSingleMachine() && !node.address().getAddress().isLoopbackAddress();
-    boolean fits = isServer && pinnedCoreCount <= coreCount;
+
+    boolean fits =
+        cluster.isSingleMachine()
+            ? nodeCount > coreCount && pinnedCoreCount + GATEWAY_CORES <= coreCount
+            : !node.address().getAddress().isLoopbackAddress() && pinnedCoreCount <= coreCount;
     return fits && nodeIndex >= 0 && !hasCpuQuota && !selectPolling(nodeCount).spinsForDisk()
         ? nodeIndex % pinnedCoreCount
         : PollingSettings.NO_CORE;

@@ -68,6 +68,17 @@ class HostInspectorTest {
   }
 
   @Test
+  void pinsASingleMachineInPairsOnlyIfTwoCoresRemain() {
+    ClusterConfig config = createConfig(1);
+
+    assertThat(config.getNodes())
+        .map(
+            node -> new HostInspector(8, true).selectProfile(config, node).polling().ownCoreIndex())
+        .containsExactly(0, 1, 2, 3, 4, 5, 0, 1, 2, 3, 4, 5);
+    assertThat(selectProfile(config, 7).polling().hasOwnCore()).isFalse();
+  }
+
+  @Test
   void followsTheConfiguration(@TempDir Path path) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(path);
     directory.writeConfig(createConfig(3));

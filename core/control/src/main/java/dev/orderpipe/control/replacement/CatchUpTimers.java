@@ -29,7 +29,8 @@ final class CatchUpTimers {
     Arrays.fill(deadlinesNs, NOT_BEHIND);
   }
 
-  void recordAssessment(NodeId node, ClusterHealth health, long nowNs) {
+  /** Only a readmission ends a timer, because the fault of a starved node alternates with loss. */
+  void recordAssessment(NodeId node, boolean ejected, ClusterHealth health, long nowNs) {
     int index = node.index();
     NodeCondition condition = health.getCondition(node);
     if (health.countNodes(node.role(), NodeCondition.LIVE) < NodeId.MAJORITY) {
@@ -37,7 +38,7 @@ final class CatchUpTimers {
     } else if (condition == NodeCondition.CATCHING_UP
         || health.getFault(node) == EjectionCause.LAG) {
       deadlinesNs[index] = Math.min(deadlinesNs[index], nowNs + (timeoutNs << moveCounts[index]));
-    } else if (condition == NodeCondition.LIVE) {
+    } else if (condition == NodeCondition.LIVE && !ejected) {
       deadlinesNs[index] = NOT_BEHIND;
       moveCounts[index] = 0;
     }

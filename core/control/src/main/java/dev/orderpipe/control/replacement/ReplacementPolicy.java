@@ -93,7 +93,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
 
   private void reviewSlot(NodeId node, SequencerState state, ClusterHealth health, long nowNs) {
     timers.recordAssessment(node, rules.isSilent(node), nowNs);
-    catchUpTimers.recordAssessment(node, health, nowNs);
+    catchUpTimers.recordAssessment(node, state.getMembership().isEjected(node), health, nowNs);
     if (selection == null && isRefillDue(node, nowNs) && rules.isReplaceable(node, state)) {
       List<InetAddress> spares = new ArrayList<>(context.refill().spares());
       spares.removeIf(host -> rules.isOnHost(node, host) || !rules.isSeparateFromPeers(node, host));

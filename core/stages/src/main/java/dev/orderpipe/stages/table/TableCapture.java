@@ -81,12 +81,12 @@ final class TableCapture {
     return summary;
   }
 
-  /** Adds the rows that changed before the capture to {@code masks}, which has one per segment. */
-  void moveChangesTo(long[] masks) {
+  /** Adds the rows that changed before the capture to {@code masks}. */
+  void moveChangesTo(SegmentValues masks) {
     for (int segment = 0; segment < capturedMaxSegmentCount; segment++) {
       long mask = rows.takeHeaderField(segment, capturedMaskField);
-      if (segment < masks.length) {
-        masks[segment] |= mask;
+      if (segment < summary.segmentCount()) {
+        masks.setValue(segment, masks.getValue(segment) | mask);
       }
     }
   }

@@ -20,10 +20,12 @@ final class TableWriter {
   private final long[] segmentRows;
 
   /** By segment, the rows that have changed since the newest file. */
-  private long[] unsavedMasks = new long[0];
+  private final SegmentValues unsavedMasks = new SegmentValues();
 
   /** By segment, the hash of its rows when it was last read. */
-  private long[] segmentHashes = new long[0];
+  private final SegmentValues segmentHashes = new SegmentValues();
+
+  private int segmentCount;
 
   TableWriter(LongTable table) {
     capture = table.getCapture();
@@ -33,27 +35,25 @@ final class TableWriter {
   }
 
   void setSegmentHashes(long[] loadedHashes) {
-    segmentHashes = loadedHashes;
+    for (int segment = 0; segment < loadedHashes.length; segment++) {
+ segmentHashes.setValue(segment, loadedHashes[segment]);
+}
   }
 
   /** Starts on a new capture, and returns the number of longs in its unsaved rows. */
   long collectChanges() {
-    int segmentCount = capture.getSummary().segmentCount();
-    if (unsavedMasks.length != segmentCount) {
-      unsavedMasks = Arrays.copyOf(unsavedMasks, segmentCount);
-      segmentHashes = Arrays.copyOf(segmentHashes, segmentCount);
-    }
+    segmentCount = capture.getSummary().segmentCount();
     capture.moveChangesTo(unsavedMasks);
     long rowCount = 0;
-    for (long mask : unsavedMasks) {
-      rowCount += Long.bitCount(mask);
+    for (int segment = 0; segment < segmentCount; segment++) {
+      rowCount += Long.bitCount(unsavedMasks.getValue(segment));
     }
     return rowCount * width;
   }
 
   /** Returns the number of longs in all captured rows. */
   long getTotalSize() {
-    return (long) unsavedMasks.length * SEGMENT_ROWS * width;
+    return (long) segmentCount * SEGMENT_ROWS * width;
   }
 
   /**
@@ -63,15 +63,15 @@ final class TableWriter {
    */
   void writeTable(int stripes, PackedLongWriter output) throws IOException {
     TableSummary summary = capture.getSummary();
-    output.writeLong(summary.segmentCount());
+    output.writeLong(segmentCount);
     output.writeLong(summary.rowCount());
     long hash = 0;
-    for (int segment = 0; segment < summary.segmentCount(); segment++) {
-      long savedMask = Stripes.containsSegment(stripes, segment) ? -1L : unsavedMasks[segment];
+    for (int segment = 0; segment < segmentCount; segment++) {
+      long savedMask = Stripes.containsSegment(stripes, segment) ? -1L : unsavedMasks.getValue(segment);
       if (savedMask != 0) {
         writeSegment(segment, savedMask, output);
       }
-      hash += segmentHashes[segment];
+      hash += segmentHashes.getValue(segment);
     }
     output.writeLong(END_OF_TABLE);
     if (hash != summary.contentHash()) {
@@ -80,7 +80,9 @@ final class TableWriter {
   }
 
   void markSaved() {
-    Arrays.fill(unsavedMasks, 0);
+    for (int segment = 0; segment < segmentCount; segment++) {
+ unsavedMasks.setValue(segment, 0);
+}
   }
 
   private void writeSegment(int segment, long savedMask, PackedLongWriter output)
@@ -108,7 +110,7 @@ final class TableWriter {
         hash += hasher.hashRow(segmentRows, i * width);
       }
     }
-    segmentHashes[segment] = hash;
+    segmentHashes.setValue(segment, hash);
     return occupiedMask;
   }
 }

@@ -49,7 +49,7 @@ class TableCaptureTest {
     TableCapture capture = table.getCapture();
     long[] rows = new long[Rows.SEGMENT_ROWS * (1 + COLUMN_COUNT)];
     long hash = 0;
-    capture.moveChangesTo(new long[0]);
+    capture.moveChangesTo(new SegmentValues());
     for (int segment = 0; segment < capture.getSummary().segmentCount(); segment++) {
       capture.readSegment(segment, rows);
       for (int offset = 0; offset < rows.length; offset += 1 + COLUMN_COUNT) {

@@ -43,16 +43,19 @@ final class LoggedTraffic {
   private final RequestId id;
   private final long maxOpenOrders;
   private final long recordsPerDay;
+  private final long massCancelStart;
 
   private long recordCount;
   private long requestCount;
   private int fundedAccountCount;
+  private int massCancelCount;
   private int tradingDay = 1;
 
-  LoggedTraffic(Workload workload, long maxOpenOrders, long recordsPerDay) {
+  LoggedTraffic(Workload workload, long maxOpenOrders, long recordsPerDay, long massCancelStart) {
     this.workload = workload;
     this.maxOpenOrders = maxOpenOrders;
     this.recordsPerDay = recordsPerDay;
+    this.massCancelStart = massCancelStart;
     request = new GeneratedRequest(workload);
     id = new RequestId(workload);
   }
@@ -110,6 +113,9 @@ final class LoggedTraffic {
       }
       if (fundedAccountCount < workload.getAccounts().last()) {
         appendFunding(++fundedAccountCount);
+      } else if (recordCount > massCancelStart && massCancelCount < fundedAccountCount) {
+        int idOffset = batch.getBodyOffset() + RecordType.MASS_CANCEL.getBlockLength();
+        endRequest(RecordType.MASS_CANCEL, ++massCancelCount, putText(idOffset, "mass-cancel"));
       } else {
         request.moveTo(requestCount++);
         appendRequest();

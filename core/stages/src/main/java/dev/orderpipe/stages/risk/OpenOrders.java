@@ -38,8 +38,8 @@ final class OpenOrders {
   /** An order sweeps so many rows, while more than one row in so many is stale. */
   private static final int SWEEP_RATIO = 16;
 
-  /** A removal is a cache miss, and a few per order suffice to shrink the table. */
-  private static final int MAX_REMOVALS_PER_ORDER = 4;
+  /** The rows that an order sweeps instead, while there are fewer than the limit of open orders. */
+  private static final int SLOW_SWEEP_ROWS = 4;
 
   /** The stale rows at the start of a sweep, and the orders that one pass adds. */
   static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
@@ -48,6 +48,8 @@ final class OpenOrders {
   private final LongTable migratedOrders;
   private final Accounts accounts;
   private final RiskSettings settings;
+  private final OrderSweeper sweeper;
+  private final OrderSweeper migratedSweeper;
   private final long[] newValues = new long[COLUMN_COUNT];
 
   private final RowCursor order;
@@ -62,6 +64,8 @@ final class OpenOrders {
     this.settings = settings;
     order = orders.createCursor();
     migratedOrder = migratedOrders.createCursor();
+    sweeper = new OrderSweeper(orders, ORDER_SWEEP_ROW, row -> OrderKey.getAccount(orders, row), row -> orders.getValue(row, SEQUENCE), accounts, settings);
+    migratedSweeper = new OrderSweeper(migratedOrders, MIGRATED_ORDER_SWEEP_ROW, row -> migratedOrders.getValue(row, MIGRATED_ACCOUNT), migratedOrders::getKey, accounts, settings);
   }
 
   long getCount() {
@@ -79,8 +83,9 @@ final class OpenOrders {
       return false;
     }
     if (settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
-      sweepRows(orders, ORDER_SWEEP_ROW);
-      sweepRows(migratedOrders, MIGRATED_ORDER_SWEEP_ROW);
+      int visitCount = getRowCount() < settings.getValue(MAX_OPEN_ORDERS) ? SLOW_SWEEP_ROWS : SWEEP_RATIO;
+      sweeper.sweepRows(visitCount);
+      migratedSweeper.sweepRows(visitCount);
     }
     return true;
   }
@@ -187,28 +192,4 @@ final class OpenOrders {
     return orders.size() + migratedOrders.size();
   }
 
-  private void sweepRows(LongTable table, RiskSettings.Column cursorColumn) {
-    int cursor = (int) settings.getValue(cursorColumn);
-    long minSize = Math.max(0, table.size() - MAX_REMOVALS_PER_ORDER);
-    for (int i = 0; i < SWEEP_RATIO && table.size() > minSize; i++) {
-      int sweptRow = table.findNextRow(cursor);
-      if (sweptRow != ABSENT
-          && (cursorColumn == ORDER_SWEEP_ROW ? isStale(sweptRow) : isStaleMigrated(sweptRow))) {
-        table.removeRow(sweptRow);
-        settings.addToValue(STALE_ORDER_COUNT, -1);
-      }
-      cursor = sweptRow == ABSENT ? 0 : sweptRow + 1;
-    }
-    settings.setValue(cursorColumn, cursor);
-  }
-
-  private boolean isStale(int orderRow) {
-    return accounts.isMassCancelled(
-        OrderKey.getAccount(orders, orderRow), orders.getValue(orderRow, SEQUENCE));
-  }
-
-  private boolean isStaleMigrated(int orderRow) {
-    return accounts.isMassCancelled(
-        migratedOrders.getValue(orderRow, MIGRATED_ACCOUNT), migratedOrders.getKey(orderRow));
-  }
 }

@@ -45,3 +45,22 @@ in about 90 s, and hard-links it into each new cluster. The replicas then share 
 
 Three earlier runs on a host with heavy steal refused requests: they held 285,000/s with full snapshots, 298,000/s with that build and no open orders, and 385,000/s with incremental
 snapshots and a restart. The builds also differed in the data path, so these runs do not show the snapshots' effect on latency.
+
+## Growth
+
+All replicas grow a table at the same request. With one spare slab, which lasts 5 ms at 400,000 orders/s, the polling thread allocated
+whenever the heap took longer than that to grow. Now a worker keeps up to 32. The longest batch in ms, in one run with
+`--traffic resting-orders` at 700,000/s:
+
+| Open orders, millions | One spare slab | Also a steady rate of splits | **Also 32 spare slabs** |
+|---|--:|--:|--:|
+| 4 to 8 | 26.6 | 21.0 | 5.8 |
+| 8 to 11 | 22.3 | 26.1 | 2.1 |
+
+**Wrong guess: the cause is that all index buckets split at about the same size.** Giving the buckets unequal shares of the keys did not
+help alone. It stays, because the larger buckets would all split within 2% of one size, faster than any number of spares could be replaced.
+
+The writer's two arrays with a value per segment passed 256 KB at 2,000,000 rows, [which makes ZGC commit 32 MB](risk-tables.md#a-pause-at-655000-open-orders).
+They are now in slabs. That was reasoned; in one run each, the worst second of a growth to 10,000,000 orders had a p99 of 42 ms before and 14 ms after.
+In two of three such runs just after a restart with a large index, on saturated cores, all risk replicas had pauses of 250 to 490 ms during
+a collection. Those did not recur with the collector's log on, and are not traced.

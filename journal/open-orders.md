@@ -41,9 +41,20 @@ complement as its key.
 | A linked list of each account's orders | Not built: two more columns, and two more cache misses per order and cancel |
 | **The account records the mass cancel's sequence number** | Constant time. Earlier rows count as closed |
 
-While more than one row in 16 is stale, each new order visits up to 16 rows and frees up to 4. So
-the table stays within 1.14 times the limit of open orders. The sweep's cursor is replicated state.
-Its effect on the latency was not measured.
+While more than one row in 16 is stale, each new order visits 4 rows, or 16 once the rows reach the limit of open orders, and frees up to 4.
+So the table stays within 1.14 times that limit. The sweep's cursor is replicated state.
+
+At first every order visited 16 rows. A mass cancel of 1,000,000 orders then raised that second's p99 on 8 cores at 400,000/s from
+about 10 ms to 40, 54, 50, 40 and 17 ms; with 3 rows per order it was 22 and 31 ms. The sweep now also prefetches the accounts and index
+entries of 64 rows at a time. `benchmarks/run-storage order DIR 10000000 12000000 --traffic resting-orders --mass-cancel-after 8000000`
+gives these mean ns per request in the risk stage, in simultaneous runs:
+
+| Change | Before, after |
+|---|---|
+| Prefetching | 755, 536; 722, 617 on a core that was 1.6 times slower |
+| **That, and 4 rows per order** | 917, 623 |
+
+A sweep during a snapshot can still outrun the spare slabs of the undo log: single batches took 21 to 31 ms at that benchmark's unlimited rate.
 
 ## Fills
 

@@ -29,3 +29,22 @@ specification, without reading the stages. The two agreed in the first simulator
   does not know which attempt came first. So each ID has either unnamed retries or retries by a second client.
 
 A test pins a hash of the standard profile's requests, computed with the jars of 4346c72.
+
+## Which traffic breaks the p99
+
+All nodes and the generator on 8 virtual cores at 400,000/s, with the files evicted every second. One run each, of 10 to 25 s. The
+standard traffic's p99 was 9.8 to 18.2 ms in four runs between them, so only large differences count.
+
+| Traffic | p99, ms | Cause |
+|---|--:|---|
+| `long-ids`, `cancels`, `hot-account`, `cancel-storms` | 12.3, 8.0, 9.2, 11.0 | |
+| 6,000,000 accounts | 11.7 | |
+| `all-types` | 25.3 | Not traced. The stages take about 7% longer |
+| `reconnect-storms` | 191 | 80,000 retries in 0.2 s, of which thousands read the disk. Every gateway sends them, so every gateway waits |
+| The close with 200,000,000 IDs and 10,000,000 open orders, and the next 12 s | 170 | Undated requests search both days, and [a backlog was prepared twice](stage-costs.md#a-large-index) |
+| The same after that fix | 42.9 | The three runs before the close had 34 to 54 ms |
+
+While other tenants took 7 to 16 s of CPU time, those 8 cores did not hold 400,000/s on the second day: 24% were refused before the fix, and 7% after it.
+
+Not built: a filter of 128 MiB per day, over 256 runs instead of 64. It would save one probe of 110 ns per day's index on average, and two at 200,000,000 IDs.
+But it takes 192 MiB more per replica, and a load would have to add up to four times as many keys to it.

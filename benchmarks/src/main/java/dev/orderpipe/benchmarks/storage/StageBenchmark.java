@@ -66,7 +66,9 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
   @Option(names = "--requests-per-day", description = "Closes the day after so many requests.")
   private long requestsPerDay = Long.MAX_VALUE;
 
-  @Option(names = "--mass-cancel-after", description = "Cancels the orders of every account after so many requests.")
+  @Option(
+      names = "--mass-cancel-after",
+      description = "Cancels the orders of every account after so many requests.")
   private long massCancelStart = Long.MAX_VALUE;
 
   private Supplier<BatchReader> traffic = BatchReader::new;
@@ -88,7 +90,8 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
             profile.getTraffic(requestCount),
             new Range(1, 1),
             new Range(1, accountCount));
-    traffic = new LoggedTraffic(workload, maxOpenOrders, requestsPerDay, massCancelStart)::createBatch;
+    traffic =
+        new LoggedTraffic(workload, maxOpenOrders, requestsPerDay, massCancelStart)::createBatch;
     batch = traffic.get();
     try (FileDisk disk = new FileDisk(directory);
         SystemEnvironment environment = new SystemEnvironment()) {

@@ -64,8 +64,22 @@ final class OpenOrders {
     this.settings = settings;
     order = orders.createCursor();
     migratedOrder = migratedOrders.createCursor();
-    sweeper = new OrderSweeper(orders, ORDER_SWEEP_ROW, row -> OrderKey.getAccount(orders, row), row -> orders.getValue(row, SEQUENCE), accounts, settings);
-    migratedSweeper = new OrderSweeper(migratedOrders, MIGRATED_ORDER_SWEEP_ROW, row -> migratedOrders.getValue(row, MIGRATED_ACCOUNT), migratedOrders::getKey, accounts, settings);
+    sweeper =
+        new OrderSweeper(
+            orders,
+            ORDER_SWEEP_ROW,
+            row -> OrderKey.getAccount(orders, row),
+            row -> orders.getValue(row, SEQUENCE),
+            accounts,
+            settings);
+    migratedSweeper =
+        new OrderSweeper(
+            migratedOrders,
+            MIGRATED_ORDER_SWEEP_ROW,
+            row -> migratedOrders.getValue(row, MIGRATED_ACCOUNT),
+            migratedOrders::getKey,
+            accounts,
+            settings);
   }
 
   long getCount() {
@@ -83,7 +97,8 @@ final class OpenOrders {
       return false;
     }
     if (settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
-      int visitCount = getRowCount() < settings.getValue(MAX_OPEN_ORDERS) ? SLOW_SWEEP_ROWS : SWEEP_RATIO;
+      int visitCount =
+          getRowCount() < settings.getValue(MAX_OPEN_ORDERS) ? SLOW_SWEEP_ROWS : SWEEP_RATIO;
       sweeper.sweepRows(visitCount);
       migratedSweeper.sweepRows(visitCount);
     }
@@ -191,5 +206,4 @@ final class OpenOrders {
   long getRowCount() {
     return orders.size() + migratedOrders.size();
   }
-
 }

@@ -60,7 +60,9 @@ final class OrderSweeper {
   /** Loads the accounts of the next rows, and then the index entries of the stale ones. */
   private void prefetchRows(int cursor) {
     int count = 0;
-    for (int row = table.findNextRow(cursor); row != ABSENT && count < prefetchedRows.length; row = table.findNextRow(row + 1)) {
+    for (int row = table.findNextRow(cursor);
+        row != ABSENT && count < prefetchedRows.length;
+        row = table.findNextRow(row + 1)) {
       prefetchedRows[count++] = row;
       accounts.getRowCache().addPrefetchKey(accountOfRow.applyAsLong(row));
     }

@@ -1,6 +1,8 @@
 package dev.orderpipe.stages.table;
 
-/** One long per segment of a table, initially 0. One array would exceed the limit of {@link Slabs}. */
+/**
+ * One long per segment of a table, initially 0. One array would exceed the limit of {@link Slabs}.
+ */
 final class SegmentValues {
   private static final int SLAB_LENGTH = 1024;
 

@@ -4,7 +4,6 @@ import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
 import dev.orderpipe.storage.CorruptFileException;
 import java.io.IOException;
-import java.util.Arrays;
 
 /**
  * Writes one table's part of each snapshot file, on a worker. The counts of segments and rows come
@@ -36,8 +35,8 @@ final class TableWriter {
 
   void setSegmentHashes(long[] loadedHashes) {
     for (int segment = 0; segment < loadedHashes.length; segment++) {
- segmentHashes.setValue(segment, loadedHashes[segment]);
-}
+      segmentHashes.setValue(segment, loadedHashes[segment]);
+    }
   }
 
   /** Starts on a new capture, and returns the number of longs in its unsaved rows. */
@@ -67,7 +66,8 @@ final class TableWriter {
     output.writeLong(summary.rowCount());
     long hash = 0;
     for (int segment = 0; segment < segmentCount; segment++) {
-      long savedMask = Stripes.containsSegment(stripes, segment) ? -1L : unsavedMasks.getValue(segment);
+      long savedMask =
+          Stripes.containsSegment(stripes, segment) ? -1L : unsavedMasks.getValue(segment);
       if (savedMask != 0) {
         writeSegment(segment, savedMask, output);
       }
@@ -81,8 +81,8 @@ final class TableWriter {
 
   void markSaved() {
     for (int segment = 0; segment < segmentCount; segment++) {
- unsavedMasks.setValue(segment, 0);
-}
+      unsavedMasks.setValue(segment, 0);
+    }
   }
 
   private void writeSegment(int segment, long savedMask, PackedLongWriter output)

@@ -45,7 +45,6 @@ public final class NodeRunner {
 
   /** Returns only by an exception. */
   public void runNode(LaunchMode mode, NodeOpener opener) throws IOException {
-    CollectionSchedule.start(node.id());
     if (mode == LaunchMode.ATTACHED) {
       Thread.ofPlatform().name("parent-monitor").daemon().start(NodeRunner::exitAtEndOfInput);
     }
@@ -64,6 +63,7 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
+        CollectionSchedule.start(node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()), environment.getMetrics());
         startLogging(mode);
 
         cluster.syncConfiguration();

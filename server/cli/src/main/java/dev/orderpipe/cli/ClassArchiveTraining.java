@@ -35,8 +35,7 @@ final class ClassArchiveTraining {
     Cluster cluster =
         Cluster.create(new ClusterDirectory(Path.of(directory)), TemporaryCluster.createConfig(1));
     loadAllClasses();
-    StageWarmUp.warmUpStage(
-        Role.RISK, cluster.directory().getRunDirectory().resolve("stage-warm-up"), () -> false);
+    StageWarmUp.warmUpOrderStage(() -> false);
     try {
       startNodes(cluster, node -> !joinsLate(node));
       if (Polling.waitUntil(START_TIMEOUT, () -> runCommand("status", directory, "--json") == 0)) {

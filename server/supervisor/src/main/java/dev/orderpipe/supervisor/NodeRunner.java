@@ -63,7 +63,11 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
-        CollectionSchedule.start(node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()), environment.getMetrics());
+        CollectionSchedule.start(
+            node.id(),
+            profile,
+            memory.machineBytes() / Math.max(1, countLocalNodes()),
+            environment.getMetrics());
         startLogging(mode);
 
         cluster.syncConfiguration();
@@ -100,14 +104,13 @@ public final class NodeRunner {
       return warmUp;
     }
 
-    Path runDirectory = cluster.directory().getRunDirectory();
     if (!isNewNode) {
-      StageWarmUpStarter.startWarmUp(
-          node.id().role(),
-          environment.getMetrics(),
-          runDirectory.resolve(node.getFileName() + ".stage-warm-up"));
+      StageWarmUpStarter.startWarmUp(node.id().role(), environment.getMetrics());
     }
-    warmUp.start(cluster.config(), profile, runDirectory.resolve(node.getFileName() + ".warm-up"));
+    warmUp.start(
+        cluster.config(),
+        profile,
+        cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
     return warmUp;
   }
 

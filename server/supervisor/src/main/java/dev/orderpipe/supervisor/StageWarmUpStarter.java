@@ -4,7 +4,6 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.warmup.StageWarmUp;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,10 +15,6 @@ final class StageWarmUpStarter {
   private static final Logger LOG = LoggerFactory.getLogger(StageWarmUpStarter.class);
 
   private StageWarmUpStarter() {}
-
-  static void startWarmUp(Role role, Metrics metrics, Path scratchDirectory) {
-    startWarmUp(role, metrics);
-  }
 
   static void startWarmUp(Role role, Metrics metrics) {
     if (role == Role.ORDER) {

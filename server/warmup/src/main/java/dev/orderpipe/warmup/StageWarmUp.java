@@ -3,7 +3,6 @@ package dev.orderpipe.warmup;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.replica.stage.BatchApplier;
@@ -13,7 +12,6 @@ import dev.orderpipe.stages.order.OrderStateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -38,11 +36,6 @@ public final class StageWarmUp implements Agent {
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       return applyRequests(environment, isObsolete);
     }
-  }
-
-  public static long warmUpStage(Role role, Path scratchDirectory, BooleanSupplier isObsolete)
-      throws IOException {
-    return warmUpOrderStage(isObsolete);
   }
 
   @Override

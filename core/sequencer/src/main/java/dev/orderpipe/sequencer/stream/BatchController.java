@@ -28,8 +28,11 @@ public final class BatchController {
     }
   }
 
-  /** About 1,000 requests, whose own cost is several times the fixed cost of a round. */
-  static final int FULL_ROUND_BYTES = 64 << 10;
+  /**
+   * About 250 requests, whose own cost exceeds the fixed cost of a round. Without this limit the
+   * interval would grow for as long as the three stages together need more than one core.
+   */
+  static final int FULL_ROUND_BYTES = 16 << 10;
 
   /** About 30 requests. Back-to-back rounds of fewer would fill a core with their fixed cost. */
   static final int SPARSE_ROUND_BYTES = 2 << 10;

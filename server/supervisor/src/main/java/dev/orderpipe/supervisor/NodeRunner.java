@@ -104,9 +104,7 @@ public final class NodeRunner {
       return warmUp;
     }
 
-    if (!isNewNode) {
-      StageWarmUpStarter.startWarmUp(node.id().role(), environment.getMetrics());
-    }
+    StageWarmUpStarter.startWarmUp(node.id().role(), environment.getMetrics());
     warmUp.start(
         cluster.config(),
         profile,

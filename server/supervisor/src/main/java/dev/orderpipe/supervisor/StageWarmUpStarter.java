@@ -9,12 +9,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link StageWarmUp} beside a restarted order replica, until that applies its first batch.
+ * Runs a {@link StageWarmUp} beside an order replica, until that applies requests.
  */
 final class StageWarmUpStarter {
   private static final Logger LOG = LoggerFactory.getLogger(StageWarmUpStarter.class);
 
-  private StageWarmUpStarter() {}
+  /** A new cluster logs a few control records before its first request. */
+private static final int MAX_IDLE_BATCHES = 32;
+
+private StageWarmUpStarter() {}
 
   static void startWarmUp(Role role, Metrics metrics) {
     if (role == Role.ORDER) {
@@ -25,7 +28,7 @@ final class StageWarmUpStarter {
 
   private static void runWarmUp(AtomicLong appliedBatches) {
     try {
-      long requestCount = StageWarmUp.warmUpOrderStage(() -> appliedBatches.get() > 0);
+      long requestCount = StageWarmUp.warmUpOrderStage(() -> appliedBatches.get() > MAX_IDLE_BATCHES);
       LOG.info("The stage's warm-up ended after {} scratch requests", requestCount);
     } catch (IOException | RuntimeException e) {
       LOG.warn("The stage's warm-up failed, so catching up will be slower", e);

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Compiles the state machine of a restarted order replica on a scratch state, while the real one is
+ * Compiles the state machine of an order replica on a scratch state, while the real one is
  * fetched and loaded. Profiling code would not outrun the stream. See journal/rejoin-overlap.md.
  */
 public final class StageWarmUp implements Agent {

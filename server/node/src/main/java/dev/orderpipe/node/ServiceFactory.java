@@ -15,17 +15,14 @@ import dev.orderpipe.recorder.RecorderContext;
 import dev.orderpipe.replica.ReplicaContext;
 import dev.orderpipe.replica.ReplicaService;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
+import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.sequencer.SequencerService;
-import dev.orderpipe.stages.order.OrderStateMachine;
 import dev.orderpipe.stages.reply.ReplyStateMachine;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
-import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.index.RequestIndex;
 import java.io.IOException;
-import java.util.List;
 
 /** Assembles the logic of a node's role. */
 record ServiceFactory(
@@ -83,10 +80,11 @@ record ServiceFactory(
     ReplicaContext context =
         new ReplicaContext(
             self, settings.replica(), environment, transport, snapshots, hooks.getApplyObserver());
+    StagePreloader preloader = createPreloader(context);
     return new ReplicaService(
         context,
         localFiles -> {
-          Stage.Loader loader = preloadStage(snapshots.getFileStore(), localFiles);
+          Stage.Loader loader = preloader.preload(localFiles);
           return files -> decorateStage(loader.load(files));
         });
   }
@@ -96,20 +94,16 @@ record ServiceFactory(
         hooks.decorateStateMachine(stage.machine()), stage.responder(), stage.prefetcher());
   }
 
-  private Stage.Loader preloadStage(FileStore store, List<StoredFile> localFiles)
-      throws IOException {
+  private StagePreloader createPreloader(ReplicaContext context) {
+    FileStore store = context.snapshots().getFileStore();
     StorageSettings storage = settings.storage();
     return switch (self.role()) {
-      case ORDER -> {
-        RequestIndex.Loader index = RequestIndex.preload(environment, store, storage, localFiles);
-        yield files ->
-            OrderStateMachine.load(environment, store, index, files)
-                .createStage(transport, self.slot());
-      }
-      case RISK -> RiskStateMachine.preload(environment, store, localFiles);
+      case ORDER -> new OrderStagePreloader(context, storage);
+      case RISK -> localFiles -> RiskStateMachine.preload(environment, store, localFiles);
       case REPLY ->
-          files ->
-              ReplyStateMachine.load(environment, store, storage, files).createStage(transport);
+          _ ->
+              files ->
+                  ReplyStateMachine.load(environment, store, storage, files).createStage(transport);
       case SEQUENCER -> throw new IllegalStateException(self + " is not a stage replica");
     };
   }

@@ -8,16 +8,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs a {@link StageWarmUp} beside an order replica, until that applies requests.
- */
+/** Runs a {@link StageWarmUp} beside an order replica, until that applies requests. */
 final class StageWarmUpStarter {
   private static final Logger LOG = LoggerFactory.getLogger(StageWarmUpStarter.class);
 
   /** A new cluster logs a few control records before its first request. */
-private static final int MAX_IDLE_BATCHES = 32;
+  private static final int MAX_IDLE_BATCHES = 32;
 
-private StageWarmUpStarter() {}
+  private StageWarmUpStarter() {}
 
   static void startWarmUp(Role role, Metrics metrics) {
     if (role == Role.ORDER) {
@@ -28,7 +26,8 @@ private StageWarmUpStarter() {}
 
   private static void runWarmUp(AtomicLong appliedBatches) {
     try {
-      long requestCount = StageWarmUp.warmUpOrderStage(() -> appliedBatches.get() > MAX_IDLE_BATCHES);
+      long requestCount =
+          StageWarmUp.warmUpOrderStage(() -> appliedBatches.get() > MAX_IDLE_BATCHES);
       LOG.info("The stage's warm-up ended after {} scratch requests", requestCount);
     } catch (IOException | RuntimeException e) {
       LOG.warn("The stage's warm-up failed, so catching up will be slower", e);

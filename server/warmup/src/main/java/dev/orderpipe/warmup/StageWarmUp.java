@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Compiles the state machine of an order replica on a scratch state, while the real one is
- * fetched and loaded. Profiling code would not outrun the stream. See journal/rejoin-overlap.md.
+ * Compiles the state machine of an order replica on a scratch state, while the real one is fetched
+ * and loaded. Profiling code would not outrun the stream. See journal/rejoin-overlap.md.
  */
 public final class StageWarmUp implements Agent {
   /** The request path then has passed the optimizing compiler's thresholds. */

@@ -45,7 +45,7 @@ While more than one row in 16 is stale, each new order visits 4 rows, or 16 once
 So the table stays within 1.14 times that limit. The sweep's cursor is replicated state.
 
 At first every order visited 16 rows. A mass cancel of 1,000,000 orders then raised that second's p99 on 8 cores at 400,000/s from
-about 10 ms to 40, 54, 50, 40 and 17 ms; with 3 rows per order it was 22 and 31 ms. The sweep now also prefetches the accounts and index
+about 10 ms to 40, 54, 50, 40 and 17 ms; with 3 rows per order it was 22, 31 and 49 ms, which proves no gain. The sweep now also prefetches the accounts and index
 entries of 64 rows at a time. `benchmarks/run-storage order DIR 10000000 12000000 --traffic resting-orders --mass-cancel-after 8000000`
 gives these mean ns per request in the risk stage, in simultaneous runs:
 

@@ -45,14 +45,14 @@ eviction and beside a second gateway, got all its decisions at about 1,300/s.
 ## Pacing by the confirmed cost
 
 The leader first delayed each request by the cost of the previous confirmation, with up to 256 unconfirmed. After a confirmation without
-a read, it sent all 256 at once, and never charged them. Starting a read takes 30 us, so all three order replicas computed for 8 to 12 ms.
+a read, it sent all 256 at once, and never charged them. Starting a read takes 30 us, so all three order replicas computed for 8 ms.
 Now each confirmation is charged afterwards, and the window holds reads for 2 ms of cost, or 4 requests.
 
 All nodes on 8 cores, eviction every second, the others at 100,000/s, one run each. The old version's host had 9 s of steal, so this shows little:
 
 | Version | Median and worst second's p99, ms | Standard traffic |
 |---|---|---|
-| Previous confirmation | 8.4, 25.1 | 5.9, 11.7 |
+| Previous confirmation | 8.4, 25.1 | 6.7, 11.7 |
 | **Confirmed cost** | 4.9, 11.9 | 5.0, 8.0 |
 
 Three emulated 4-core servers with the old version had a p99 of 22.7 ms, against 7.7 and 8.7 ms. **That run was confounded:** with

@@ -42,6 +42,12 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private static final int MAX_DATAGRAMS_PER_POLL = 64;
   private static final long RESERVATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * A spare counts as saturated for this long after it gets a node. Its lowest load sample lacks
+   * that node, and would rank it above spares with fewer nodes, whose samples are complete.
+   */
+  private static final long NODE_START_DURATION_NS = TimeUnit.SECONDS.toNanos(11);
+
   private final List<SlotTableWriter> writersByPartition = new ArrayList<>();
 
   /** By node name, so it has at most one entry per slot of the cluster. */
@@ -56,6 +62,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private ClusterConfig config;
   private List<NodeConfig> nodes;
   private @Nullable ProcessorLoad load;
+  private long startEndNs = Long.MIN_VALUE;
 
   /** Reads the stored tables and binds the supervisor port. Blocking. */
   public HostAgent(
@@ -112,8 +119,12 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   /** Takes a table that is durable on this machine, such as the last one of a fenced node. */
   public void adoptTable(int partition, SlotTable table) {
     if (table.isNewerThan(config.getSlotTable(partition))) {
+      int previousNodeCount = nodes.size();
       config = config.withSlotTable(partition, table);
       nodes = config.getNodesOn(host);
+      if (load != null && nodes.size() > previousNodeCount) {
+        startEndNs = clock.getMonotonicNs() + NODE_START_DURATION_NS;
+      }
     }
   }
 
@@ -178,7 +189,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     if (reserved) {
       reservationDeadlinesNs.put(name, nowNs + RESERVATION_TIMEOUT_NS);
     }
-    boolean saturated = load != null && load.wouldSaturate(nodes.size(), names.size());
+    boolean saturated = nowNs < startEndNs || (load != null && load.wouldSaturate(nodes.size(), names.size()));
     return new HostResponse(request.nonce(), otherNodeCount, reserved, saturated);
   }
 

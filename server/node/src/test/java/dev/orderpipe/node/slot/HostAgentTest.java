@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.tuning.HostMemory;
@@ -30,6 +31,39 @@ class HostAgentTest {
   private static final HostMemory MEMORY = new HostMemory(2L << 30, 1L << 30);
   private static final long NONCE = 7;
 
+  private final Simulation simulation = new Simulation(1);
+  private final Key key = Key.generate(simulation.createRandom());
+  private final SlotAuthenticators authenticators = new SlotAuthenticators(_ -> key);
+  private final HostAgent agent;
+  private final DatagramSocket leader;
+
+  HostAgentTest() throws IOException {
+    ClusterConfig config =
+        CONFIG.withRefill(CONFIG.refill().withSpares(List.of(SPARE), Duration.ofSeconds(40)));
+    SimulatedProcess supervisor = simulation.createProcess("supervisor");
+    agent = new HostAgent(config, SPARE, MEMORY, key, supervisor, simulation.createDisk());
+    agent.measureLoad(() -> 0.1, /* coreCount= */ 1);
+    supervisor.start(agent);
+    leader =
+        simulation
+            .createProcess("leader")
+            .getNetwork()
+            .openDatagramSocket(CONFIG.getNodes().getFirst().address());
+  }
+
+  @Test
+  void reportsSaturationUntilAllLoadSamplesIncludeTheNewestNode() throws IOException {
+    assertThat(requestRiskSlot(0)).isEqualTo(new HostResponse(NONCE, 0, true, false));
+
+    NodeId reply = NodeId.of(Role.REPLY, 0);
+    agent.adoptTable(
+        0, SlotTable.INITIAL.withReplacement(reply, CONFIG.refill().getSlotAddress(SPARE, 0, reply)));
+    assertThat(requestRiskSlot(0)).isEqualTo(new HostResponse(NONCE, 1, true, true));
+
+    simulation.runFor(Duration.ofSeconds(11));
+    assertThat(requestRiskSlot(0)).isEqualTo(new HostResponse(NONCE, 1, true, false));
+  }
+
   @Test
   void reservesARiskSlotOnlyIfTheLimitFitsItsMemory() throws IOException {
     assertThat(requestRiskSlot(1_000_000)).isEqualTo(new HostResponse(NONCE, 0, true));
@@ -37,18 +71,7 @@ class HostAgentTest {
         .isEqualTo(new HostResponse(NONCE, HostResponse.TOO_SMALL, false));
   }
 
-  private static SlotMessage requestRiskSlot(long openOrderCapacity) throws IOException {
-    Simulation simulation = new Simulation(1);
-    Key key = Key.generate(simulation.createRandom());
-    SlotAuthenticators authenticators = new SlotAuthenticators(_ -> key);
-    SimulatedProcess supervisor = simulation.createProcess("supervisor");
-    supervisor.start(
-        new HostAgent(CONFIG, SPARE, MEMORY, key, supervisor, simulation.createDisk()));
-    DatagramSocket leader =
-        simulation
-            .createProcess("leader")
-            .getNetwork()
-            .openDatagramSocket(CONFIG.getNodes().getFirst().address());
+  private SlotMessage requestRiskSlot(long openOrderCapacity) throws IOException {
     HostRequest request = new HostRequest(NONCE, NodeId.of(Role.RISK, 0), 8, openOrderCapacity);
     byte[] bytes =
         new SlotDatagram(0, SlotDatagram.NODES, request).encode(CONFIG.clusterId(), authenticators);

@@ -189,7 +189,8 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     if (reserved) {
       reservationDeadlinesNs.put(name, nowNs + RESERVATION_TIMEOUT_NS);
     }
-    boolean saturated = nowNs < startEndNs || (load != null && load.wouldSaturate(nodes.size(), names.size()));
+    boolean saturated =
+        nowNs < startEndNs || (load != null && load.wouldSaturate(nodes.size(), names.size()));
     return new HostResponse(request.nonce(), otherNodeCount, reserved, saturated);
   }
 

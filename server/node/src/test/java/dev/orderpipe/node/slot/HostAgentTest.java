@@ -57,7 +57,8 @@ class HostAgentTest {
 
     NodeId reply = NodeId.of(Role.REPLY, 0);
     agent.adoptTable(
-        0, SlotTable.INITIAL.withReplacement(reply, CONFIG.refill().getSlotAddress(SPARE, 0, reply)));
+        0,
+        SlotTable.INITIAL.withReplacement(reply, CONFIG.refill().getSlotAddress(SPARE, 0, reply)));
     assertThat(requestRiskSlot(0)).isEqualTo(new HostResponse(NONCE, 1, true, true));
 
     simulation.runFor(Duration.ofSeconds(11));

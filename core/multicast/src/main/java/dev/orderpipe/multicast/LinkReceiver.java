@@ -34,7 +34,8 @@ public final class LinkReceiver implements Agent, MessageHandler {
   private final SourceMonitor sourceMonitor;
   private final LogWitness witness;
   private final RepairRequester repairRequester;
-  private long expectedIndex;
+  private long sourceDeadlineNs = Long.MAX_VALUE;
+private long expectedIndex;
   private long nextMarksRequestNs;
 
   public LinkReceiver(
@@ -183,7 +184,10 @@ public final class LinkReceiver implements Agent, MessageHandler {
 
   @Override
   public int doWork(long nowNs) {
-    if (merger.needsRepair()) {
+    sourceDeadlineNs =
+        merger.needsRepair() ? sourceMonitor.getSourceDeadlineNs(merger.getMissingIndex()) : Long.MAX_VALUE;
+    if (nowNs >= sourceDeadlineNs) {
+      sourceDeadlineNs = Long.MAX_VALUE;
       return repairRequester.requestRepair(merger.getMissingIndex(), nowNs);
     }
     repairRequester.cancel();
@@ -192,6 +196,6 @@ public final class LinkReceiver implements Agent, MessageHandler {
 
   @Override
   public long getNextDeadlineNs() {
-    return repairRequester.getDeadlineNs();
+    return Math.min(sourceDeadlineNs, repairRequester.getDeadlineNs());
   }
 }

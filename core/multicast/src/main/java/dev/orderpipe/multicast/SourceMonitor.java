@@ -13,12 +13,22 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Subscribes a receiver to the other senders while its source lags behind them. A subscription
  * expires by itself, after a multiple of the lag, so a short stall costs the others little.
+ *
+ * <p>A source on the receiver's machine stays while it keeps advancing. It then lags because that
+ * machine is overloaded, and further copies would add to the load. See journal/overload.md.
  */
 final class SourceMonitor {
   private static final long MIN_LAG_NS = 1_000_000;
   private static final int MIN_SUBSCRIPTION_NS = 10_000_000;
   private static final int MAX_SUBSCRIPTION_NS = 1_000_000_000;
   private static final int SUBSCRIPTION_PER_LAG = 4;
+private static final long MAX_LOCAL_LAG_NS = 500_000_000;
+
+  /** A local source has stopped after this many of its average gaps, so after at most 20 ms. */
+  private static final int MAX_SILENT_GAPS = 4;
+
+  private static final long MAX_GAP_NS = 5_000_000;
+  private static final int SMOOTHING_DIVISOR = 8;
 
   private final SubscribeEncoder subscribe = new SubscribeEncoder();
   private final Transport transport;
@@ -33,6 +43,11 @@ final class SourceMonitor {
 
   private long sampleNs;
   private long renewalNs;
+
+  // The source's latest advance, and the average time between two.
+  private long sourceIndex;
+  private long advanceNs;
+  private long averageGapNs;
 
   /** The sequencer that replaces the source, and the index that it must reach to stay selected. */
   private int substituteSlot;
@@ -64,8 +79,9 @@ final class SourceMonitor {
       sampleIndex = rings.getHighestIndex();
       sampleNs = nowNs;
     }
+    recordSourceIndex(rings.getHighestIndex(source.slot()), nowNs);
     long lagNs = nowNs - sampleNs;
-    if (lagNs < MIN_LAG_NS || nowNs < renewalNs || slot == source.slot()) {
+    if (lagNs < MIN_LAG_NS || nowNs < getSourceDeadlineNs(sampleIndex) || nowNs < renewalNs || slot == source.slot()) {
       return;
     }
     int durationNs =
@@ -80,6 +96,26 @@ final class SourceMonitor {
       sendSubscribe(source.getPeer(0), durationNs);
       sendSubscribe(source.getPeer(1), durationNs);
     }
+  }
+
+  /** Returns the time until which the batch at {@code index} is awaited from the source, or 0. */
+  long getSourceDeadlineNs(long index) {
+    NodeId source = CopyMode.findSource(transport, senderRole, transport.getNode());
+    boolean isExpected =
+        transport.isSameHost(source, transport.getNode())
+            && index > rings.getHighestIndex(source.slot())
+            && !confirmation.isDiverged(source.slot());
+    return isExpected
+        ? Math.min(advanceNs + MAX_SILENT_GAPS * averageGapNs, sampleNs + MAX_LOCAL_LAG_NS)
+        : 0;
+  }
+
+  private void recordSourceIndex(long index, long nowNs) {
+    if (index > sourceIndex) {
+      averageGapNs += (Math.min(nowNs - advanceNs, MAX_GAP_NS) - averageGapNs) / SMOOTHING_DIVISOR;
+      advanceNs = nowNs;
+    }
+    sourceIndex = index;
   }
 
   private NodeId selectSubstitute(int announcingSlot) {

@@ -67,6 +67,22 @@ class DeferredCopyTest {
   }
 
   @Test
+  void keepsALocalSourceThatLagsUntilItStops() {
+    for (int i = 0; i < 100; i++) {
+      if (i % 2 == 0) {
+        order.publishBatch(0);
+      }
+      publishOnOtherMachines();
+    }
+    assertThat(pipeline.risk.getFirst().getMetric("link_subscriptions_total")).isZero();
+
+    for (int i = 0; i < 15; i++) {
+      publishOnOtherMachines();
+    }
+    assertThat(pipeline.risk.getFirst().getMetric("link_subscriptions_total")).isPositive();
+  }
+
+  @Test
   void wrongOutputReachesOnlyItsOwnMachine() {
     order.publishBatch(/* variant= */ 1);
     pipeline.runUntilIdle();
@@ -78,6 +94,11 @@ class DeferredCopyTest {
         .containsExactly(true, false, false);
     assertThat(pipeline.risk.subList(1, 3))
         .allMatch(node -> node.inputDigests.equals(pipeline.order.getLast().outputDigests));
+  }
+
+  private void publishOnOtherMachines() {
+    pipeline.order.subList(1, 3).forEach(node -> node.publishBatch(0));
+    pipeline.simulation.runFor(TWO_HOPS);
   }
 
   private List<Long> listEndorsedIndexes() {

@@ -104,7 +104,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
 
             /* overlapsStages= */ name == ProfileName.DEDICATED || polling.hasOwnCore(),
             /* plansOnSecondThread= */ nodesPerCore <= 0.5),
-        nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || isSmall
+        nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || coreCount == 1
             ? Duration.ZERO
             : WARM_UP_LIMIT,
         selectJvmOptionFiles(isSmall));

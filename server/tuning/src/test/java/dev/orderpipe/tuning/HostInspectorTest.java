@@ -34,6 +34,12 @@ class HostInspectorTest {
     assertThat(profile.timers().logHeartbeatInterval()).hasMillis(expectedHeartbeatMs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 2, true", "3, 1, false", "1, 2, false"})
+  void warmsUpWithAtMostTwoNodesPerCore(int hostCount, int coreCount, boolean expected) {
+    assertThat(selectProfile(createConfig(hostCount), coreCount).warmUpLimit().isPositive()).isEqualTo(expected);
+  }
+
   @Test
   void predictsTheHeapFromTheLastOption() {
     HostMemory defaults = HostInspector.predictNodeMemory("-Xms16m");

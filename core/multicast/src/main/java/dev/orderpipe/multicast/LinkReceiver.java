@@ -35,7 +35,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
   private final LogWitness witness;
   private final RepairRequester repairRequester;
   private long sourceDeadlineNs = Long.MAX_VALUE;
-private long expectedIndex;
+  private long expectedIndex;
   private long nextMarksRequestNs;
 
   public LinkReceiver(
@@ -185,7 +185,9 @@ private long expectedIndex;
   @Override
   public int doWork(long nowNs) {
     sourceDeadlineNs =
-        merger.needsRepair() ? sourceMonitor.getSourceDeadlineNs(merger.getMissingIndex()) : Long.MAX_VALUE;
+        merger.needsRepair()
+            ? sourceMonitor.getSourceDeadlineNs(merger.getMissingIndex())
+            : Long.MAX_VALUE;
     if (nowNs >= sourceDeadlineNs) {
       sourceDeadlineNs = Long.MAX_VALUE;
       return repairRequester.requestRepair(merger.getMissingIndex(), nowNs);

@@ -22,7 +22,7 @@ final class SourceMonitor {
   private static final int MIN_SUBSCRIPTION_NS = 10_000_000;
   private static final int MAX_SUBSCRIPTION_NS = 1_000_000_000;
   private static final int SUBSCRIPTION_PER_LAG = 4;
-private static final long MAX_LOCAL_LAG_NS = 500_000_000;
+  private static final long MAX_LOCAL_LAG_NS = 500_000_000;
 
   /** A local source has stopped after this many of its average gaps, so after at most 20 ms. */
   private static final int MAX_SILENT_GAPS = 4;
@@ -81,7 +81,10 @@ private static final long MAX_LOCAL_LAG_NS = 500_000_000;
     }
     recordSourceIndex(rings.getHighestIndex(source.slot()), nowNs);
     long lagNs = nowNs - sampleNs;
-    if (lagNs < MIN_LAG_NS || nowNs < getSourceDeadlineNs(sampleIndex) || nowNs < renewalNs || slot == source.slot()) {
+    if (lagNs < MIN_LAG_NS
+        || nowNs < getSourceDeadlineNs(sampleIndex)
+        || nowNs < renewalNs
+        || slot == source.slot()) {
       return;
     }
     int durationNs =

@@ -37,7 +37,8 @@ class HostInspectorTest {
   @ParameterizedTest
   @CsvSource({"3, 2, true", "3, 1, false", "1, 2, false"})
   void warmsUpWithAtMostTwoNodesPerCore(int hostCount, int coreCount, boolean expected) {
-    assertThat(selectProfile(createConfig(hostCount), coreCount).warmUpLimit().isPositive()).isEqualTo(expected);
+    assertThat(selectProfile(createConfig(hostCount), coreCount).warmUpLimit().isPositive())
+        .isEqualTo(expected);
   }
 
   @Test

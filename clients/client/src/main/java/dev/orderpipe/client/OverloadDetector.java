@@ -17,6 +17,12 @@ final class OverloadDetector {
   private static final double GROWING_DELAY_FRACTION = 0.3;
   private static final double REFUSING_DELAY_FRACTION = 0.05;
 
+  /**
+   * A smaller backlog may be one datagram that waits for its coalescing delay. That can exceed the
+   * shortest limit, so refusals would never end.
+   */
+  static final int MIN_REFUSING_SIZE = 256;
+
   private final long maxDelayNs;
   private long nextSampleNs;
   private int sampledSize;
@@ -36,15 +42,15 @@ final class OverloadDetector {
       growingSampleCount = size > sampledSize ? growingSampleCount + 1 : 0;
       sampledSize = size;
     }
-    if (delayNs == 0 || delayNs <= getDelayLimitNs(nowNs)) {
+    if (delayNs == 0 || delayNs <= getDelayLimitNs(nowNs, size)) {
       return false;
     }
     refusingEndNs = nowNs + maxDelayNs;
     return true;
   }
 
-  private long getDelayLimitNs(long nowNs) {
-    if (nowNs < refusingEndNs) {
+  private long getDelayLimitNs(long nowNs, int size) {
+    if (nowNs < refusingEndNs && size >= MIN_REFUSING_SIZE) {
       return (long) (maxDelayNs * REFUSING_DELAY_FRACTION);
     }
     return growingSampleCount >= MIN_GROWING_SAMPLES

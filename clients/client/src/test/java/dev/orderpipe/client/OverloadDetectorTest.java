@@ -1,5 +1,6 @@
 package dev.orderpipe.client;
 
+import static dev.orderpipe.client.OverloadDetector.MIN_REFUSING_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -27,10 +28,16 @@ class OverloadDetectorTest {
 
   @Test
   void shortestLimitAppliesUntilRefusalsEnd() {
+    assertThat(detector.checkOverload(2000, 1001, MIN_REFUSING_SIZE)).isTrue();
+    assertThat(detector.checkOverload(2500, 51, MIN_REFUSING_SIZE)).isTrue();
+    assertThat(detector.checkOverload(2600, 50, MIN_REFUSING_SIZE)).isFalse();
+    assertThat(detector.checkOverload(3500, 1000, MIN_REFUSING_SIZE)).isFalse();
+  }
+
+  @Test
+  void coalescingDelayDoesNotSustainRefusals() {
     assertThat(detector.checkOverload(2000, 1001, 1)).isTrue();
-    assertThat(detector.checkOverload(2500, 51, 1)).isTrue();
-    assertThat(detector.checkOverload(2600, 50, 1)).isFalse();
-    assertThat(detector.checkOverload(3500, 1000, 1)).isFalse();
+    assertThat(detector.checkOverload(2500, 100, MIN_REFUSING_SIZE - 1)).isFalse();
   }
 
   /** The oldest request was queued at time 0. */

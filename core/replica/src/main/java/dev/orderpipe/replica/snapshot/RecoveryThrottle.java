@@ -14,8 +14,15 @@ public final class RecoveryThrottle {
   /** Congestion that outlasts a pause of this length has another cause. */
   private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A chunk leaves its donor as one burst, so it shrinks with the rate. */
-  private static final int MIN_CHUNKS_PER_SECOND = 100;
+  /**
+   * A chunk leaves its donor as one burst, so it shrinks with the rate. With more chunks, a busy
+   * receiver's scheduling delays would limit the rate.
+   */
+  private static final int MIN_CHUNKS_PER_SECOND = 50;
+
+  // A stall of a host also causes signals, but only for a moment.
+  private static final long MIN_RECURRENCE_NS = 2 * PAUSE_NS;
+  private static final long MAX_RECURRENCE_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final int INITIAL_GROWTH_PER_SECOND = 12;
 
@@ -35,6 +42,7 @@ public final class RecoveryThrottle {
   private long pauseStartNs;
   private long pauseEndNs;
   private long congestionEndNs;
+  private long firstSignalNs;
 
   public RecoveryThrottle(TransferSettings settings) {
     this.settings = settings;
@@ -77,6 +85,10 @@ public final class RecoveryThrottle {
         pauseEndNs = nowNs;
       }
       bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond / 2);
+    }
+    if (nowNs - firstSignalNs > MAX_RECURRENCE_NS) {
+      firstSignalNs = nowNs;
+    } else if (nowNs - firstSignalNs >= MIN_RECURRENCE_NS) {
       growthPerSecond = 1;
     }
     congestionEndNs = nowNs + PAUSE_NS;

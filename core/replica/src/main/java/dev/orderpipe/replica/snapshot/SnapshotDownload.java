@@ -102,10 +102,12 @@ final class SnapshotDownload implements Agent {
 
   /** A stream that starts a chunk moves to the end, so that all share the rate limit. */
   private void advanceStreams(long nowNs) {
+    List<FileCopy> candidates =
+        stopping ? copies.stream().filter(FileCopy::isStarted).toList() : copies;
     for (DonorStream stream : List.copyOf(streams)) {
       stream.writeChunkIfNext();
-      FileCopy copy = stream.getState() == State.IDLE ? stream.selectFile(copies) : null;
-      if (copy == null || (stopping && !copy.isStarted())) {
+      FileCopy copy = stream.getState() == State.IDLE ? stream.selectFile(candidates) : null;
+      if (copy == null) {
         continue;
       }
       int maxBytes = throttle.admitChunk(nowNs);

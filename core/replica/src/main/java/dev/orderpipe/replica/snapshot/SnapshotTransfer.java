@@ -60,12 +60,10 @@ public final class SnapshotTransfer implements Agent {
         retention,
         () -> {
           completedTransfers.incrementAndGet();
-          throttle.restart();
           onSuccess.run();
         },
         failure -> {
           failedTransfers.incrementAndGet();
-          throttle.restart();
           onFailure.accept(failure);
         });
   }
@@ -126,6 +124,7 @@ public final class SnapshotTransfer implements Agent {
       Runnable onSuccess,
       Consumer<IOException> onFailure) {
     Invariants.check(download == null, "at most one snapshot transfer runs");
+    throttle.restart();
     download = new SnapshotDownload(store, worker, createStreams(source.fileDonors()), throttle);
     download.start(
         () -> readManifest(checkpoint, source.manifestDonor()),

@@ -26,6 +26,19 @@ final class RecoveryThrottleTest {
   }
 
   @Test
+  void onlyRecurringCongestionEndsTheFastStart() {
+    transferForMillis(20, /* congested= */ true);
+    transferForMillis(500, /* congested= */ false);
+    assertThat(transferForMillis(100, /* congested= */ false)).isGreaterThan(24 * MIB);
+
+    for (int i = 0; i < 2; i++) {
+      transferForMillis(20, /* congested= */ true);
+      transferForMillis(150, /* congested= */ false);
+    }
+    assertThat(transferForMillis(100, /* congested= */ false)).isLessThan(17 * MIB);
+  }
+
+  @Test
   void permanentCongestionDoesNotStarveTheTransfer() {
     assertThat(transferForMillis(1500, /* congested= */ true)).isGreaterThan(8 * MIB);
   }

@@ -80,8 +80,9 @@ public interface ReplicatedLog extends Agent {
 
   /**
    * Declares that nobody will read the entries through {@code index} again. The newest snapshot at
-   * or before {@code index} becomes the base: a restarted or rebuilt member restores it and then
-   * receives all later entries. Older segments are deleted once they exceed the retention.
+   * or before {@code index} becomes the base: a rebuilt member restores it and then receives all
+   * later entries. The newest snapshot of all becomes the resume point, which a restarted or
+   * lagging member restores instead. Older segments are deleted once they exceed the retention.
    */
   void trim(long index);
 }

@@ -34,6 +34,8 @@ final class WitnessCheck {
   private long nonce;
   private long startNs;
   private boolean blocking;
+  private long observedIndex;
+  private long lastGrowthNs;
 
   WitnessCheck(MemberContext context) {
     this.context = context;
@@ -91,11 +93,21 @@ final class WitnessCheck {
     boolean accepted =
         contradictionCount < MIN_CONTRADICTION_COUNT
             && (needsRestartedMember ? confirmed && complete : confirmed || complete);
-    if (!accepted && timedOut && !blocking) {
+    if (!accepted && !blocking && !pollLogGrowth() && timedOut) {
       blocking = true;
       reportBlocking(contradictionCount);
     }
     return accepted;
+  }
+
+  /** Returns whether the log has grown lately. A follower that still copies it is only behind. */
+  private boolean pollLogGrowth() {
+    long nowNs = context.clock().getNowNs();
+    if (context.getLog().getLastIndex() != observedIndex) {
+      observedIndex = context.getLog().getLastIndex();
+      lastGrowthNs = nowNs;
+    }
+    return nowNs - lastGrowthNs < RESPONSE_TIMEOUT_NS;
   }
 
   private int countResponses(Role stage, boolean contained) {

@@ -12,6 +12,7 @@ import dev.orderpipe.simulatedio.SimulatedProcess;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,18 @@ class WitnessCheckTest extends GroupScenario {
     advancePastResponseTimeout();
 
     assertThat(check.acceptsLog(/* needsRestartedMember= */ true)).isEqualTo(expected);
+  }
+
+  @Test
+  void reportsNoContradictionWhileTheLogGrows() {
+    deliverResponses(Role.ORDER, "laterIndex laterIndex laterIndex");
+    assertThat(check.acceptsLog(/* needsRestartedMember= */ false)).isFalse();
+    advancePastResponseTimeout();
+
+    context.getLog().appendNew(context.view().getNumber(), new Buffer(Long.BYTES), 0, Long.BYTES);
+
+    assertThat(check.acceptsLog(/* needsRestartedMember= */ false)).isFalse();
+    assertThat(check.isBlocking()).isFalse();
   }
 
   private void deliverResponses(Role stage, String responses) {

@@ -16,7 +16,13 @@ final class FailureDetector {
   /** An idle peer has a long interval, and wakes up less punctually than a busy one. */
   private static final int MAX_INTERVAL_PER_MARGIN = 2;
 
+  /** A new leader has long cycles while it takes the backlog of the view change. */
+  private static final long GRACE_PERIOD_NS = 500_000_000;
+
+  private static final long GRACE_MARGIN_NS = 60_000_000;
+
   private final long minMarginNs;
+  private long gracePeriodEndNs;
 
   private long lastArrivalNs;
   private long intervalNs = ProtocolClock.IDLE_TICK_NS;
@@ -44,6 +50,10 @@ final class FailureDetector {
     terminated |= startNs > lastArrivalNs;
   }
 
+  void startGracePeriod(long nowNs) {
+    gracePeriodEndNs = nowNs + GRACE_PERIOD_NS;
+  }
+
   long getLatenessNs(long nowNs) {
     return nowNs - lastArrivalNs - intervalNs;
   }
@@ -51,6 +61,9 @@ final class FailureDetector {
   boolean isSilent(long nowNs) {
     long adaptedNs = Math.max(2 * (long) peakLatenessNs, intervalNs / MAX_INTERVAL_PER_MARGIN);
     long marginNs = Math.clamp(adaptedNs, minMarginNs, MAX_MARGIN_NS);
+    if (nowNs < gracePeriodEndNs) {
+      marginNs = Math.max(marginNs, GRACE_MARGIN_NS);
+    }
     return terminated || getLatenessNs(nowNs) > marginNs;
   }
 }

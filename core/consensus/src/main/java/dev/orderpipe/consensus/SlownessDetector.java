@@ -27,9 +27,7 @@ final class SlownessDetector {
   /** A successor that was never fast for this long may be slow only because it leads. */
   private static final long MIN_FAST_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** With this excess, the flow windows limit the throughput, so gateways soon refuse requests. */
-  private static final long SEVERE_EXCESS_MICROS = 15_000;
-
+  private final HandoverOverrides overrides = new HandoverOverrides();
   private final MemberContext context;
   private final Members members;
   private final long minExcessMicros;
@@ -47,16 +45,12 @@ final class SlownessDetector {
   private int leaderSlot;
   private long fastWindowCount;
   private long earliestHandoverNs;
-  private long severeWindowCount;
-  private long earliestOverrideNs;
 
   SlownessDetector(MemberContext context) {
     this.context = context;
     members = context.members();
     minExcessMicros = TimeUnit.MICROSECONDS.convert(context.settings().detection().minSlowExcess());
     windowNs = context.settings().detection().delayWindow().toNanos();
-    // On a saturated core, leading alone causes a severe excess, and a handover is expensive.
-    earliestOverrideNs = context.settings().defersHandover() ? Long.MAX_VALUE : 0;
     excessGauge = context.registerMetric("log_excess_delay_nanoseconds");
     context.view().addResetAction(this::startView);
   }
@@ -70,10 +64,7 @@ final class SlownessDetector {
     return context.clock().getNowNs() < probationEndNs;
   }
 
-  /**
-   * Returns whether this leader must hand over. Once per {@link #MAX_PROBATION_NS} it may override
-   * its successor's probation, and with a severe excess also {@link #earliestHandoverNs}.
-   */
+  /** Returns whether this leader must hand over. */
   boolean pollHandover(LeaderSelection selection) {
     if (!slow || fastWindowCount > 0) {
       return false;
@@ -83,14 +74,11 @@ final class SlownessDetector {
     if (isDue && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ false)) {
       return true;
     }
-    boolean overrides =
-        (isDue || severeWindowCount * MAX_EVIDENCE_PER_WINDOW >= 1)
-            && nowNs >= earliestOverrideNs
-            && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true);
-    if (overrides) {
-      earliestOverrideNs = nowNs + MAX_PROBATION_NS;
-    }
-    return overrides;
+    // On a saturated core, leading alone causes a severe excess, and a handover is expensive.
+    return !context.settings().defersHandover()
+        && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true)
+        && (overrides.tryOverrideForSevereExcess(nowNs)
+            || (isDue && overrides.tryOverrideProbation(nowNs)));
   }
 
   void doWork() {
@@ -102,7 +90,7 @@ final class SlownessDetector {
     members.getDelayMeter().closeWindow();
     long excessMicros = computeExcessMicros(members.getFirstPeer(), members.getSecondPeer());
     excessGauge.setRelease(TimeUnit.MICROSECONDS.toNanos(excessMicros));
-    severeWindowCount = excessMicros >= SEVERE_EXCESS_MICROS ? severeWindowCount + 1 : 0;
+    overrides.recordWindow(excessMicros, context.view().isLeading(), nowNs);
     if (excessMicros >= minExcessMicros) {
       double increment = (double) excessMicros * windowNs / SLOW_EXCESS_MICROS_TIMES_NS;
       evidence = Math.min(1, evidence + Math.min(increment, MAX_EVIDENCE_PER_WINDOW));

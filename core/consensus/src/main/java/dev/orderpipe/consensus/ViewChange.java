@@ -27,7 +27,7 @@ final class ViewChange {
     members = context.members();
     progressTimer = new ProgressTimer(context);
     abdication = new Abdication(context, progressTimer, selection, slowness);
-    view.addResetAction(() -> unheardDeadlineNs = Long.MAX_VALUE);
+    view.addResetAction(this::resetTimers);
   }
 
   boolean isSuspectingLeader() {
@@ -49,6 +49,11 @@ final class ViewChange {
         view.enterView(selection.selectNextView(), cause);
       }
     }
+  }
+
+  private void resetTimers() {
+    unheardDeadlineNs = Long.MAX_VALUE;
+    members.getDetector(view.getLeaderSlot()).startGracePeriod(clock.getNowNs());
   }
 
   private void checkLeaderReception() {

@@ -104,6 +104,35 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void everyLeaderHandsOverForASevereDelayAlthoughItHasOverriddenBefore() {
+    for (int round = 0; round < 10; round++) {
+      TestMember current = group.getLeader();
+      // A gradual increase is no silence.
+      for (int delayMillis = 5; delayMillis <= 25; delayMillis += 5) {
+        setDelay(current, delayMillis, delayMillis);
+        runLoad(10);
+      }
+      runLoad(250);
+      assertThat(current.log.isLeader()).as("round %d", round).isFalse();
+      group.network.heal();
+      runLoad(1500);
+    }
+  }
+
+  @Test
+  void longCycleOfANewLeaderChangesNoView() {
+    leader.log.abdicate("a test");
+    group.runUntil(second.log::isLeader);
+
+    second.process.pause();
+    group.runForMillis(40);
+    second.process.resume();
+
+    assertGroupCommits();
+    assertThat(second.log.getView()).isEqualTo(firstView + 1);
+  }
+
+  @Test
   void severeDelayThatFollowsTheLeadershipStopsCausingHandovers() {
     delayEachLeader(/* delayMillis= */ 20, /* durationMillis= */ 3000);
     long settledView = second.log.getView();

@@ -66,15 +66,7 @@ final class CollectionSchedule {
             hasSpareMemory ? RelocationReserve::commitReserve : () -> {},
             CollectionSchedule::collectGarbage,
             () -> defers ? metrics.getValues(List.of(LOG_WRITES)).getOrDefault(LOG_WRITES, 0L) : 0);
-    start(schedule);
-  }
-
-  static void start(NodeId node) {
-    start(new CollectionSchedule(node, () -> {}, CollectionSchedule::collectGarbage, () -> 0));
-  }
-
-  private static void start(CollectionSchedule schedule) {
-    long offsetMs = (schedule.node.slot() + 1) * SLOT_OFFSET_MS;
+    long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
     long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), TURN_MS);
     var _ =
         Executors.newSingleThreadScheduledExecutor(

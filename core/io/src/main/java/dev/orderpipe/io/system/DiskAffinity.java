@@ -19,6 +19,17 @@ final class DiskAffinity {
 
   private DiskAffinity() {}
 
+  static BitSet getDiskProcessors() {
+    return (BitSet) DISK_PROCESSORS.clone();
+  }
+
+  /** Returns a copy of {@code allowed}, without {@code diskProcessors} if enough others remain. */
+  static BitSet removeProcessors(BitSet allowed, BitSet diskProcessors) {
+    BitSet remaining = (BitSet) allowed.clone();
+    remaining.andNot(diskProcessors);
+    return remaining.cardinality() >= MIN_PROCESSOR_COUNT ? remaining : (BitSet) allowed.clone();
+  }
+
   static void excludeCurrentThread() {
     excludeThread(CURRENT_THREAD);
   }
@@ -43,10 +54,7 @@ final class DiskAffinity {
   }
 
   private static void excludeThread(int threadId) {
-    BitSet allowed = ThreadAffinity.getMask(threadId);
-    allowed.andNot(DISK_PROCESSORS);
-    if (allowed.cardinality() >= MIN_PROCESSOR_COUNT) {
-      ThreadAffinity.setMask(threadId, allowed);
-    }
+    ThreadAffinity.setMask(
+        threadId, removeProcessors(ThreadAffinity.getMask(threadId), DISK_PROCESSORS));
   }
 }

@@ -1,53 +1,70 @@
 package dev.orderpipe.io.system;
 
+import static dev.orderpipe.io.system.ThreadAffinity.CURRENT_THREAD;
+
 import dev.orderpipe.io.Environment;
-import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The core of a polling thread on a machine that has none to spare for background work. The thread
- * blocks between cycles. Workers and a spinner fill the gaps in Linux's idle class, which a waking
- * thread preempts at once. See journal/own-core.md.
+ * The core of a polling thread. With free cores, the thread spins, and no other thread of a node
+ * uses its core. Otherwise it blocks between cycles, and workers and a spinner fill the gaps in
+ * Linux's idle class. See journal/own-core.md.
  */
 final class OwnCore implements AutoCloseable {
-
   /** The background workers that started before the claim. */
   private final Set<Integer> workerIds = ConcurrentHashMap.newKeySet();
 
-  private final BitSet mask = new BitSet();
-  private final long spinNs;
+  private final StarvationGuard guard = new StarvationGuard();
+  private final PollingSettings settings;
+  private final CoreAssignment cores;
+  private final boolean usesIdleClass;
   private @Nullable CoreSpinner spinner;
   private volatile boolean claimed;
 
-  OwnCore(int index, long spinNs) {
-    this.spinNs = spinNs;
-    int[] processors = ThreadAffinity.getInitialMask().stream().toArray();
-    mask.set(processors[index % processors.length]);
+  OwnCore(PollingSettings settings) {
+    this.settings = settings;
+    cores =
+        CoreAssignment.create(
+            settings, ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
+    // Two nodes saturate a core too easily for a demotion that cannot be undone.
+    usesIdleClass =
+        !settings.spinsForDisk() && (cores.isExclusive() || StarvationGuard.canPromoteThreads());
   }
 
   /**
-   * Pins the calling thread, and demotes the workers for good. The JVM's own threads keep their
-   * priority, because the polling thread can spin on their locks.
+   * Pins the calling thread, and demotes the workers that can share its core. The JVM's own threads
+   * keep their priority, because the polling thread can spin on their locks.
    */
   void claimCore() {
     claimed = true;
-    spinner = new CoreSpinner("core-spinner", spinNs, this::initializeSpinner);
-    ThreadAffinity.setMask(ThreadAffinity.CURRENT_THREAD, mask);
+    for (int id : ThreadIds.listIds()) {
+      // The disk's spinner stays on its core.
+      if (ThreadAffinity.getMask(id).intersects(cores.background())) {
+        restrictThread(id, workerIds.contains(id));
+      }
+    }
+    ThreadAffinity.setMask(CURRENT_THREAD, cores.polling());
+    if (!settings.spinsForDisk()) {
+      // The new thread inherits the pinning.
+      spinner =
+          new CoreSpinner(
+              "core-spinner",
+              settings.spinNs(),
+              () -> ThreadScheduling.enterIdleClass(CURRENT_THREAD));
+    }
   }
 
   /** Undoes the pinning that the calling thread may have inherited. */
-  void initializeWorker(Environment.Priority priority) {
-    ThreadAffinity.setMask(ThreadAffinity.CURRENT_THREAD, ThreadAffinity.getInitialMask());
-    if (priority == Environment.Priority.BACKGROUND) {
-      if (!claimed) {
-        workerIds.add(ThreadIds.getCurrentId());
-      }
-      // Tested again, because a concurrent claim may have missed this thread.
-      if (claimed) {
-        ThreadScheduling.enterIdleClass(ThreadAffinity.CURRENT_THREAD);
-      }
+  void initializeWorker(Environment.Priority workerPriority) {
+    boolean isBackground = workerPriority == Environment.Priority.BACKGROUND;
+    if (isBackground && !claimed) {
+      workerIds.add(ThreadIds.getCurrentId());
+    }
+    // Tested again, because a concurrent claim may have missed this thread.
+    if (claimed) {
+      restrictThread(CURRENT_THREAD, isBackground);
     }
   }
 
@@ -57,20 +74,22 @@ final class OwnCore implements AutoCloseable {
     }
   }
 
+  void checkWorkers(long nowNs) {
+    guard.checkWorkers(nowNs);
+  }
+
   @Override
   public void close() {
+    guard.close();
     if (spinner != null) {
       spinner.close();
     }
   }
 
-  private boolean initializeSpinner() {
-    for (int id : ThreadIds.listIds()) {
-      if (workerIds.contains(id)) {
-        ThreadScheduling.enterIdleClass(id);
-      }
+  private void restrictThread(int threadId, boolean isBackground) {
+    ThreadAffinity.setMask(threadId, cores.background());
+    if (isBackground && usesIdleClass) {
+      guard.demoteWorker(threadId);
     }
-    ThreadAffinity.setMask(ThreadAffinity.CURRENT_THREAD, mask);
-    return ThreadScheduling.enterIdleClass(ThreadAffinity.CURRENT_THREAD);
   }
 }

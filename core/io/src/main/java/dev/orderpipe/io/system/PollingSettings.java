@@ -12,21 +12,31 @@ import java.util.concurrent.TimeUnit;
  * @param spinsForDisk whether latency-critical workers spin as well, and the disk gets a core of
  *     its own
  * @param ownCoreIndex the one of this process's cores that the thread is pinned to, or {@link
- *     #NO_CORE}. It then always blocks, and another thread spins for it; see {@link OwnCore}.
+ *     #NO_CORE}. Without {@code spinsForDisk} it then always blocks, and another thread spins for
+ *     it; see {@link OwnCore}.
+ * @param pinnedThreadCount the number of this machine's polling threads, if they are pinned
  */
 public record PollingSettings(
-    boolean usesNativeCalls, long spinNs, boolean spinsForDisk, int ownCoreIndex) {
+    boolean usesNativeCalls,
+    long spinNs,
+    boolean spinsForDisk,
+    int ownCoreIndex,
+    int pinnedThreadCount) {
   public static final int NO_CORE = -1;
 
   /** For short commands: linking the C library would take longer than it saves. */
   public static final PollingSettings PORTABLE = new PollingSettings(false, 0, false);
 
   public PollingSettings(boolean usesNativeCalls, long spinNs, boolean spinsForDisk) {
-    this(usesNativeCalls, spinNs, spinsForDisk, NO_CORE);
+    this(usesNativeCalls, spinNs, spinsForDisk, NO_CORE, /* pinnedThreadCount= */ 0);
   }
 
   public PollingSettings withOwnCore(int index) {
-    return new PollingSettings(usesNativeCalls, spinNs, /* spinsForDisk= */ false, index);
+    return withOwnCore(index, Integer.MAX_VALUE);
+  }
+
+  public PollingSettings withOwnCore(int index, int threadCount) {
+    return new PollingSettings(usesNativeCalls, spinNs, spinsForDisk, index, threadCount);
   }
 
   public boolean hasOwnCore() {

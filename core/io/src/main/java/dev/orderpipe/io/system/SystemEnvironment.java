@@ -75,11 +75,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(PollingSettings settings, @Nullable Selector selector)
       throws IOException {
     usesNativeCalls = settings.usesNativeCalls() && Linux.isAvailable();
-    ownCore =
-        usesNativeCalls && settings.hasOwnCore()
-            ? new OwnCore(settings.ownCoreIndex(), settings.spinNs())
-            : null;
-    isSpinning = settings.spinNs() > 0 && !settings.hasOwnCore();
+    ownCore = usesNativeCalls && settings.hasOwnCore() ? new OwnCore(settings) : null;
+    isSpinning = settings.spinNs() > 0 && (settings.spinsForDisk() || !settings.hasOwnCore());
     spinsForDisk = isSpinning && settings.spinsForDisk();
     workerSpinNs = spinsForDisk ? settings.spinNs() : 0;
     spinner = new IdleSpinner(settings.spinNs());
@@ -149,6 +146,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
         poller.poll(0);
       }
       hadWork = workCount > 0;
+      if (ownCore != null) {
+        ownCore.checkWorkers(clock.getMonotonicNs());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot poll the sockets", e);
     }
@@ -305,10 +305,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (priority != Priority.BACKGROUND || (!isSpinning && ownCore == null)) {
       setThreadPriority(priority);
     }
+    if (usesNativeCalls && (ownCore == null || spinsForDisk)) {
+      DiskAffinity.excludeCurrentThread();
+    }
     if (ownCore != null) {
       ownCore.initializeWorker(priority);
-    } else if (usesNativeCalls) {
-      DiskAffinity.excludeCurrentThread();
     }
   }
 

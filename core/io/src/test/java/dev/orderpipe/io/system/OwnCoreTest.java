@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,7 @@ class OwnCoreTest {
     List<Object> workerState = new ArrayList<>();
     try (Closeable _ = ThreadAffinity.restoreInitialMask();
         SystemEnvironment environment =
-            new SystemEnvironment(PollingSettings.createBlocking().withOwnCore(0))) {
+            new SystemEnvironment(PollingSettings.createBlocking().withOwnCore(0, 1))) {
       environment.claimOwnCore();
       environment
           .createWorker("worker", Environment.Priority.BACKGROUND)
@@ -45,13 +46,18 @@ class OwnCoreTest {
       }
 
       assertThat(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD).cardinality()).isOne();
-      assertThat(workerState).containsExactly(ThreadAffinity.getInitialMask(), SCHED_IDLE);
+      BitSet expectedMask =
+          DiskAffinity.removeProcessors(
+              ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
+      assertThat(workerState).containsExactly(expectedMask, SCHED_IDLE);
     }
   }
 
   private static List<Object> readMaskAndPolicy() throws IOException {
-    String[] fields = Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1);
-    return List.of(
-        ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD), fields[POLICY_FIELD_INDEX]);
+    return List.of(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD), readPolicy());
+  }
+
+  private static String readPolicy() throws IOException {
+    return Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)[POLICY_FIELD_INDEX];
   }
 }

@@ -2,9 +2,9 @@ package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import dev.orderpipe.tuning.TuningProfile;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
 /**
  * Starts a node's garbage collections. By itself ZGC lets gigabytes accumulate, and with a timer
  * all nodes collect at once. Here the nodes of a partition take turns by the wall clock, so the
- * other two of a group hide the one that collects. Nothing hides the leader, so with spare memory a
- * sequencer defers its collections while it writes its log. See journal/heap-commits.md.
+ * other two of a group hide the one that collects. A collection still slows the next call of every
+ * compiled method, so a node that keeps its heap anyway skips turns. See journal/heap-commits.md.
  */
 final class CollectionSchedule {
   private static final long TURN_MS = 5000;
@@ -22,13 +22,14 @@ final class CollectionSchedule {
   /** With a quarter of the live heap, the growth at which a node collects out of turn. */
   private static final long MAX_GROWTH_BYTES = 192 << 20;
 
-  /** Exceeds the growth from filling a sequencer's ring. */
-  private static final long MAX_DEFERRED_GROWTH_BYTES = 448 << 20;
+  /** The growth below which a node that keeps its heap does not collect. */
+  private static final long REPLICA_MIN_GROWTH_BYTES = 128 << 20;
+
+  /** Larger, because nothing hides the leader, and filling its ring is no garbage. */
+  private static final long SEQUENCER_MIN_GROWTH_BYTES = 384 << 20;
 
   /** With this much per node, the memory outside the budgets covers reserves and deferrals. */
   private static final long MIN_AMPLE_MEMORY_BYTES = 1792L << 20;
-
-  private static final String LOG_WRITES = "log_writes_total";
 
   /** Less growth includes no new page for arrays above 256 KB, so none of those will move. */
   private static final long MIN_GROWTH_FOR_RESERVE_BYTES = 16 << 20;
@@ -36,18 +37,14 @@ final class CollectionSchedule {
   private final NodeId node;
   private final LongSupplier collector;
   private final Runnable reserveCommitter;
-  private final LongSupplier logWriteCounter;
-  private long previousLogWriteCount;
+  private final long minGrowthBytes;
   private long liveBytes;
   private long previousTurn;
 
   /** {@code collector} collects garbage, and returns the bytes that remain in use. */
   CollectionSchedule(
-      NodeId node,
-      Runnable reserveCommitter,
-      LongSupplier collector,
-      LongSupplier logWriteCounter) {
-    this.logWriteCounter = logWriteCounter;
+      NodeId node, Runnable reserveCommitter, LongSupplier collector, long minGrowthBytes) {
+    this.minGrowthBytes = minGrowthBytes;
     this.reserveCommitter = reserveCommitter;
     this.node = node;
     this.collector = collector;
@@ -57,15 +54,17 @@ final class CollectionSchedule {
    * Checks the heap once per turn. The heaps of a group grow together, so its slots check at
    * different times, which separates their collections out of turn.
    */
-  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode, Metrics metrics) {
+  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode) {
     boolean hasSpareMemory = memoryBytesPerNode >= MIN_AMPLE_MEMORY_BYTES;
     boolean defers = hasSpareMemory && profile.name() == ProfileName.DEDICATED;
+    long minGrowthBytes =
+        node.role() == Role.SEQUENCER ? SEQUENCER_MIN_GROWTH_BYTES : REPLICA_MIN_GROWTH_BYTES;
     CollectionSchedule schedule =
         new CollectionSchedule(
             node,
             hasSpareMemory ? RelocationReserve::commitReserve : () -> {},
             CollectionSchedule::collectGarbage,
-            () -> defers ? metrics.getValues(List.of(LOG_WRITES)).getOrDefault(LOG_WRITES, 0L) : 0);
+            defers ? minGrowthBytes : 0);
     long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
     long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), TURN_MS);
     var _ =
@@ -78,6 +77,10 @@ final class CollectionSchedule {
                 TimeUnit.MILLISECONDS);
   }
 
+  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode, Metrics unused) {
+    start(node, profile, memoryBytesPerNode);
+  }
+
   /**
    * The used size counts whole pages of up to 32 MiB, so it cannot show that a turn is needless.
    */
@@ -86,12 +89,10 @@ final class CollectionSchedule {
     // After a pause of the process, the executor makes all missed calls in one turn.
     boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
     previousTurn = turn;
-    long logWriteCount = logWriteCounter.getAsLong();
-    boolean isDeferred = logWriteCount != previousLogWriteCount;
-    previousLogWriteCount = logWriteCount;
-    long maxGrowthBytes = isDeferred ? MAX_DEFERRED_GROWTH_BYTES : MAX_GROWTH_BYTES + liveBytes / 4;
-    if ((isOwnTurn && !isDeferred) || usedBytes - liveBytes >= maxGrowthBytes) {
-      if (usedBytes - liveBytes >= MIN_GROWTH_FOR_RESERVE_BYTES) {
+    long growthBytes = Math.max(0, usedBytes - liveBytes);
+    if (growthBytes >= minGrowthBytes
+        && (isOwnTurn || growthBytes >= MAX_GROWTH_BYTES + liveBytes / 4)) {
+      if (growthBytes >= MIN_GROWTH_FOR_RESERVE_BYTES) {
         reserveCommitter.run();
       }
       liveBytes = collector.getAsLong();

@@ -12,9 +12,8 @@ class CollectionScheduleTest {
 
   private final List<NodeId> collectingNodes = new ArrayList<>();
   private final List<NodeId> reservingNodes = new ArrayList<>();
-  private long logWriteCount;
   private final List<CollectionSchedule> schedules =
-      NodeId.ALL.stream().map(this::createSchedule).toList();
+      NodeId.ALL.stream().map(node -> createSchedule(node, 0)).toList();
 
   @Test
   void collectsOnOneNodePerTurnAndOnEveryNodeOncePerMinute() {
@@ -58,21 +57,17 @@ class CollectionScheduleTest {
   }
 
   @Test
-  void skipsItsTurnsWhileTheLogIsWrittenUntilAGrowthOf448Mib() {
-    CollectionSchedule schedule = schedules.getFirst();
-    logWriteCount++;
-    schedule.collectIfDue(62_500, 447 << 20);
+  void collectsNeitherInNorOutOfTurnBelowTheMinimumGrowth() {
+    CollectionSchedule schedule = createSchedule(NodeId.ALL.getFirst(), 384 << 20);
+    schedule.collectIfDue(62_500, 383 << 20);
+    schedule.collectIfDue(67_500, 383 << 20);
     assertThat(collectingNodes).isEmpty();
 
-    logWriteCount++;
-    schedule.collectIfDue(67_500, 448 << 20);
+    schedule.collectIfDue(72_500, 384 << 20);
     assertThat(collectingNodes).hasSize(1);
-
-    schedule.collectIfDue(122_500, LIVE_BYTES);
-    assertThat(collectingNodes).hasSize(2);
   }
 
-  private CollectionSchedule createSchedule(NodeId node) {
+  private CollectionSchedule createSchedule(NodeId node, long minGrowthBytes) {
     return new CollectionSchedule(
         node,
         () -> reservingNodes.add(node),
@@ -80,6 +75,6 @@ class CollectionScheduleTest {
           collectingNodes.add(node);
           return LIVE_BYTES;
         },
-        () -> logWriteCount);
+        minGrowthBytes);
   }
 }

@@ -56,7 +56,7 @@ The last row omits pairs in which the host withheld 10 s or more of CPU time fro
 
 ## Choice
 
-Nothing is pinned. The version that was safe at high rates gained nothing, and the one that gained refused requests.
+Nothing was pinned at first. The version that was safe at high rates gained nothing, and the one that gained refused requests.
 Commit `e8a8660` has the former.
 
 The wrong step was to choose a layout from median seconds of a warm cluster, when the target is the tail of a whole run.
@@ -79,3 +79,41 @@ snapshots at different times in the three replicas. A layout that confines the c
 
 The pairs are two stages apart, so a burst still passes consecutive stages in parallel. Built into the nodes, a cold run
 with steps of 100,000, 250,000 and 400,000/s went from 5.8 / 16.4 to 2.1 / 7.5 ms (one run each, no refusal).
+
+A warm-up, which such servers had skipped, took a run at 100,000/s from 1.11 / 5.6 to 0.95 / 4.1 ms, and its first second's p50 from 159 to 4 ms.
+
+## The regression on 8 cores
+
+After the [new data path](data-path.md), `benchmarks/run 400000 20` had a p99 of 14 to 43 ms instead of 11. Two VMs ran the experiments below, with Linux 7.3 and 6.18.
+**The same build took 3.2 to 5.3 cores of user time, as the host's load changed within minutes and without steal.** So only rotations within a run compare well.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| More background work | Audit writers 0.7 cores, index writers and mergers 0.45, compilers 0.1 to 0.3. A spinning thread that has yielded waits behind them: each waited for a core 30 to 50% of the time | Pairs on six cores |
+| Cold code | Twelve private pipelines reached only 10,000 to 15,000 requests each. Half of that time is interpretation and class loading | A new order replica also warms up its state machine alone |
+| The first index run | It must be written within 2.6 s by cold code, or the order stage stops. That is in the sixth second, the first measured one | [A starved worker is promoted](overload.md#saturated-machines) |
+
+Median seconds of a warm cluster at 400,000/s, in ms. Each group of rows is one run.
+
+| Variant | p50 / p99 |
+|---|---|
+| Unpinned, spinning | 5.1 / 13.0 |
+| Unpinned, blocking | 6.0 / 13.6 |
+| A core per sequencer, and one per chain of stages | 5.8 / 18.2 |
+| Pairs | 3.3 / 10.1 |
+| | |
+| Pairs | 3.2 / 10.9 |
+| **Pairs with overlapping stages** | 2.5 / 8.1 |
+| That, with copies deferred inside the machine | 3.2 / 11.6 |
+| That, without spinners | 4.7 / 12.4 |
+| That, with the compilers in the idle class | 2.7 / 21.9 |
+| That, without waiting for a second copy. Not adopted: one wrong replica would taint its chain | 2.0 / 8.3 |
+| | |
+| **As built** | 2.7 / 8.5 |
+| Workers at nice 10, and at nice 0 | 3.7 / 10.8, 4.2 / 10.2 |
+| The generator alone on the disk's core | 2.6 / 6.6 |
+| All polling threads in `SCHED_FIFO` | 2.2 / 7.3 |
+
+Confining all background threads to one core again gave 2.7 / 6.1 for a few seconds, and then refused most requests: they need 1.5 cores.
+Pausing between the spinners' yields, ending the flush's pacing earlier and warming up the generator gained nothing visible.
+In the first five seconds of load the stage's warm-up looked better on a fast host, but on a slow one runs refused requests with and without it. Its gain is not established.

@@ -122,5 +122,4 @@ Runs of 20 s at 400,000/s on quiet hosts, in turn. The first 8-core run of the n
 | All nodes on 8 cores | 11.4, 11.0; 18, 18 | **42.6, 30.3, 14.4**; 80, 43, 27 |
 | The same, cancelling the oldest of 4,000,000 orders, one run | 1,107 | 14.8 |
 
-The second row is a regression, and was not traced. The suspects are the three audit writers, which took 0.2 cores each in
-an early profile, and the risk stage's higher cost per request.
+The second row is a regression, which was [traced later](core-pinning.md#the-regression-on-8-cores).

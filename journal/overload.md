@@ -90,3 +90,18 @@ and 902,000/s at twice the capacity, and 844,000, 896,000 and 841,000/s at 1.2 t
 
 A killed and a paused leader at 400,000/s caused no refusal (one run each).
 The price: a cold cluster that runs at half the offered rate refuses after 0.6 s instead of 2 s.
+
+## Saturated machines
+
+Servers of 4 cores had refused up to 46% while their host withheld CPU time. The question was whether throughput collapses. Batching does adapt.
+On `run-lan 3 2` at 250,000/s, real-time loops took 40% of every core in slices of 2 to 20 ms: nothing was refused, at a p50 of 24 and a p99 of 48 ms.
+On a slow host, offers of 600,000, 800,000 and 1,600,000/s decided 456,000, 517,000 and 505,000/s. But two mechanisms made an overload worse.
+
+**Workers in the idle class starve.** The order stage stops when two index runs are unwritten, so throughput alternated between 59,000 and 1,204,000/s.
+`StarvationGuard` now promotes a worker that mostly waits for a core. With 12 nodes on 8 cores of a slow host, one run without it refused 440,055 of 4,800,000 requests,
+and the three around it 0, 0 and 29,452. It made no difference to the three offers above. A process that may not raise priorities keeps the workers of
+[pairs](core-pinning.md#pairs) in the normal class.
+
+**A lagging machine asked for more traffic.** An order replica whose own sequencer was 1 ms behind subscribed to another and sent it NAKs, so the slowest machine
+got the log twice. A local source now stays while it advances. Three clusters of separate 2-core VMs switched that every 8 s, at 170,000/s from 200 gateways.
+In the one whose leader stayed and whose chains all kept up, a follower sent 17 MB/s with it and 19 without. The p99 was 40 to 60 ms either way.

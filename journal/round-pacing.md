@@ -109,6 +109,9 @@ Options rotated every 3 s in one checked run per column, on 8-core VMs. A cell i
 With `--small-machines`, the longest delays of 32 seeds fell into the ranges from 100, 200, 300 and 400 ms as 13, 15, 3 and 1 before,
 and as 15, 12, 4 and 1 after.
 
+`T = D` has no fixed point once the three stages together need more than one core, so rounds grew to their limit. With 12 pinned nodes on 8 cores at 400,000/s,
+limits of 64, 24 and 12 KB gave 2.7 / 9.2, 2.4 / 6.7 and 2.2 / 6.9 ms, and no pacing 2.4 / 9.1. On `run-lan 3 1` at 60,000/s, 64 and 16 KB gave 6.5 / 14.4 and 7.0 / 14.5. The limit is 16 KiB.
+
 The simulator missed a regression. `T = D` keeps a core that carries all stages fully busy at any rate. On 81 one-core VMs at 1,555/s per partition, rounds rose from
 100 to 200-600 per second, the cores from 63% to over 90% busy, and leaders handed over as slow. So on such machines a round under 2 KiB waits 10 ms.
 

@@ -107,24 +107,24 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || coreCount == 1
             ? Duration.ZERO
             : WARM_UP_LIMIT,
-        selectJvmOptionFiles(isSmall));
+        selectJvmOptionFiles(name, isSmall));
   }
 
   private PollingSettings selectNodePolling(
       ClusterConfig cluster, NodeConfig node, boolean sharesHost) {
     Duration configuredSpin = cluster.tuning().spinDuration();
-    int ownCoreIndex = sharesHost ? PollingSettings.NO_CORE : selectOwnCore(cluster, node);
-    if (ownCoreIndex != PollingSettings.NO_CORE) {
-      Duration spin = Objects.requireNonNullElse(configuredSpin, OWN_CORE_SPIN_DURATION);
-      return PollingSettings.create(spin, /* spinsForDisk= */ false).withOwnCore(ownCoreIndex);
-    }
+    int nodeCount =
+        Math.max(listLocalAddresses(cluster, node).size(), countLocalNodes(cluster, node));
+    int ownCoreIndex =
+        sharesHost ? PollingSettings.NO_CORE : selectOwnCore(cluster, node, nodeCount);
     PollingSettings polling =
-        sharesHost
-            ? PollingSettings.createBlocking()
-            : selectPolling(countLocalNodes(cluster, node));
-    return configuredSpin == null
-        ? polling
-        : PollingSettings.create(configuredSpin, polling.spinsForDisk());
+        sharesHost ? PollingSettings.createBlocking() : selectPolling(nodeCount);
+    if (configuredSpin != null) {
+      polling = PollingSettings.create(configuredSpin, polling.spinsForDisk());
+    } else if (ownCoreIndex != PollingSettings.NO_CORE && !polling.spinsForDisk()) {
+      polling = PollingSettings.create(OWN_CORE_SPIN_DURATION, /* spinsForDisk= */ false);
+    }
+    return polling.withOwnCore(ownCoreIndex, nodeCount);
   }
 
   /** Returns the settings for one of this machine's {@code threadCount} polling threads. */
@@ -142,14 +142,8 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
    * too few cores, two nodes share each. They are two stages apart, so consecutive stages still
    * overlap. Several hosts on loopback addresses are one machine, and are not pinned.
    */
-  private int selectOwnCore(ClusterConfig cluster, NodeConfig node) {
-    List<InetSocketAddress> localAddresses =
-        cluster.partitions().stream()
-            .flatMap(partition -> partition.nodeAddresses().stream())
-            .filter(address -> node.isOn(address.getAddress()))
-            .toList();
-    int nodeCount = Math.max(localAddresses.size(), countLocalNodes(cluster, node));
-    int nodeIndex = localAddresses.indexOf(node.address());
+  private int selectOwnCore(ClusterConfig cluster, NodeConfig node, int nodeCount) {
+    int nodeIndex = listLocalAddresses(cluster, node).indexOf(node.address());
     int pinnedCoreCount =
         nodeCount <= coreCount
             ? nodeCount
@@ -159,14 +153,22 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         cluster.isSingleMachine()
             ? nodeCount > coreCount && pinnedCoreCount + GATEWAY_CORES <= coreCount
             : !node.address().getAddress().isLoopbackAddress() && pinnedCoreCount <= coreCount;
-    return fits && nodeIndex >= 0 && !hasCpuQuota && !selectPolling(nodeCount).spinsForDisk()
+    return fits && nodeIndex >= 0 && !hasCpuQuota
         ? nodeIndex % pinnedCoreCount
         : PollingSettings.NO_CORE;
   }
 
-  private List<String> selectJvmOptionFiles(boolean isSmall) {
+  private static List<InetSocketAddress> listLocalAddresses(
+      ClusterConfig cluster, NodeConfig node) {
+    return cluster.partitions().stream()
+        .flatMap(partition -> partition.nodeAddresses().stream())
+        .filter(address -> node.isOn(address.getAddress()))
+        .toList();
+  }
+
+  private List<String> selectJvmOptionFiles(ProfileName name, boolean isSmall) {
     if (!isSmall) {
-      return List.of("node");
+      return name == ProfileName.DEDICATED ? List.of("node", "dedicated-node") : List.of("node");
     }
     return coreCount == 1
         ? List.of("node", "small-node", "one-core-node")

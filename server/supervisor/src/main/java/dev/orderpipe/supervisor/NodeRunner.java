@@ -64,10 +64,7 @@ public final class NodeRunner {
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
         CollectionSchedule.start(
-            node.id(),
-            profile,
-            memory.machineBytes() / Math.max(1, countLocalNodes()),
-            environment.getMetrics());
+            node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()));
         startLogging(mode);
 
         cluster.syncConfiguration();

@@ -150,6 +150,8 @@ now sends half as much, and risk snapshots are packed.
 
 ## What stands in the way
 
+[A later trace](slow-seconds.md) found the causes of the single pauses.
+
 | Target | Obstacle |
 |---|---|
 | p99 of 1 ms, p99.9 of 2 ms, and 0.33 times Aeron's p99 | A request waits for the write in progress and for its own. With three writers on the one disk that gives [a floor of about 1.2 ms](disk-stalls.md#roofline) |

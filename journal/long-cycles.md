@@ -24,3 +24,11 @@ On three 4-core servers, nearly all of the longest delays were `run_queue`, at 5
 
 On a VM whose host withheld ten cores, it reported 1,885 delays as `steal` and 12,373 as `computation`: a slowed node builds
 a backlog, whose cycles are long in their own right. Read any `steal` entries first.
+
+## Which delay mattered
+
+Most delays hit one replica and slow no request, so a second's longest ones often did not explain it. `bench` now lists first those that overlap the second's slowest
+request, and records its own senders' delays too.
+
+The record still cannot say which thread had the core, or that `computation` was spent in the kernel: the kernel's split of CPU time has a resolution of one tick.
+[Those took `perf`](slow-seconds.md).

@@ -55,3 +55,42 @@ The number of run-queue waits did not fall (1,609, against 1,402 without it). It
 
 Those two runs had a p99 of 9.0 and 7.5 ms, on a host with a slow disk: about 150 log writes per second and sequencer took over 1 ms.
 The reply replica on the core that takes the disk's interrupts waited for that core most often.
+
+## The disk's core
+
+With [tracing](slow-seconds.md), a third of the slow log writes had C2 on the core that completes them. Workers avoided that core only on machines with spinning threads.
+Now every thread but the pinned ones avoids it. Slow writes fell from 262 to 89 per 20 s, in one run each; only the first included the first 8 s of load.
+
+On some VMs the avoidance had never worked. One configuration interrupt had made a second core look like the disk's, and too few cores remained.
+
+A spinner on that core takes a bare synchronous write from a median of 207 and 221 us to 175 and 174.
+
+## Free cores
+
+On servers of 8 cores, polling threads spin and yield. The kernel often wakes a compiler thread on the core of the thread that woke it, which then yields to it for a tick or more.
+Now each polling thread is pinned, and all other threads use the remaining cores. A run of 20 s then had one run-queue wait.
+
+## A failure: real-time priority
+
+`SCHED_FIFO` removed the run-queue waits. A thread left that class after 10 ms without idle time. One run of 20 s per row, on three 4-core servers:
+
+| Variant | From second | p50 / p99, ms | `run_queue` delays | `disk` delays |
+|---|--:|---|--:|--:|
+| Normal class | 0 | 1.54 / 5.3 | 710 | 262 |
+| All polling threads | 0 | 1.98 / 7.3 | 32 | 5,258 |
+| Except on the disk's core, twice | 0 | 1.77 / 4.8, 1.70 / 5.1 | 18, 22 | 880, 1,068 |
+| And no spinner there | 0 | 1.58 / 5.9 | 80 | 1,686 |
+| The same | 8 | 1.51 / 3.9 | 73 | 1,687 |
+| A spinner there that sleeps every 80 us | 8 | 1.70 / 6.0 | 21 | 2,005 |
+| **Normal class, and no background thread on the disk's core** | 8 | 1.39 / 2.3 | 256 | 89 |
+
+The wrong guess was that the spinner delayed the kernel's threads: the writes stalled just as long while that core was idle. The cause is unknown. Perhaps a polling thread
+preempts a worker inside the block layer. In one run a reply replica also ran inside the JVM for 489 ms. On separate VMs, three pairs of runs showed no gain: 37, 17 and 32 ms
+against 19, 22 and 23. It was removed, because no user would want it.
+
+## Throttled machines
+
+On separate 4-core VMs, all cores stopped together for 12 to 22 ms, at multiples of 100 ms. The host apparently charges its own work for a VM to a quota of four cores, which the
+spinners exhaust. `StealMonitor` suspends spinning for 10 minutes after 1.5 s with over 2% of steal. The warm-up usually triggers that before any load.
+
+The periodic stops then vanished from the trace, and the steal per run fell from 11-12 s to 2-3 s. Those two runs had 400,000 and 300,000 requests/s, so their latencies do not compare.

@@ -50,3 +50,19 @@ of a 4-core server at 400,000/s, while [workers still starved](own-core.md#resta
 `BatchingWarmUp` and `ReplacementWarmUp` link the leader's code at every start. A node that restarts under load, or on one core,
 has no private warm-up and still must fail over in time. The reserved accounts remain for old logs.
 A migrated snapshot does not carry their balances over, so `audit` does not compare their decisions.
+
+## Coverage
+
+Flight Recorder showed what the first real load still found cold, on 8 cores:
+
+| Finding | Change |
+|---|---|
+| An order replica's polling thread loaded 26 classes, at its first flush and merge | Private runs have 4,096 entries instead of 16,384, so a slow warm-up reaches them |
+| Shared sockets and a closing session discarded compiled code, because they reached unloaded classes | The traffic has both, and every kind of request and query for an account |
+| 120,000 requests are 2,600 rounds, too few for C2 to compile per-round code | The limit is 300,000, so the time limit normally ends it |
+| One quiet sample started a warm-up during a recovery under load | A restarted node needs 1 s of quiet without an ejection |
+
+None was timed alone. In 14 s a node decides 122,000 to 152,000 requests with two cores or more, 44,000 to 107,000 with one, and 4,000 to 10,000 when 12 nodes share 8.
+On one core, the private nodes take 7.6 s of that, C2 3 s and C1 2 s. Lower thresholds for C1 changed nothing.
+
+A dedicated node now [keeps the warm-up's heap](heap-commits.md).

@@ -31,10 +31,6 @@ public record PollingSettings(
     this(usesNativeCalls, spinNs, spinsForDisk, NO_CORE, /* pinnedThreadCount= */ 0);
   }
 
-  public PollingSettings withOwnCore(int index) {
-    return withOwnCore(index, Integer.MAX_VALUE);
-  }
-
   public PollingSettings withOwnCore(int index, int threadCount) {
     return new PollingSettings(usesNativeCalls, spinNs, spinsForDisk, index, threadCount);
   }

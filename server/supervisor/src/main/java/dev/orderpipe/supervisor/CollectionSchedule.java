@@ -1,6 +1,5 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
@@ -77,13 +76,7 @@ final class CollectionSchedule {
                 TimeUnit.MILLISECONDS);
   }
 
-  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode, Metrics unused) {
-    start(node, profile, memoryBytesPerNode);
-  }
-
-  /**
-   * The used size counts whole pages of up to 32 MiB, so it cannot show that a turn is needless.
-   */
+  /** The used size counts whole pages of up to 32 MiB, so it does not show a smaller growth. */
   void collectIfDue(long epochMs, long usedBytes) {
     long turn = epochMs / TURN_MS;
     // After a pause of the process, the executor makes all missed calls in one turn.

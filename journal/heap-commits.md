@@ -17,7 +17,7 @@ Most of it was rings and queues that grew. The sequencers' rings take 192 MiB, w
 ## Changes
 
 1. **Dedicated nodes never uncommit.** The heap of the warm-up then serves the rings, however late the load starts. A longer delay would have helped only a benchmark that starts
-   right after `up`. The price is RSS_TEXT.
+   right after `up`. The price is an idle RSS of 319 to 380 MiB per node, instead of about 170. The `shared` profile still returns its heap.
 2. **A reserve before a collection.** If the heap has grown, the schedule's thread first allocates 64 MiB of garbage. ZGC frees those pages before it moves anything.
 3. **Dedicated nodes collect by growth,** 128 MiB for a replica and 384 MiB for a sequencer, instead of every minute.
 4. The slots of a group check their heaps 1 s apart.
@@ -30,8 +30,10 @@ Changes 2 and 3 need 1.75 GiB of memory per node.
 | 1 | 1.5, with the `silence` profile |
 | 1 and 2 | 1.9, 4.0 |
 
-So the reserve's own gain is not established. Six runs with 12 cold nodes on 4 cores and a growing heap did not separate it either: both variants had
-delays of over 100 ms for lack of a core. It stays because a growing table can use up all free pages. Change 3 was not timed in its final form.
-A leader still collects every few minutes under full load, and that second can exceed 3 ms.
+The reserve alone was timed with a program that is not kept: one thread keeps reading 40 arrays of 300 KB on two pages, while another collects. Its longest
+stall was 14 to 37 ms without the reserve and 1.0 to 2.8 ms with it, in nine alternating pairs on three VMs. Six runs with 12 cold nodes on 4 cores showed no difference:
+both variants had delays of over 100 ms.
+
+Change 3 was not timed in its final form. By its allocation rate, a leader still collects every few minutes under full load, and that second can exceed 3 ms.
 
 Not built: `-Xms` with `AlwaysPreTouch`, which would add about a second to every restart, and turning compaction off, which leaks.

@@ -67,8 +67,8 @@ A spinner on that core takes a bare synchronous write from a median of 207 and 2
 
 ## Free cores
 
-On servers of 8 cores, polling threads spin and yield. The kernel often wakes a compiler thread on the core of the thread that woke it, which then yields to it for a tick or more.
-Now each polling thread is pinned, and all other threads use the remaining cores. A run of 20 s then had one run-queue wait.
+With free cores, polling threads spin and yield. Even on 32 cores, a compiler thread took a polling thread's core 28 times in 20 s, for up to 6 ms.
+On a server each polling thread is now pinned, and all other threads use the remaining cores. A run of 20 s on three 8-core servers had one run-queue wait; it has no paired baseline.
 
 ## A failure: real-time priority
 

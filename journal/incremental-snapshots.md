@@ -62,5 +62,5 @@ help alone. It stays, because the larger buckets would all split within 2% of on
 
 The writer's two arrays with a value per segment passed 256 KB at 2,000,000 rows, [which makes ZGC commit 32 MB](risk-tables.md#a-pause-at-655000-open-orders).
 They are now in slabs. That was reasoned; in one run each, the worst second of a growth to 10,000,000 orders had a p99 of 42 ms before and 14 ms after.
-In two of three such runs just after a restart with a large index, on saturated cores, all risk replicas had pauses of 250 to 490 ms during
+In two such runs just after a restart with a large index, on saturated cores, all risk replicas had pauses of 250 to 490 ms during
 a collection. Those did not recur with the collector's log on, and are not traced.

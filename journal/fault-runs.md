@@ -122,10 +122,41 @@ Three network namespaces on one 8-core VM, each limited to 400 Mbit/s with an MT
 | Is killed, and restarted after 5 s | 15.2 s |
 | Returns empty | 19.6 s |
 
+## 100 machines
+
+The machines and the load were those of [the manual](../docs/fleet-faults.md), for 195 s.
+
+| Measured second | Fault |
+|--:|---|
+| 0 | 15 machines lose 1% of the packets that they send |
+| 12 | Domain 1 falls silent, loses power and restarts |
+| From 30 | Each machine of domain 2 does the same, once its partition has readmitted the previous one |
+| 38 to 180 | All machines lose 1% of their packets, the gateways too |
+| From 66 | Domain 3 fails like domain 2. 14 machines restart, 7 return after their slots have moved, and 6 are destroyed |
+| 154 | Domain 1 fails again, whether or not all refills have ended |
+
+These are the only two runs of `ee9b044`. The second is the easier set-up.
+[Four runs of earlier builds](one-core-failover.md#four-runs-on-100-machines) precede them.
+
+| Result | 13 spares | 21 spares |
+|---|--:|--:|
+| Machine failures | 108 | 108 |
+| Of those, within 1 s of a readmission | 30 | 22 |
+| Answers checked, with the warm-up | 9,030,000 | 9,030,000 |
+| Refused | 0 | 0 |
+| Longest delay, ms | 856 | 569 |
+| p50, p99, p99.9, ms | 21, 97, 186 | 20, 96, 190 |
+| Positions for which `status` sampled two or more digests, all equal | 21,261 | 21,380 |
+| Lost slots refilled | 52 of 52 | 52 of 52 |
+| From a slot's move to its readmission, s | 2 to 20 | 2 to 11 |
+| Nodes per spare | 4 | 2 or 3 |
+| Old occupants that exited when they ran again | 28 of 28 | 28 of 28 |
+| `status` on a machine that also sent load, s | 0.9 to 2.5 | 0.9 to 2.4 |
+
 ## Saturated spares
 
 An earlier build refused
-**50,238 requests** and delayed others by 12 s, with [the manual's schedule](../docs/fleet-faults.md#failures-on-one-core-machines) and 13 spares on other VMs. One spare held five nodes
+**50,238 requests** and delayed others by 12 s, with that schedule and 13 spares on other VMs. One spare held five nodes
 and was saturated. Three of them had not caught up 35 to 46 s after their slots moved, so the last fault left their
 partitions without a majority. A fourth partition depended on its sequencer there, and stalled too.
 

@@ -44,7 +44,7 @@ every 250 ms. All sampled each thread's CPU time.
 |---|--:|---|---|
 | A | 4 | `467165f` | Stalls of about 1.5 s at a refill and 5 s at a failover. The last fault came before the previous machine had recovered, so two partitions lost their majority and the check did not finish |
 | B | 4 | `723f424` | 11 of 12 machine failures and all refills stayed under 650 ms. One failure came 1.5 s after the previous machine's sequencer was readmitted: 3.5 s, and 1,730 refusals |
-| C | 6 | `a86eb3e` | [18 machine failures](../docs/fleet-faults.md#failures-on-one-core-machines), at most 757 ms, no refusal. The shortest such interval was 6 s |
+| C | 6 | `a86eb3e` | 18 machine failures, at most 757 ms, no refusal. The shortest such interval was 6 s |
 
 ### Roofline
 
@@ -185,7 +185,7 @@ delay was 50 ms before and after for a killed leader (nine runs each), and 90 an
 ## Four runs on 100 machines
 
 27 partitions find a slower machine than eight do. Each run checked 9,030,000 answers, and none was wrong.
-[The manual](../docs/fleet-faults.md) has the last run's schedule. The first run's was up to 14 s tighter, and the second
+[Fault runs](fault-runs.md#100-machines) has the last run's schedule. The first run's was up to 14 s tighter, and the second
 destroyed no machine.
 
 | Run | Event | Delay, ms | Refused | Change |

@@ -1,6 +1,6 @@
 # Scaling out: datagrams, skew and the slowest leader
 
-[Scaling](../docs/scaling.md) has the current figures. All machines were VMs on shared hosts, with a tunnelled
+[Scaling](../docs/scaling.md) has the current figures; these predate the [current data path](two-core-capacity.md). All machines were VMs on shared hosts, with a tunnelled
 network that runs on the VM's own cores and an MTU of 9,000. Each figure is one run unless it lists more.
 
 ## Roofline
@@ -88,6 +88,37 @@ Each machine sends every batch to the two other machines, which have computed it
 This was the largest gain, and was rejected. The design requires that every replica sends its output to every receiver, because that is
 why a crash causes no pause. With the patch, a crash stops the rest of its slot for 100 ms, so a second failure before the ejection would pause
 the partition. The patch was only benchmarked, and has not passed the fault tests.
+
+## From 1 to 32 partitions
+
+The goal of 4,000,000 requests/s takes 32 partitions: in one run they held it for a step of 10 s with a p50 of 55 ms,
+a p99 of 188 ms, a p99.9 of 304 ms, a maximum of 441 ms, a worst second's p99 of 301 ms, and no refusal.
+**The target of 0.8 times linear growth up to 16 partitions is not met.**
+
+| Partitions | Build | Highest step with a p99 of at most 200 ms, each run (requests/s) | Median | Share of linear growth | Most decided |
+|--:|---|---|--:|--:|--:|
+| 1 | A | 16 runs from 165,000 to 300,000 | 230,000 | 1 | 224,000 to 300,000 |
+| 2 | A | 300,000; 330,000; 390,000; 500,000 | 360,000 | 0.78 | 446,000 to 500,000 |
+| 4 | A | 660,000; 660,000 | 660,000 | 0.72 | 897,000; 971,000 |
+| 8 | A | 1,120,000; 1,440,000 | 1,280,000 | 0.70 | 1,840,000; 1,800,000 |
+| 16 | A | 1,920,000 | 1,920,000 | 0.52 | 3,470,000 |
+| 1 | B | 16 runs from 165,000 to 250,000 | 210,000 | 1 | 194,000 to 275,000 |
+| 16 | B | None: the lowest step, 1,920,000, had a p99 of 288 ms | | Below 0.57 | 3,450,000 |
+| 32 | B | 4,640,000, with 0.05% refused; 4,320,000 had a p99 of 444 ms | 4,640,000 | 0.69 | 6,340,000 |
+
+The partition with the slowest leader and the busiest accounts sets the p99 of all.
+
+| Setting | Value |
+|---|---|
+| Servers | Three AMD EPYC VMs per partition, with 2 cores, 8 GiB and four nodes each. Sizes up to 16 ran side by side on the same 48. Their speeds differ by up to a factor of two, and change within minutes |
+| Network | MTU 9,000, through tunnels that run on the VMs' own cores, so slower than a real one |
+| Load | 200 gateways in every run. Per partition, one 4-core gateway machine with its own Zipf distribution over 375,000 accounts. 32 partitions had the 16 machines and 6,000,000 accounts of 16 |
+| Steps | 10 s each and at most 10% apart, after 40 s of warm-up on a new cluster. Per partition from 120,000 to 250,000 requests/s; to 300,000 for one; from 105,000 to 210,000 for 32. Refused requests count as late, and every answer was checked |
+| Command | `orderpipe bench DIR --share K/N --start-at TIME --report FILE --rate LIST --seconds LIST --warmup 40 --threads 2` |
+| Builds | A is `c247a42`, and B is `aa7d9d6` |
+
+Measured with `hot-account`, 20 gateways and an earlier, slower build on such machines, one partition held 125,000 requests/s.
+Four partitions, on other machines, held 250,000/s, the highest rate tried.
 
 ## Why 16 partitions are not 16 times one
 

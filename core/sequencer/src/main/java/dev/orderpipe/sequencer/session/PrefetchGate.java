@@ -123,7 +123,7 @@ final class PrefetchGate {
   }
 
   private static long getMedian(long[] values) {
-    return Math.clamp(values[2], Math.min(values[0], values[1]), Math.max(values[0], values[1]));
+    return NodeId.getMajorityMark(values[0], values[1], values[2]);
   }
 
   /** Returns the number of requests in the message. */

@@ -15,11 +15,8 @@ import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,9 +35,6 @@ final class FeedServer implements Network.BulkHandler {
   /** Limits a subscriber's reads of the files to less than 100 MB/s, while requests arrive. */
   private static final long PAUSE_NS_PER_BYTE = 10;
 
-  private static final long IDLE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long LIVE_SUBSCRIBER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-
   /** A subscriber that is at most this many records behind counts as up to date. */
   private static final int MAX_LIVE_BACKLOG = 4096;
 
@@ -51,24 +45,20 @@ final class FeedServer implements Network.BulkHandler {
       BulkMessage readWindow,
       BulkMessage interimMessage) {}
 
-  /** Advances one phase whenever the ring has new entries. It takes no lock. */
-  private final Phaser progress = new Phaser(1);
-
   private final SubscriberTable subscribers = new SubscriberTable();
   private final Environment environment;
   private final SlotChannel slots;
   private final EntryRing ring;
+  private final FeedProgress progress;
   private final StreamSender streams;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one server.
   private final ThreadLocal<Scratch> scratch;
 
   private volatile @Nullable RecordStore store;
-  private volatile long liveSubscriberDeadlineNs;
-  private volatile long idleFromNs;
-  private volatile boolean isLive;
 
-  FeedServer(RecorderContext context, EntryRing ring, StreamSender streams) {
+  FeedServer(RecorderContext context, EntryRing ring, FeedProgress progress, StreamSender streams) {
+    this.progress = progress;
     this.ring = ring;
     this.streams = streams;
     environment = context.environment();
@@ -91,22 +81,6 @@ final class FeedServer implements Network.BulkHandler {
     this.store = store;
   }
 
-  /** See {@link EntryJoiner#isLive} for {@code live}. */
-  void publishProgress(boolean hasNewEntries, boolean live, long nowNs) {
-    if (live != isLive) {
-      isLive = live;
-    }
-    if (hasNewEntries) {
-      idleFromNs = nowNs + IDLE_DELAY_NS;
-      progress.arrive();
-    }
-  }
-
-  /** Returns whether a subscriber has recently waited for a decision. */
-  boolean hasLiveSubscriber(long nowNs) {
-    return nowNs < liveSubscriberDeadlineNs;
-  }
-
   @Override
   public void handle(byte[] bytes, BulkMessage response) throws IOException {
     FetchRequestDecoder request = openRequest(bytes);
@@ -120,7 +94,7 @@ final class FeedServer implements Network.BulkHandler {
     long sequence = request.sequence();
     int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);
     MessageSink sink = response.getInterimSink();
-    awaitDecision(files, sequence, maxWaitMs);
+    progress.awaitDecision(() -> request.sequence() <= getLastSequence(files), maxWaitMs);
     long backlog = ring.getLastSequence() + 1 - sequence;
     if (sink != null && maxWaitMs > 0 && backlog > 0 && backlog <= MAX_LIVE_BACKLOG) {
       sequence = streamEntries(sink, sequence, maxWaitMs);
@@ -146,7 +120,7 @@ final class FeedServer implements Network.BulkHandler {
   /** Returns the first sequence number that was not sent. */
   private long streamEntries(MessageSink sink, long sequence, int maxWaitMs) {
     Clock clock = environment.getClock();
-    recordLiveSubscriber(clock.getMonotonicNs());
+    progress.recordLiveSubscriber(clock.getMonotonicNs());
     LiveStream stream =
         new LiveStream(
             sink,
@@ -167,10 +141,11 @@ final class FeedServer implements Network.BulkHandler {
       RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response)
       throws IOException {
     ResponseEncoder encoder = scratch.get().encoder;
+    encoder.setServiceState(progress.getLeaderSlot(), streams.hasCapacity());
     encoder.beginAnswer(response);
     FetchStatus status;
     if (sequence > getLastSequence(files)) {
-      status = isLive ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
+      status = progress.isLive() ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
     } else if (encoder.copyFromRing(sequence, RESPONSE_BYTES, response) != 0
         || copyFromFile(files, sequence, subscriber, response)) {
       status = FetchStatus.FOUND;
@@ -184,14 +159,6 @@ final class FeedServer implements Network.BulkHandler {
         getLastSequence(files));
   }
 
-  private void recordLiveSubscriber(long nowNs) {
-    boolean wasLive = hasLiveSubscriber(nowNs);
-    liveSubscriberDeadlineNs = nowNs + LIVE_SUBSCRIBER_TIMEOUT_NS;
-    if (!wasLive) {
-      environment.wakeUp();
-    }
-  }
-
   private long getLastSequence(RecordStore files) {
     return Math.max(ring.getLastSequence(), files.getLastSequence());
   }
@@ -201,26 +168,6 @@ final class FeedServer implements Network.BulkHandler {
     long ringSequence =
         number == EntryRing.NOT_FOUND ? Long.MAX_VALUE : ring.getFirstSequence(number);
     return Math.min(ringSequence, files.getNextFileSequence(sequence));
-  }
-
-  private void awaitDecision(RecordStore files, long sequence, int maxWaitMs) throws IOException {
-    long deadlineNs =
-        environment.getClock().getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
-    try {
-      for (int phase = progress.getPhase(); sequence > getLastSequence(files); ) {
-        long nowNs = environment.getClock().getMonotonicNs();
-        recordLiveSubscriber(nowNs);
-        if (nowNs >= deadlineNs) {
-          return;
-        }
-        phase = progress.awaitAdvanceInterruptibly(phase, deadlineNs - nowNs, TimeUnit.NANOSECONDS);
-      }
-    } catch (TimeoutException _) {
-      // The response says that nothing was decided.
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for sequence number " + sequence);
-    }
   }
 
   private boolean copyFromFile(
@@ -250,7 +197,7 @@ final class FeedServer implements Network.BulkHandler {
       files.excludeCorruptBlocks(file);
       throw e;
     }
-    if (environment.getClock().getMonotonicNs() < idleFromNs) {
+    if (!progress.isIdle()) {
       files.getDisk().pause(response.getLength() * PAUSE_NS_PER_BYTE);
     }
     return true;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a sequencer's audit record, and serves the feed from it. It runs on the sequencer's polling
- * thread, which only copies entries; docs/audit.md describes the design.
+ * thread, which only copies entries and sends the live streams; docs/audit.md describes the design.
  */
 public final class Recorder implements Agent, AuditRecord, MessageHandler {
   static final String FAILURE_METRIC = "audit_failures_total";
@@ -38,6 +38,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private final DecisionCollector decisions;
   private final RecordOpener opener;
   private final EntryJoiner joiner;
+  private final FeedProgress progress;
   private final StreamSender streams;
   private final FeedServer server;
   private @Nullable OpenRecord open;
@@ -53,8 +54,9 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     decisions = new DecisionCollector(transport, environment.getClock());
     opener = new RecordOpener(environment, writerThread, context.disk(), log, entries);
     joiner = new EntryJoiner(entries, decisions, days, ring);
+    progress = new FeedProgress(environment);
     streams = new StreamSender(environment);
-    server = new FeedServer(context, ring, streams);
+    server = new FeedServer(context, ring, progress, streams);
     transport.getBulkTransport().addClientService(FeedEnvelope.FORMAT, server);
   }
 
@@ -91,8 +93,9 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     }
     RecordWriter writer = open.writer();
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
-    server.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
-    decisions.setDemand(log.getCommitIndex(), server.hasLiveSubscriber(nowNs));
+    progress.setLeaderSlot(log.getLeaderSlot());
+    progress.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
+    decisions.setDemand(log.getCommitIndex(), progress.hasLiveSubscriber(nowNs));
     updateGate(writer, nowNs);
     if (entryCount > 0) {
       // Requests do not wait for the streams.

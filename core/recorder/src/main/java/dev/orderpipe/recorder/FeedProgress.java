@@ -1,0 +1,90 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.io.Environment;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+
+/** What the polling thread and the subscribers' threads tell each other, without a lock. */
+final class FeedProgress {
+  private static final long IDLE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long LIVE_SUBSCRIBER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Advances one phase whenever the ring has new entries. */
+  private final Phaser progress = new Phaser(1);
+
+  private final Environment environment;
+  private volatile long liveSubscriberDeadlineNs;
+  private volatile long idleFromNs;
+  private volatile boolean isLive;
+  private volatile int leaderSlot;
+
+  FeedProgress(Environment environment) {
+    this.environment = environment;
+  }
+
+  void setLeaderSlot(int slot) {
+    if (slot != leaderSlot) {
+      leaderSlot = slot;
+    }
+  }
+
+  /** See {@link EntryJoiner#isLive} for {@code live}. */
+  void publishProgress(boolean hasNewEntries, boolean live, long nowNs) {
+    if (live != isLive) {
+      isLive = live;
+    }
+    if (hasNewEntries) {
+      idleFromNs = nowNs + IDLE_DELAY_NS;
+      progress.arrive();
+    }
+  }
+
+  /** Returns whether a subscriber has recently waited for a decision. */
+  boolean hasLiveSubscriber(long nowNs) {
+    return nowNs < liveSubscriberDeadlineNs;
+  }
+
+  boolean isLive() {
+    return isLive;
+  }
+
+  boolean isIdle() {
+    return environment.getClock().getMonotonicNs() >= idleFromNs;
+  }
+
+  int getLeaderSlot() {
+    return leaderSlot;
+  }
+
+  void recordLiveSubscriber(long nowNs) {
+    boolean wasLive = hasLiveSubscriber(nowNs);
+    liveSubscriberDeadlineNs = nowNs + LIVE_SUBSCRIBER_TIMEOUT_NS;
+    if (!wasLive) {
+      environment.wakeUp();
+    }
+  }
+
+  void awaitDecision(BooleanSupplier isDecided, int maxWaitMs) throws IOException {
+    long deadlineNs =
+        environment.getClock().getMonotonicNs() + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
+    try {
+      for (int phase = progress.getPhase(); !isDecided.getAsBoolean(); ) {
+        long nowNs = environment.getClock().getMonotonicNs();
+        recordLiveSubscriber(nowNs);
+        if (nowNs >= deadlineNs) {
+          return;
+        }
+        phase = progress.awaitAdvanceInterruptibly(phase, deadlineNs - nowNs, TimeUnit.NANOSECONDS);
+      }
+    } catch (TimeoutException _) {
+      // The response says that nothing was decided.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for a decision");
+    }
+  }
+}

@@ -71,6 +71,43 @@ Only the last row stands out. A connection's thread has normal priority, unlike 
 the idle class while it reads files is the next thing to try; that cannot be undone, and those threads
 also serve the log.
 
+With all 12 nodes on 8 cores, each writer takes 0.19 cores, so it was the suspect when that layout's p99 rose. Temporary
+builds changed the writer's work every 3 s within one run. The cells are each variant's median second, in ms:
+
+| Variant | Cores per writer | Run 1, 10 s each: p50 / p99 | Run 2, 16 s each |
+|---|--:|--:|--:|
+| **As built** | 0.189 | 2.5 / 9.6 | 4.5 / 12.1 |
+| Only block headers are written | 0.034 | 2.0 / 11.3 | 4.1 / 11.3 |
+| Written uncompressed | 0.092 | 3.1 / 11.1 | |
+| Compressed, and not written | 0.153 | 2.9 / 12.6 | |
+| No write-back or eviction | 0.190 | 3.8 / 12.9 | |
+
+So even a free record would gain at most 7%. No cheaper setting was found either. For requests of 70.5 bytes:
+
+| Encoding | Bytes | ns |
+|---|--:|--:|
+| **Level 1** | 26.3 | 253 |
+| Level 1 with a minimum match of 7, and 2^13, 2^10 or 2^6 hash slots | 26.7, 28.8, 34.6 | 249, 251, 262 |
+| Levels -7 and -20 | 43.3, 53.6 | 154, 102 |
+| Zero bytes removed, with a mask per word | 62.8 | 25 |
+| That, and then level 1 | 35.3 | 208 |
+
+A codec that knows the fields and packs hexadecimal IDs was estimated at 34 bytes and 80 ns, and not built: it would
+fit the generator's IDs rather than a broker's. Without its pauses the writer takes 304 to 386 ns per request once warm,
+which limits a partition to about 2,700,000/s.
+
+## The speed of exports
+
+Seconds for the whole command on an idle 8-core VM, one run each:
+
+| Command | Before | After | Change |
+|---|--:|--:|---|
+| `audit` of 5,000,000 requests as CSV | 13.7 | 9.2 | A row is built without locks, and its time is formatted once per entry |
+| `audit --account`, per 10,000,000 requests | 4.6 | 2.6 | Other accounts' requests are not decoded |
+| `follow` of 5,000,000 requests | 6.9 | 6.0 | |
+
+Any of them takes 0.9 to 1.5 s for a hundred rows or fewer. Formatting on several cores was not tried, since `audit` runs beside the nodes.
+
 ## The feed's lag
 
 `benchmarks/run-feed` at 400,000/s on emulated servers, one run per row. Lag is the time from a probe's
@@ -95,8 +132,7 @@ Files are now read ahead, and the newest 2 GiB have seek points in memory. This 
 code, not traced.
 
 After that change, three runs on another 32-core machine had a lag of 0.37, 0.30 and 0.39 ms at p50, and 3.4,
-2.5 and 5.2 ms at p99. None fell behind. The tail was not traced; one suspect is the connection's thread, which
-shares four cores with four pinned polling threads. [The backup's entry](backup.md) has later runs with a backup.
+2.5 and 5.2 ms at p99. None fell behind. [The live path](live-feed.md) traces that tail.
 
 ## A replay across the upgrade
 

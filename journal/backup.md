@@ -34,3 +34,18 @@ changes nothing, and a missing file renames its copy.
 
 With one subscriber, [three runs](../docs/backup.md#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target
 of 1.2. The cause was not traced, and no pacing beyond that of the file writers was tried.
+
+A backup then read from the replicas in slot 0, which could share the leader's machine. It now asks that machine last, and
+pauses after each chunk while requests arrive. [The live path](live-feed.md) has the later runs.
+
+## Duration
+
+On an idle 8-core VM, with the target on the cluster's disk:
+
+| First backup | Size, MB | Seconds | MB/s |
+|---|--:|--:|--:|
+| As first built | 570 | 45.7 | 12 |
+| Blocks copied unchanged, no pauses while idle, and the optimizing compiler | 833; 695, 695 | 18.4; 14.4, 9.1 | 45; 48, 77 |
+
+The first version decompressed each block of the record, compressed it again and paused for 1 ms, and its JVM had no
+SHA-256 intrinsic. The three changes were not timed alone. All but the last run can include a wait for a checkpoint.

@@ -63,3 +63,16 @@ QuickFIX/J 2.3.1 queues them without limit, and has no setting for it. Disconnec
 not built, because it would break the standard repair by ResendRequest. Instead a filter closes a
 connection whose MsgSeqNum is over 16,384 ahead of the expected one, four times the number of messages
 that wait without a gap. The speed figures were measured before this filter; its cost is not measured.
+
+## Why HTTP is slow at 10,000/s
+
+On 2 cores of an 8-core VM, one run with 256 connections had a p50 of 1.9 ms and a p99 of 11.5 ms, and 1.7 s while cold.
+The JDK's server passes each request from its dispatcher to a virtual thread, which passes it to the polling thread and back.
+That took 25,000 context switches per second and 1.44 cores, 58% of it in the kernel, and the threads waited for a core as long
+as they ran. No method of ours exceeded 1% of the samples. Only parsing on the polling thread, as for FIX, would change that.
+
+## The library's 4.4 ms
+
+The [last FIX series](fix-engine.md) had a p99 of 4.2 to 4.5 ms for the library itself. Four later runs on a host without steal gave 1.2 to
+1.8 ms, whether the cluster was new (1.22, 1.32) or had just served 400,000/s (1.75, 1.27). So cold code was not the cause. The old
+series was not repeated; its host or disk is the remaining suspect.

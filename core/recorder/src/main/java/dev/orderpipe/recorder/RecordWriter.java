@@ -24,6 +24,9 @@ final class RecordWriter implements Agent, Worker.Job {
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_BLOCKS_PER_JOB = 16;
 
+  /** A full ring delays the live feed, so most of it is a reserve for when this thread starves. */
+  private static final int MAX_PACED_BYTES = 1 << 20;
+
   private final BulkMessage entries = new BulkMessage();
   private final EntryRing ring;
   private final Disk disk;
@@ -95,7 +98,7 @@ final class RecordWriter implements Agent, Worker.Job {
     jobNumber = retainedNumber;
     jobEndNumber = ring.getEndNumber();
     jobSyncNumber = isSyncPending() ? syncNumber : Long.MAX_VALUE;
-    isJobPaced = !ring.isHalfFull(retainedNumber);
+    isJobPaced = ring.getBytesFrom(retainedNumber) < MAX_PACED_BYTES;
     nextJobNs = nowNs + FLUSH_INTERVAL_NS;
     isRunning = true;
     worker.submit(this);

@@ -25,3 +25,30 @@ twice, on cores that belong to polling threads.
 | Keep the authenticators, instead of deriving a key per message | The thread's CPU fell from 0.28 and 0.24 cores to 0.21 and 0.23. The lag stayed |
 | Datagrams from the sequencer or the reply replicas | Not built: it needs its own flow control and repair, and an open port at the subscriber |
 | **The polling thread writes to the subscriber's TCP connection** | No thread has to wake. A full socket ends the stream, so a slow subscriber costs nothing |
+
+A stream also ends after 1 s, and when sending takes over a quarter of the polling thread's time, as it can before the code is compiled.
+
+## Result
+
+`benchmarks/run-feed` with the same stamps, phases of 10 s, and a backup that did not wait for a checkpoint. The host withheld 4 to
+88 CPU seconds per run, so the main job's figures do not compare. Times are in ms.
+
+| Variant | Withheld, s | Lag p50 / p99 | With a backup | Main job's p99: subscriber, and backup, neither |
+|---|--:|--:|--:|---|
+| Fetching, from the leader | 88 | 1.02 / 6.2 | 0.95 / 5.2 | 11.8, 9.3, 9.8 |
+| Stream from a follower | 37 | 0.22 / 4.0 | 0.18 / 3.0 | 9.3, 4.1, 7.3 |
+| | 10 | 0.19 / 3.0 | 0.21 / 3.2 | 5.0, 6.1, 7.3 |
+| Stream from the leader | 62 | 0.18 / 2.6 | 0.83 / 6.9 | 4.9, 15.7, 33.6 |
+| | 4 | 0.33 / 227 | 0.25 / 3.2 | 8.2, 31.6, 4.1 |
+
+In most windows, the hop from the join to the signed message now has a p99 under 0.2 ms. The next hop, into the subscriber's
+thread, kept its 1.3 to 3.6 ms. The guess that BBR paces the bursts was wrong: a plain stream of that shape had a p99 of 0.18 ms with
+BBR and 0.17 to 0.20 ms with Reno. The subscriber shared its cores with the generator's spinning threads, so the benchmark now separates them.
+
+The 227 ms arose before the join. The probable cause is a starved record writer, whose full ring holds back the join. The
+writer paused between blocks until the ring was half full, and now stops pausing at an eighth. That change was not measured.
+
+## Preferring the leader
+
+The leader's join is rarely late, so commit LEADERCOMMIT moved live subscribers there. The lag above shows no gain. With 12 nodes on 5 cores at
+100,000/s, a subscriber raised the p99 by factors of 0.9, 1.5 and 1.2 at the leader, and 1.2, 1.2 and 0.8 at a follower. It was removed.

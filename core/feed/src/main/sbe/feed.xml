@@ -72,8 +72,7 @@
     <field name="lastDigest" id="12" type="int64"/>
   </sbe:message>
 
-  <!-- Subscriber to sequencer, over TCP. subscriberId is random. With maxWaitMs above 0, a
-       stream of responses may follow. -->
+  <!-- Subscriber to sequencer, over TCP. subscriberId is random. -->
   <sbe:message name="FetchRequest" id="203">
     <field name="subscriberId" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64"/>
@@ -81,8 +80,7 @@
   </sbe:message>
 
   <!-- lastSequence is the sequencer's newest confirmed decision. The addresses are the sequencers'
-       in the slot table of slotTableVersion. leaderSlot is negative without a leader. canStream
-       is 1 if the sequencer has capacity for another stream. -->
+       in the slot table of slotTableVersion. -->
   <sbe:message name="FetchResponse" id="204">
     <field name="status" id="1" type="FetchStatus"/>
     <field name="nextSequence" id="2" type="int64"/>
@@ -90,7 +88,5 @@
     <field name="slotTableVersion" id="4" type="int32"/>
     <field name="addresses" id="5" type="GroupAddresses"/>
     <field name="ports" id="6" type="GroupPorts"/>
-    <field name="leaderSlot" id="7" type="int8"/>
-    <field name="canStream" id="8" type="int8"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -20,16 +20,9 @@ final class FeedProgress {
   private volatile long liveSubscriberDeadlineNs;
   private volatile long idleFromNs;
   private volatile boolean isLive;
-  private volatile int leaderSlot;
 
   FeedProgress(Environment environment) {
     this.environment = environment;
-  }
-
-  void setLeaderSlot(int slot) {
-    if (slot != leaderSlot) {
-      leaderSlot = slot;
-    }
   }
 
   /** See {@link EntryJoiner#isLive} for {@code live}. */
@@ -54,10 +47,6 @@ final class FeedProgress {
 
   boolean isIdle() {
     return environment.getClock().getMonotonicNs() >= idleFromNs;
-  }
-
-  int getLeaderSlot() {
-    return leaderSlot;
   }
 
   void recordLiveSubscriber(long nowNs) {

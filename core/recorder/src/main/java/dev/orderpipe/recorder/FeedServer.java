@@ -141,7 +141,6 @@ final class FeedServer implements Network.BulkHandler {
       RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response)
       throws IOException {
     ResponseEncoder encoder = scratch.get().encoder;
-    encoder.setServiceState(progress.getLeaderSlot(), streams.hasCapacity());
     encoder.beginAnswer(response);
     FetchStatus status;
     if (sequence > getLastSequence(files)) {

@@ -93,7 +93,6 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     }
     RecordWriter writer = open.writer();
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
-    progress.setLeaderSlot(log.getLeaderSlot());
     progress.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
     decisions.setDemand(log.getCommitIndex(), progress.hasLiveSubscriber(nowNs));
     updateGate(writer, nowNs);

@@ -8,7 +8,6 @@ import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.SlotChannel;
@@ -50,10 +49,6 @@ final class ResponseEncoder {
               0,
               Addresses.LENGTH);
     }
-  }
-
-  void setServiceState(int leaderSlot, boolean canStream) {
-    header.leaderSlot((byte) leaderSlot).canStream(Flags.encode(canStream));
   }
 
   void beginAnswer(BulkMessage message) {

@@ -4,7 +4,6 @@ import dev.orderpipe.io.Environment;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +38,6 @@ final class StreamSender {
       }
     }
     return false;
-  }
-
-  /** Thread-safe. */
-  boolean hasCapacity() {
-    return IntStream.range(0, MAX_STREAMS).anyMatch(index -> streams.get(index) == null);
   }
 
   /** Sends one message on each stream, and returns how many have more. Polling thread only. */

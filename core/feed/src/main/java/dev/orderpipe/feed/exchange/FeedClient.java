@@ -27,17 +27,10 @@ public final class FeedClient {
    *
    * @param nextSequence where its record resumes, if the status is {@code ABSENT}
    * @param lastSequence its newest confirmed decision
-   * @param leaderSlot negative without a leader
-   * @param canStream whether it has capacity for another stream
    * @param entries may start before the requested sequence number; valid until the next fetch
    */
   public record Answer(
-      FetchStatus status,
-      long nextSequence,
-      long lastSequence,
-      int leaderSlot,
-      boolean canStream,
-      BlockCursor entries) {}
+      FetchStatus status, long nextSequence, long lastSequence, BlockCursor entries) {}
 
   private final BulkMessage response = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
@@ -129,12 +122,7 @@ public final class FeedClient {
     }
     response.trim(FetchResponseDecoder.BLOCK_LENGTH, 0);
     return new Answer(
-        header.status(),
-        header.nextSequence(),
-        header.lastSequence(),
-        header.leaderSlot(),
-        header.canStream() != 0,
-        entries.wrap(response));
+        header.status(), header.nextSequence(), header.lastSequence(), entries.wrap(response));
   }
 
   void setTimeoutMs(int timeoutMs) {

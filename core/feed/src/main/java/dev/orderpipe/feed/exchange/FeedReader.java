@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every record of a partition in sequence order. It stays with one sequencer for as long as
- * that has the next record or is up to date, except that a live reader tries each leader once.
- * Blocking, and not thread-safe.
+ * that has the next record or is up to date. Blocking, and not thread-safe.
  */
 public final class FeedReader implements Closeable {
   /** Consumes the current record of {@code entry}, and must not move its cursor. */
@@ -39,7 +38,6 @@ public final class FeedReader implements Closeable {
   private long nextSequence;
   private long lastKnownSequence;
   private int slot;
-  private int triedLeaderSlot = -1;
 
   /** Whether a handler has thrown, so that a stream would continue too far ahead. */
   private boolean hasUnpassedRecords;
@@ -139,11 +137,6 @@ public final class FeedReader implements Closeable {
       }
       if (answer.status() != FetchStatus.ABSENT) {
         outageCause = null;
-        if (maxWaitMs > 0
-            && !client.isStreaming()
-            && answer.lastSequence() - nextSequence < MAX_RECORDS_PER_POLL) {
-          preferLeader(answer);
-        }
         return answer.entries();
       }
       retainedSequences.add(answer.nextSequence());
@@ -156,17 +149,6 @@ public final class FeedReader implements Closeable {
     }
     outageCause = String.join("; ", causes);
     return null;
-  }
-
-  /** Gateways do not wait for a slow follower, so its feed can be milliseconds behind them. */
-  private void preferLeader(Answer answer) {
-    if (answer.leaderSlot() == slot && !answer.canStream()) {
-      triedLeaderSlot = slot;
-      selectNextSequencer();
-    } else if (answer.leaderSlot() >= 0 && answer.leaderSlot() != triedLeaderSlot) {
-      triedLeaderSlot = answer.leaderSlot();
-      slot = triedLeaderSlot;
-    }
   }
 
   /** Returns null, and adds to {@code causes}, if the current sequencer has no usable answer. */

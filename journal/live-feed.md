@@ -50,5 +50,5 @@ writer paused between blocks until the ring was half full, and now stops pausing
 
 ## Preferring the leader
 
-The leader's join is rarely late, so commit LEADERCOMMIT moved live subscribers there. The lag above shows no gain. With 12 nodes on 5 cores at
+The leader's join is rarely late, so commit `188a3a68` moved live subscribers there. The lag above shows no gain. With 12 nodes on 5 cores at
 100,000/s, a subscriber raised the p99 by factors of 0.9, 1.5 and 1.2 at the leader, and 1.2, 1.2 and 0.8 at a follower. It was removed.

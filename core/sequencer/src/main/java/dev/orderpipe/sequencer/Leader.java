@@ -16,6 +16,7 @@ import dev.orderpipe.sequencer.session.SessionIntake;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.ArrayList;
+import dev.orderpipe.control.policy.RejoinDetector;
 import java.util.List;
 
 /**
@@ -26,6 +27,7 @@ import java.util.List;
 final class Leader {
   private final List<Policy> policies = new ArrayList<>();
 
+  private final RejoinDetector rejoins = new RejoinDetector();
   private final ReplicatedLog log;
   private final ClusterMonitor monitor;
   private final Stamper stamper;
@@ -71,6 +73,7 @@ final class Leader {
     }
     reviewPending = !monitor.isIsolated();
     intake.expireSessions();
+    batching.setRejoining(rejoins.pollRejoining(stamper.getState().getMembership(), monitor, monitor.getObservedNs()));
   }
 
   /** Returns the number of batches appended. */

@@ -46,6 +46,9 @@ public final class BatchController {
   private static final int SMOOTHING_DIVISOR = 16;
   private static final long CONGESTION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(35);
 
+  /** Uncompiled code cannot receive back-to-back rounds; see journal/restart-compilation.md. */
+  static final long REJOIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
+
   private final Intervals intervals;
   private final Clock clock;
   private final AtomicLong intervalNs;
@@ -59,6 +62,7 @@ public final class BatchController {
   private long commitIndex;
   private long lastRoundNs;
   private int lastSessionId;
+  private boolean isRejoining;
 
   // The requests that have arrived since the leader's queues were last empty.
   private long queuedBytes;
@@ -126,6 +130,11 @@ public final class BatchController {
     updateInterval();
   }
 
+  /** Spaces rounds that are not full while a restarted node catches up. */
+  public void setRejoining(boolean isRejoining) {
+    this.isRejoining = isRejoining;
+  }
+
   /** Returns the time until which the queued requests should accumulate. */
   public long getNextRoundNs() {
     long minIntervalNs = queuedBytes < SPARSE_ROUND_BYTES ? intervals.sparse().toNanos() : 0;
@@ -146,8 +155,9 @@ public final class BatchController {
   }
 
   private void updateInterval() {
+    long minNs = isRejoining ? REJOIN_INTERVAL_NS : 0;
     intervalNs.setRelease(
-        Math.min(INTERVAL_PER_DELAY * getMedianDelayNs(), intervals.max().toNanos()));
+        Math.min(Math.max(INTERVAL_PER_DELAY * getMedianDelayNs(), minNs), intervals.max().toNanos()));
   }
 
   private long getMedianDelayNs() {

@@ -32,7 +32,7 @@ final class TestCluster {
       SequencerSettings.createDefault(
           new PartitionSettings(0, 1, 10, 10),
           Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
-          new BatchController.Intervals(Duration.ZERO, Duration.ofMillis(10)),
+          new BatchController.Intervals(Duration.ZERO, Duration.ZERO, Duration.ofMillis(10)),
           /* heartbeatsPerLossProbe= */ 1,
           LINK,
           1_000_000,

@@ -21,12 +21,7 @@ public final class BatchController {
    * @param first applies to a new leader until it has measured the stages' delay
    * @param sparse the minimum for a round of a few requests
    */
-  public record Intervals(Duration first, Duration sparse, Duration max) {
-    /** Sets no minimum. */
-    public Intervals(Duration first, Duration max) {
-      this(first, Duration.ZERO, max);
-    }
-  }
+  public record Intervals(Duration first, Duration sparse, Duration max) {}
 
   /**
    * About 250 requests, whose own cost exceeds the fixed cost of a round. Without this limit the

@@ -137,7 +137,7 @@ class BatchControllerTest {
   private BatchController createController(Duration firstInterval, Duration maxInterval) {
     BatchController created =
         new BatchController(
-            new BatchController.Intervals(firstInterval, maxInterval),
+            new BatchController.Intervals(firstInterval, /* sparse= */ Duration.ZERO, maxInterval),
             new WindowSize(1, 4),
             clock,
             new Metrics());

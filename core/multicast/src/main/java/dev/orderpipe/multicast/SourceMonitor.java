@@ -30,6 +30,12 @@ final class SourceMonitor {
   private static final long MAX_GAP_NS = 5_000_000;
   private static final int SMOOTHING_DIVISOR = 8;
 
+  // A source that continues after a stall in this range has waited for a core. For a while, only a
+  // longer stall then counts as a stop.
+  private static final long MIN_STALL_NS = 10_000_000;
+  private static final long MAX_STALL_NS = 250_000_000;
+  private static final long SATURATION_NS = 5_000_000_000L;
+
   private final SubscribeEncoder subscribe = new SubscribeEncoder();
   private final Transport transport;
   private final Role senderRole;
@@ -48,6 +54,8 @@ final class SourceMonitor {
   private long sourceIndex;
   private long advanceNs;
   private long averageGapNs;
+
+  private long saturationEndNs;
 
   /** The sequencer that replaces the source, and the index that it must reach to stay selected. */
   private int substituteSlot;
@@ -74,12 +82,12 @@ final class SourceMonitor {
     NodeId source = CopyMode.findSource(transport, senderRole, transport.getNode());
     confirmation.setReliesOnOwnSlot(
         CopyMode.select(transport, source.getPeer(0), transport.getNode()) == CopyMode.DEFERRED);
+    recordSourceIndex(rings.getHighestIndex(source.slot()), nowNs);
     if (rings.getHighestIndex(source.slot()) >= sampleIndex
         && !confirmation.isDiverged(source.slot())) {
       sampleIndex = rings.getHighestIndex();
       sampleNs = nowNs;
     }
-    recordSourceIndex(rings.getHighestIndex(source.slot()), nowNs);
     long lagNs = nowNs - sampleNs;
     if (lagNs < MIN_LAG_NS
         || nowNs < getSourceDeadlineNs(sampleIndex)
@@ -108,13 +116,16 @@ final class SourceMonitor {
         transport.isSameHost(source, transport.getNode())
             && index > rings.getHighestIndex(source.slot())
             && !confirmation.isDiverged(source.slot());
-    return isExpected
-        ? Math.min(advanceNs + MAX_SILENT_GAPS * averageGapNs, sampleNs + MAX_LOCAL_LAG_NS)
-        : 0;
+    long timeoutNs = advanceNs < saturationEndNs ? MAX_STALL_NS : MAX_SILENT_GAPS * averageGapNs;
+    return isExpected ? Math.min(advanceNs + timeoutNs, sampleNs + MAX_LOCAL_LAG_NS) : 0;
   }
 
   private void recordSourceIndex(long index, long nowNs) {
     if (index > sourceIndex) {
+      long stallNs = sourceIndex < sampleIndex ? nowNs - Math.max(advanceNs, sampleNs) : 0;
+      if (stallNs >= MIN_STALL_NS && stallNs < MAX_STALL_NS) {
+        saturationEndNs = nowNs + SATURATION_NS;
+      }
       averageGapNs += (Math.min(nowNs - advanceNs, MAX_GAP_NS) - averageGapNs) / SMOOTHING_DIVISOR;
       advanceNs = nowNs;
     }

@@ -72,14 +72,25 @@ class DeferredCopyTest {
       if (i % 2 == 0) {
         order.publishBatch(0);
       }
-      publishOnOtherMachines();
+      publishOnOtherMachines(1);
     }
-    assertThat(pipeline.risk.getFirst().getMetric("link_subscriptions_total")).isZero();
+    assertThat(countSubscriptions()).isZero();
 
-    for (int i = 0; i < 15; i++) {
-      publishOnOtherMachines();
-    }
-    assertThat(pipeline.risk.getFirst().getMetric("link_subscriptions_total")).isPositive();
+    publishOnOtherMachines(15);
+    assertThat(countSubscriptions()).isPositive();
+  }
+
+  @Test
+  void awaitsALocalSourceLongerAfterItHasContinuedFromAStall() {
+    publishOnOtherMachines(30);
+    order.publishBatch(0);
+    pipeline.simulation.runFor(TWO_HOPS);
+    long initialCount = countSubscriptions();
+
+    publishOnOtherMachines(200);
+    assertThat(countSubscriptions()).isEqualTo(initialCount);
+    publishOnOtherMachines(60);
+    assertThat(countSubscriptions()).isGreaterThan(initialCount);
   }
 
   @Test
@@ -96,9 +107,15 @@ class DeferredCopyTest {
         .allMatch(node -> node.inputDigests.equals(pipeline.order.getLast().outputDigests));
   }
 
-  private void publishOnOtherMachines() {
-    pipeline.order.subList(1, 3).forEach(node -> node.publishBatch(0));
-    pipeline.simulation.runFor(TWO_HOPS);
+  private long countSubscriptions() {
+    return pipeline.risk.getFirst().getMetric("link_subscriptions_total");
+  }
+
+  private void publishOnOtherMachines(int batchCount) {
+    for (int i = 0; i < batchCount; i++) {
+      pipeline.order.subList(1, 3).forEach(node -> node.publishBatch(0));
+      pipeline.simulation.runFor(TWO_HOPS);
+    }
   }
 
   private List<Long> listEndorsedIndexes() {

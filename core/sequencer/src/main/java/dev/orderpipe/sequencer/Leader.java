@@ -7,6 +7,7 @@ import dev.orderpipe.control.policy.ConfigurePolicy;
 import dev.orderpipe.control.policy.MembershipPolicy;
 import dev.orderpipe.control.policy.OpenOrderLimitPolicy;
 import dev.orderpipe.control.policy.Policy;
+import dev.orderpipe.control.policy.RejoinDetector;
 import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.control.policy.TradingDayPolicy;
 import dev.orderpipe.control.state.ControlRecord;
@@ -16,7 +17,6 @@ import dev.orderpipe.sequencer.session.SessionIntake;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.ArrayList;
-import dev.orderpipe.control.policy.RejoinDetector;
 import java.util.List;
 
 /**
@@ -73,7 +73,9 @@ final class Leader {
     }
     reviewPending = !monitor.isIsolated();
     intake.expireSessions();
-    batching.setRejoining(rejoins.pollRejoining(stamper.getState().getMembership(), monitor, monitor.getObservedNs()));
+    batching.setRejoining(
+        rejoins.pollRejoining(
+            stamper.getState().getMembership(), monitor, monitor.getObservedNs()));
   }
 
   /** Returns the number of batches appended. */

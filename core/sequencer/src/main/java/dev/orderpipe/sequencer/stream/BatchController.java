@@ -152,7 +152,8 @@ public final class BatchController {
   private void updateInterval() {
     long minNs = isRejoining ? REJOIN_INTERVAL_NS : 0;
     intervalNs.setRelease(
-        Math.min(Math.max(INTERVAL_PER_DELAY * getMedianDelayNs(), minNs), intervals.max().toNanos()));
+        Math.min(
+            Math.max(INTERVAL_PER_DELAY * getMedianDelayNs(), minNs), intervals.max().toNanos()));
   }
 
   private long getMedianDelayNs() {

@@ -180,7 +180,8 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             sequencer.partition(),
             payloadBytes,
             new BatchController.Intervals(
-                sequencer.roundIntervals().first(), sequencer.roundIntervals().sparse(),
+                sequencer.roundIntervals().first(),
+                sequencer.roundIntervals().sparse(),
                 sequencer.roundIntervals().max().multipliedBy(random.nextInt(5)).dividedBy(4)),
             sequencer.heartbeatsPerLossProbe(),
             link,

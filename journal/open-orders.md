@@ -54,6 +54,9 @@ gives these mean ns per request in the risk stage, in simultaneous runs:
 | Prefetching | 755, 536; 722, 617 on a core that was 1.6 times slower |
 | **That, and 4 rows per order** | 917, 623 |
 
+Much of the delay was the interpreter, so every 64th order now sweeps in any case. In alternating runs, the second with that mass
+cancel had a p99 of 24, 18 and 33 ms without this, and 9.5, 20 and 10.5 ms with it. Other seconds had 5 to 20 ms.
+
 A sweep during a snapshot can still outrun the spare slabs of the undo log: single batches took 21 to 31 ms at that benchmark's unlimited rate.
 
 ## Fills

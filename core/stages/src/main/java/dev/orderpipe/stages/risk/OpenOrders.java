@@ -41,6 +41,9 @@ final class OpenOrders {
   /** The rows that an order sweeps instead, while there are fewer than the limit of open orders. */
   private static final int SLOW_SWEEP_ROWS = 4;
 
+  /** One order in so many always sweeps, so that the code is compiled before a mass cancel. */
+  private static final int IDLE_SWEEP_INTERVAL = 64;
+
   /** The stale rows at the start of a sweep, and the orders that one pass adds. */
   static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
 
@@ -96,7 +99,8 @@ final class OpenOrders {
         || key.insertRow(orders, newValues) == ABSENT) {
       return false;
     }
-    if (settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
+    if (sequence % IDLE_SWEEP_INTERVAL == 0
+        || settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
       int visitCount =
           getRowCount() < settings.getValue(MAX_OPEN_ORDERS) ? SLOW_SWEEP_ROWS : SWEEP_RATIO;
       sweeper.sweepRows(visitCount);

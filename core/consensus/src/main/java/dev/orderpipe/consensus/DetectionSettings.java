@@ -8,14 +8,27 @@ import java.time.Duration;
  * @param minSilenceMargin how late a heartbeat may be; the margin grows with the observed lateness
  * @param minSlowExcess the least delay, beyond that of its peers, for which a member is slow
  * @param delayWindow the period of that comparison; a verdict takes at least four
+ * @param permitsOverrides whether a successor's probation, and for a severe excess every rule
+ *     against flapping, may be overridden. On shared cores, leading alone causes such an excess.
  */
 public record DetectionSettings(
-    Duration minSilenceMargin, Duration minSlowExcess, Duration delayWindow) {
+    Duration minSilenceMargin,
+    Duration minSlowExcess,
+    Duration delayWindow,
+    boolean permitsOverrides) {
   /** For a polling thread that has a core of its own. */
   public static final DetectionSettings FAST =
-      new DetectionSettings(Duration.ofMillis(6), Duration.ofMillis(1), Duration.ofMillis(25));
+      new DetectionSettings(
+          Duration.ofMillis(6),
+          Duration.ofMillis(1),
+          Duration.ofMillis(25),
+          /* permitsOverrides= */ true);
 
   /** For a polling thread that waits for its core. */
   public static final DetectionSettings TOLERANT =
-      new DetectionSettings(Duration.ofMillis(60), Duration.ofMillis(10), Duration.ofMillis(100));
+      new DetectionSettings(
+          Duration.ofMillis(60),
+          Duration.ofMillis(10),
+          Duration.ofMillis(100),
+          /* permitsOverrides= */ false);
 }

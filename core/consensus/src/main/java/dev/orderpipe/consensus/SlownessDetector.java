@@ -27,7 +27,7 @@ final class SlownessDetector {
   /** A successor that was never fast for this long may be slow only because it leads. */
   private static final long MIN_FAST_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final HandoverOverrides overrides = new HandoverOverrides();
+  private final HandoverBudget budget = new HandoverBudget();
   private final MemberContext context;
   private final Members members;
   private final long minExcessMicros;
@@ -70,15 +70,10 @@ final class SlownessDetector {
       return false;
     }
     long nowNs = context.clock().getNowNs();
-    boolean isDue = nowNs >= earliestHandoverNs;
-    if (isDue && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ false)) {
-      return true;
-    }
-    // On a saturated core, leading alone causes a severe excess, and a handover is expensive.
-    return !context.settings().defersHandover()
-        && selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true)
-        && (overrides.tryOverrideForSevereExcess(nowNs)
-            || (isDue && overrides.tryOverrideProbation(nowNs)));
+    boolean isDue = nowNs >= earliestHandoverNs && budget.hasToken(nowNs);
+    boolean permitsOverrides = context.settings().detection().permitsOverrides();
+    return selection.hasFastSuccessor(/* acceptsRecentlySlow= */ permitsOverrides)
+        && (isDue || (permitsOverrides && budget.tryOverrideForSevereExcess(nowNs)));
   }
 
   void doWork() {
@@ -90,7 +85,7 @@ final class SlownessDetector {
     members.getDelayMeter().closeWindow();
     long excessMicros = computeExcessMicros(members.getFirstPeer(), members.getSecondPeer());
     excessGauge.setRelease(TimeUnit.MICROSECONDS.toNanos(excessMicros));
-    overrides.recordWindow(excessMicros, context.view().isLeading(), nowNs);
+    budget.recordWindow(excessMicros, context.view().isLeading(), nowNs);
     if (excessMicros >= minExcessMicros) {
       double increment = (double) excessMicros * windowNs / SLOW_EXCESS_MICROS_TIMES_NS;
       evidence = Math.min(1, evidence + Math.min(increment, MAX_EVIDENCE_PER_WINDOW));
@@ -142,6 +137,9 @@ final class SlownessDetector {
   }
 
   private void startView() {
+    if (members.getStatus(leaderSlot).isSlow()) {
+      budget.recordHandover(context.clock().getNowNs());
+    }
     if (leaderSlot != members.getSelf().getSlot() && members.getStatus(leaderSlot).isSlow()) {
       earliestHandoverNs = context.clock().getNowNs() + MAX_PROBATION_NS;
       fastWindowCount = 0;

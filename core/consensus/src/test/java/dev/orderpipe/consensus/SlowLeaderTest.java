@@ -120,6 +120,22 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void intermittentDelayOfEveryLeaderCausesThreeHandovers() {
+    for (int round = 0; round < 8; round++) {
+      setDelay(group.getLeader(), 4, 4);
+      runLoad(500);
+      group.network.heal();
+      runLoad(2500);
+    }
+
+    assertThat(
+            group.members.stream()
+                .mapToLong(member -> member.getCount("log_slow_abdications_total"))
+                .sum())
+        .isEqualTo(3);
+  }
+
+  @Test
   void longCycleOfANewLeaderChangesNoView() {
     leader.log.abdicate("a test");
     group.runUntil(second.log::isLeader);

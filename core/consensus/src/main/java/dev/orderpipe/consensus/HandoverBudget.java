@@ -2,8 +2,12 @@ package dev.orderpipe.consensus;
 
 import java.util.concurrent.TimeUnit;
 
-/** Limits how often a slow leader overrides the rules against flapping. */
-final class HandoverOverrides {
+/** A token bucket for the handovers of slow leaders, which a new severe excess overrides. */
+final class HandoverBudget {
+  private static final long TOKEN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(60);
+  private static final int MAX_TOKEN_COUNT = 3;
+  private static final long MAX_DEFICIT_NS = (MAX_TOKEN_COUNT - 1) * TOKEN_INTERVAL_NS;
+
   /** With this excess, the flow windows limit the throughput, so gateways soon refuse requests. */
   private static final long SEVERE_EXCESS_MICROS = 15_000;
 
@@ -18,7 +22,7 @@ final class HandoverOverrides {
   private long severeWindowCount;
   private long healthyLeadStartNs;
   private long nextSevereOverrideNs;
-  private long nextProbationOverrideNs;
+  private long bucketFullNs;
 
   void recordWindow(long excessMicros, boolean leading, long nowNs) {
     severeWindowCount = excessMicros >= SEVERE_EXCESS_MICROS ? severeWindowCount + 1 : 0;
@@ -37,11 +41,12 @@ final class HandoverOverrides {
     return true;
   }
 
-  boolean tryOverrideProbation(long nowNs) {
-    if (nowNs < nextProbationOverrideNs) {
-      return false;
-    }
-    nextProbationOverrideNs = nowNs + OVERRIDE_INTERVAL_NS;
-    return true;
+  /** Every member records every slow leader's handover, so that the budget is the group's. */
+  void recordHandover(long nowNs) {
+    bucketFullNs = Math.clamp(bucketFullNs, nowNs, nowNs + MAX_DEFICIT_NS) + TOKEN_INTERVAL_NS;
+  }
+
+  boolean hasToken(long nowNs) {
+    return bucketFullNs - nowNs <= MAX_DEFICIT_NS;
   }
 }

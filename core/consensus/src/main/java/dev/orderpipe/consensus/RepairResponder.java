@@ -21,7 +21,9 @@ final class RepairResponder {
     if (!isSourceFor(slot, request.view())) {
       return;
     }
-    if (context.view().isLeaderSlot()) {
+    // A follower that is not active yet requests the view's initial log, which is no loss.
+    if (context.view().isLeaderSlot()
+        && context.members().getStatus(slot).isActiveIn(request.view())) {
       context
           .lossLimit()
           .recordRepairRequest(

@@ -67,6 +67,20 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void copyOfTheInitialLogIsNoCongestion() {
+    group.useFullSizeEntries();
+    group.network.setLinkLoss(leader.name, third.name, 1);
+    leader.dataDisk.setStalled(true);
+    group.offerEntries(1);
+    group.runUntil(() -> second.log.getLastIndex() > third.log.getLastIndex());
+
+    leader.crash();
+    group.runUntil(second.log::isLeader);
+
+    assertThat(second.getCount("log_congestion_events_total")).isZero();
+  }
+
+  @Test
   void failoverAvoidsTheSlowFollower() {
     setDelay(second, 10, 10);
     runLoad(1000);

@@ -156,7 +156,7 @@ public final class HistoryChecker {
       // A retry with an assumed day can get the next day's decision, although the assumed day has
       // recorded the earlier attempt as DAY_CLOSED.
       if (request.isUndated() && answer.isDuplicate() && answer.getTradingDay() > 1) {
-        retries.recordUnknownAttempt(request, answer.getTradingDay() - 1);
+        retries.recordPossibleDayClosed(request, answer.getTradingDay() - 1);
       }
     }
     switch (answer.getReason().outcome()) {

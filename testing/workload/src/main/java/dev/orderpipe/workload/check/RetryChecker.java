@@ -26,6 +26,9 @@ final class RetryChecker {
   /** IDs with an attempt whose outcome was unknown, and which may be the original. */
   private final BitSet possiblyApplied;
 
+  /** IDs for which an unanswered attempt may have been recorded, but only as DAY_CLOSED. */
+  private final BitSet possiblyDayClosed = new BitSet();
+
   RetryChecker(int repeatableCount) {
     identities = new IdentityTable(repeatableCount);
     sequences = new long[repeatableCount];
@@ -39,6 +42,13 @@ final class RetryChecker {
     int index = addIdentity(request, day);
     if (index >= 0) {
       possiblyApplied.set(index);
+    }
+  }
+
+  void recordPossibleDayClosed(GeneratedRequest request, int day) {
+    int index = addIdentity(request, day);
+    if (index >= 0) {
+      possiblyDayClosed.set(index);
     }
   }
 
@@ -104,12 +114,17 @@ final class RetryChecker {
   /** At the end of a history, checks that a transmitted attempt accounts for every decision. */
   void checkEveryDuplicateHasOriginal() {
     for (int index = 0; index < sequences.length; index++) {
-      if (sequences[index] != 0 && !answeredAsNew.get(index) && !possiblyApplied.get(index)) {
+      if (sequences[index] != 0 && !answeredAsNew.get(index) && !mayHaveUnansweredOriginal(index)) {
         throw new PromiseViolationException(
             Kind.REFUSED_BUT_APPLIED,
             "every transmitted attempt with sequence=" + sequences[index] + " is a duplicate");
       }
     }
+  }
+
+  private boolean mayHaveUnansweredOriginal(int index) {
+    return possiblyApplied.get(index)
+        || (possiblyDayClosed.get(index) && reasonCodes[index] == Reason.DAY_CLOSED.code());
   }
 
   private int addIdentity(GeneratedRequest request, int day) {
@@ -156,6 +171,7 @@ final class RetryChecker {
     int index = identities.findIdentity(request, day, altered);
     return (index >= 0 && sequences[index] == 0)
         ? possiblyApplied.get(index)
+            || (possiblyDayClosed.get(index) && answer.getReason() != Reason.AMBIGUOUS_DAY)
         : isDecidedBefore(request, day, altered, answer);
   }
 

@@ -2,12 +2,8 @@ package dev.orderpipe.io.system;
 
 import java.util.BitSet;
 
-/**
- * The processors of one node's threads. All nodes of a machine compute the same division.
- *
- * @param isExclusive whether no other node's polling thread has the processor {@code polling}
- */
-record CoreAssignment(BitSet polling, BitSet background, boolean isExclusive) {
+/** The processors of one node's threads. All nodes of a machine compute the same division. */
+record CoreAssignment(BitSet polling, BitSet background) {
   static CoreAssignment create(PollingSettings settings, BitSet allowed, BitSet diskProcessors) {
     BitSet background = DiskAffinity.removeProcessors(allowed, diskProcessors);
     BitSet polling = new BitSet();
@@ -22,6 +18,6 @@ record CoreAssignment(BitSet polling, BitSet background, boolean isExclusive) {
       int[] processors = allowed.stream().toArray();
       polling.set(processors[settings.ownCoreIndex() % processors.length]);
     }
-    return new CoreAssignment(polling, background, threadCount <= allowed.cardinality());
+    return new CoreAssignment(polling, background);
   }
 }

@@ -28,9 +28,8 @@ final class OwnCore implements AutoCloseable {
     cores =
         CoreAssignment.create(
             settings, ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
-    // Two nodes saturate a core too easily for a demotion that cannot be undone.
-    usesIdleClass =
-        !settings.spinsForDisk() && (cores.isExclusive() || StarvationGuard.canPromoteThreads());
+    // A worker that cannot leave the idle class would stall a saturated node for seconds.
+    usesIdleClass = !settings.spinsForDisk() && StarvationGuard.canPromoteThreads();
   }
 
   /**

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class OwnCoreTest {
+  private static final String SCHED_OTHER = "0";
   private static final String SCHED_IDLE = "5";
   private static final int POLICY_FIELD_INDEX = 40;
 
@@ -49,7 +50,9 @@ class OwnCoreTest {
       BitSet expectedMask =
           DiskAffinity.removeProcessors(
               ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
-      assertThat(workerState).containsExactly(expectedMask, SCHED_IDLE);
+      assertThat(workerState)
+          .containsExactly(
+              expectedMask, StarvationGuard.canPromoteThreads() ? SCHED_IDLE : SCHED_OTHER);
     }
   }
 

@@ -48,6 +48,15 @@ BBR and 0.17 to 0.20 ms with Reno. The subscriber shared its cores with the gene
 The 227 ms arose before the join. The probable cause is a starved record writer, whose full ring holds back the join. The
 writer paused between blocks until the ring was half full, and now stops pausing at an eighth. That change was not measured.
 
+With 12 nodes on 5 cores and the subscriber on two others, its thread waited for a core only 1% of the time. The lag's p99 was
+5.7 ms at 100,000/s on a new cluster, and then 1.6 and 3.6 ms at 250,000/s, mostly before the join. A gateway takes the two fastest
+chains, whereas a subscriber waits for one sequencer. Taking the first copy of two streams would be the next step.
+
+## A slow subscriber
+
+With all nodes on 8 cores at 200,000/s, `follow` was stopped five times, for 0.05 to 4 s. Its output through sequence number 4,000,000
+equalled a later read of the history. Each second's p99 stayed between 4 and 11 ms, as in runs without a subscriber.
+
 ## Preferring the leader
 
 The leader's join is rarely late, so commit `188a3a68` moved live subscribers there. The lag above shows no gain. With 12 nodes on 5 cores at

@@ -46,7 +46,7 @@ standard traffic's p99 was 9.8 to 18.2 ms in four runs between them, so only lar
 
 While other tenants took 7 to 16 s of CPU time, those 8 cores did not hold 400,000/s on the second day: 24% were refused before the fix, and 7% after it.
 
-Just after a restart of all nodes with 200,000,000 IDs, those cores refused 0.2 to 3.7% of 400,000 orders/s in five runs, while the order replicas
+Just after a restart of all nodes with 200,000,000 IDs, those cores refused 0.2 to 8.9% of 400,000 orders/s in seven runs, while the order replicas
 repeated their merges and verified their files. The verification lasted 3 minutes. At 100,000/s the p99 was 5.6 to 7.8 ms during it, and once 23.5, against 4.8 to 6.7 ms afterwards.
 
 Not built: a filter of 128 MiB per day, over 256 runs instead of 64. It would save one probe of 110 ns per day's index on average, and two at 200,000,000 IDs.

@@ -117,3 +117,19 @@ Median seconds of a warm cluster at 400,000/s, in ms. Each group of rows is one 
 Confining all background threads to one core again gave 2.7 / 6.1 for a few seconds, and then refused most requests: they need 1.5 cores.
 Pausing between the spinners' yields, ending the flush's pacing earlier and warming up the generator gained nothing visible.
 In the first five seconds of load the stage's warm-up looked better on a fast host, but on a slow one runs refused requests with and without it. Its gain is not established.
+
+## Whole runs in turn
+
+`benchmarks/run 400000 20` as root, alternating with the release, `4346c72`, and [Aeron Cluster](aeron-peer.md). Each cell lists the runs in order, in ms.
+
+| VM | System | p50 | p99 | Worst second's p99 |
+|---|---|---|---|---|
+| Linux 6.18 | Pairs | 2.8, 2.4, 1.7 | 14.8, 12.1, 8.3 | 21, 21, 15 |
+| | The release | 4.6, 3.1, 2.5 | 15.1, 11.4, 9.5 | 22, 16, 16 |
+| | Aeron Cluster | 1.5, 1.3, 1.0 | 6.9, 4.7, 4.4 | 13, 12, 17 |
+| Linux 7.3 | Pairs, an earlier build | 5.8, 3.6, 3.5 | **129**, 18.0, 20.8 | 267, 36, 32 |
+| | The release | 5.5, 5.2, 3.8 | 19.1, 17.8, 14.1 | 27, 30, 21 |
+| | Aeron Cluster | 1.7, 1.5, 1.5 | 7.5, 5.4, 5.8 | 15, 18, 13 |
+
+So the p99 is back at the release's on one VM, and still above it on the other. It is 2 to 4 times Aeron's, apart from one run, and the requirement of 1 is missed.
+[The remaining time](data-path.md#remaining-misses-hop-by-hop) is spent waiting for cores.

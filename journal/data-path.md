@@ -123,3 +123,34 @@ Runs of 20 s at 400,000/s on quiet hosts, in turn. The first 8-core run of the n
 | The same, cancelling the oldest of 4,000,000 orders, one run | 1,107 | 14.8 |
 
 The second row is a regression, which was [traced later](core-pinning.md#the-regression-on-8-cores).
+
+## Remaining misses, hop by hop
+
+Single runs on 8-core VMs with [pairs](core-pinning.md#pairs). Hops are mean microseconds since the stamp.
+The tmpfs figure is from the next run. The [roofline](#roofline) for the whole path is 750 to 1,000.
+
+| Layout and rate | Log write | Order receives / sends | Risk receives / sends | Reply receives / sends | p50 / p99 ms | On tmpfs |
+|---|--:|---|---|---|---|---|
+| `run-lan 3 2`, 100,000/s | 368 | 496 / 565 | 595 / 688 | 692 / 735 | 1.11 / 5.6 | 1.18 / 6.2 |
+| All nodes on 8 cores, 400,000/s, on a slow host | 1,000 | 3,100 / 3,696 | 5,012 / 5,511 | 4,601 / 4,866 | 5.1 / 30.4 | 3.9 / 27.1 |
+
+**Two cores per server.** This is the load per server of 12 servers with 4 partitions. The median is at the roofline. The p99 is 2 ms when the order stage receives,
+3 when it sends, and 5 when the risk stage sends: polling threads wait in the run queue behind compilers and workers. The disk adds nothing to it.
+With the warm-up, three runs of 20 s had 1.07 / 5.1, 1.52 / 6.5 and 1.27 / 6.3 ms, against the required 3.
+
+**Eight cores.** The log write takes 1 ms and the three stages 1.4. Most of the rest passes between the hops, while a receiver waits for a core or for a second copy.
+The polling threads used 4.4 cores, audit writers 0.73, index writers 0.43 and compilers 0.26. The reply stage's mean is below the risk stage's because it needs only the two fastest senders.
+
+**The fixed cost of a round,** from `perf stat` over `run-lan 3 2` with one gateway socket, is 29 sends, 130 system calls without yields, and 28 wake-ups.
+[The design](../DESIGN.md) counted 104 datagrams and 217 system calls. Waking threads on other cores takes about a fifth of the leader's time.
+A link now signs a packet once for its three receivers; that gain was not measured alone.
+
+**Twelve separate VMs** of 2 cores and a client of 4, at an MTU of 9,000 and 400,000/s. Runs of 15 s alternated with the topology probe.
+
+| Run | orderpipe: p50 / p99 ms | Probe: p50 / p99 ms | Ratio of the p99s; required 1.3 |
+|--:|---|---|--:|
+| 1 | 18.9 / 223, with 20,464 refused | 8.1 / 21.3 | 10.5 |
+| 2 | 15.0 / 59.6 | 8.2 / 55.0, with 99.3% answered | 1.08 |
+| 3 | 13.2 / 48.5 | 5.5 / 35.4, with 95.7% answered | 1.37 |
+
+That is a miss. The host withheld 70 s of CPU time from the client. Neither hops nor a run on tmpfs were recorded there.

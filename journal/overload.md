@@ -105,3 +105,4 @@ and the three around it 0, 0 and 29,452. It made no difference to the three offe
 **A lagging machine asked for more traffic.** An order replica whose own sequencer was 1 ms behind subscribed to another and sent it NAKs, so the slowest machine
 got the log twice. A local source now stays while it advances. Three clusters of separate 2-core VMs switched that every 8 s, at 170,000/s from 200 gateways.
 In the one whose leader stayed and whose chains all kept up, a follower sent 17 MB/s with it and 19 without. The p99 was 40 to 60 ms either way.
+The source there waited 30 to 80 ms for a core, which still counted as a stop. After such a stall, its receiver now waits up to 250 ms.

@@ -125,10 +125,14 @@ The others are means of six simulated runs of 5 s, offered 30,000/s. At 1 and 5%
 | None | 48,000 | 9,400 | 2,100 |
 | Always 16, which would limit distant sequencers | 60,000 | | |
 | 32 while entries are small | 46,000 | 9,100 | 1,900 |
+| 16 for 0.5 s after both followers lost one; a later build | 43,000 | | |
+
 | **16 for 5 s after both followers lost one** | 56,000 | 10,300 | 2,300 |
 
 The wrong guess was that one trigger would do for both responses: a full link loses entries, but rarely four repairs in a row.
 The runs at 10% range from 6,000 to 17,000/s, so that column cannot separate the first row from the last.
+The first version took the followers' copying of a new leader's initial log for loss, and refused requests in 3 of 10 handovers.
+
 
 Two rules remain outside the controller, because they run in other processes and need no signal of their own. A gateway
 sends eight times per round trip; a fixed 400 us changed nothing (1.15 / 4.5 against 1.15 / 4.4 ms on `run-lan 3 2`).

@@ -31,6 +31,9 @@ The directive for the accessors gained nothing with small datagrams (15.3 and 12
 A higher threshold defers compilation into service. In the first minute of load after a warm-up, C2 took 2.4 CPU seconds per machine with
 1,500 calls, 2.1 with 15,000, and 3.9 with 50,000. That decided against the last row.
 
+Servers of 2 cores have no warm-up. At 100,000/s from 200 gateways, their C2 was busy for about 28 s instead of 12 to 20 s, and their polling threads then took no more time than before.
+The p99 of those first 42 s was 22 ms instead of 18, in one run each.
+
 ## Fewer rounds during a rejoin
 
 With small datagrams, C1 alone still won: 8.0 s, against 12.2 with 50,000 calls and 13.2 with 150,000. So the remaining cost was C1's profiling code, not C2.
@@ -70,6 +73,7 @@ Without the archive, a node and `up` each take 0.6 CPU seconds more. It was sile
 | All compilers at nice 4 | 10.9 and 12.7 s, against 7.3 and 10.0. The order replica waits for its code |
 | C2 at nice 10, except in the order replica | 5.1 and 5.2 s emulated, but 14.3 and 13.6 s with small datagrams |
 | Sleeping 5 ms after each idle cycle | 12.1 and 11.0 s, against 11.3, 11.8 and 12.4 |
+| A lower priority for the surviving sequencer's session, when `up` restarts only the replicas | 8.0, 7.3 and 7.1 s, against 7.3, 7.7, 7.1 and 8.5 |
 
 ## A standby process
 
@@ -88,6 +92,6 @@ These include the changes to the [sequencer](sequencer-restart.md) and to the [r
 | | Before | Killed | Power loss |
 |---|---|---|---|
 | Emulated, 400,000/s | 9.3, 9.1 | 7.5, 8.4, 5.3, 5.9 | 7.1 |
-| VMs, 75,000/s, 1,472 bytes | 15.7, 15.9, 12.1 | 7.1, 9.3, 9.0, 10.1 | 11.0, 7.5 |
+| VMs, 75,000/s, 1,472 bytes | 15.7, 15.9, 12.1 | 7.1, 9.3, 9.0, 10.1, 7.3 | 11.0, 7.5 |
 
 **The target of 5 s is missed.** The machine remains saturated: on the VMs, each polling thread waits for a core twice as long as it runs.

@@ -33,7 +33,7 @@ A request names its chunk as "the third after this index", because only the dono
 
 All three VMs lost power, or two were killed, at 75,000 requests/s with 1,472-byte datagrams. The replicas begin their replay after 2 to 3 s.
 It then runs at only 150,000 to 320,000 requests/s, so the age of the stable checkpoint decides: the partition was available after 4.0 to 8.6 s in seven
-restarts, with 590,000 to 1,500,000 requests to replay.
+restarts, with 590,000 to 1,500,000 requests to replay. In that build a new leader took its first checkpoint after 0.5 s.
 
 - **A failure:** the first version cut a restarted ring to the flow window unconditionally. In a cold start the order replicas then fell off the ring,
   and the rewind cost 1.7 s more: 4.6, 5.5, 8.9 and 14.3 s. The cut now follows the order stage's reports.

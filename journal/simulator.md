@@ -142,3 +142,23 @@ The seed has the same history up to there, and passes. `CheckpointSelectionTest`
 
 That was the only failure in seeds 500,000 to 519,999 on `aa7d9d6`. Seeds 600,000 to 619,999 then passed on `b09c7fc`, and
 700,000 to 719,999 on `ee9b044`.
+
+## Slow machines, and what backs the regression seeds
+
+Random schedules had no delay, jitter or slow processor, so no handover overlapped another fault, and five scenarios ran only on request.
+With those in the mix, 8,800 mixed and 950 small-machine seeds ran on five builds. Two failed, both in the test code:
+
+| Seed | Cause |
+|--:|---|
+| 720,198 | The simulated subscriber took a new ID after every failed poll, and filled the sequencers' subscriber tables |
+| 730,148 | A retry with an assumed day got the next day's decision. The checker did not expect that the assumed day held its lost attempt |
+
+A regression seed's history changes with any timing, so each product bug needs a test that constructs its case:
+
+| Seeds | Test | Fails with the fix reverted |
+|---|---|---|
+| 93, 5144 | `RegressionScenarioTest` | Yes |
+| 594, 1778 | `RegressionScenarioTest`, with the simulated supervisor only | Yes |
+| 240; 49,685; 213,777; 314,726 | `GatewayOutcomeTest`; `StreamTest`; the replica's recovery tests; `CorruptFileTest` | Not tried |
+
+Seeds 115, 1415, 1760 and 415,424 were defects of the test code.

@@ -77,3 +77,69 @@ member, which then applied the 60 s rule for successors to itself.
 Refusing a saturated spare outright would leave a group without its third node when all spares are busy, so it is the last
 resort for a dead slot, and never the target of a second move. The load is the lowest of ten seconds, because a starting JVM
 takes all idle time. Spinning threads count as load, so a machine with a core per node is never saturated.
+
+## A shorter silence margin
+
+A trace of the view change on 32 cores, in ms after the new leader entered the view: promises durable at 1.0, leader active at 1.7,
+follower active at 2.4, gateways informed at 3.5, first commit at 6 to 9, and an answer for every gateway at 10 to 15. So the 20 ms of
+detection cost more than a needless view change. The connection probe gained nothing for a kill, probably because Linux frees a
+process's memory before it closes its sockets.
+
+Three alternating runs each, with the command of [the manual](../docs/faults.md). The changes ran together, but each row depends mostly on one.
+
+| Change | Figure, ms | Before | After |
+|---|---|---|---|
+| Margin of 6 ms, from 15 | Longest delay, killed | 34, 36, 34 | 21, 23, 22 |
+| | Longest delay, paused | 43, 43, 32 | 22, 24, 28 |
+| Evidence of 0.6 ms times seconds, from 1.5 | New view beside busy processes | 1,093, 2,017, 1,922 | 336, 1,538, 349 |
+| Windows of 25 ms, and reordered statuses are sampled | Longest delay, jitter | 195, 247, 216 | 154, 26, 41 |
+
+In the last two runs with jitter, the margin moved the view first. The meter had ignored reordered statuses, so it saw only the
+fastest ones: it reported 4 ms for a jitter of 60, and now reports 35.
+
+10 ms for a kill would need a shorter heartbeat and a backlog that is served oldest first. Neither was built.
+
+## A paused follower
+
+Without one machine, every second's p99 was 4 to 7 ms instead of 2, in all six runs. The survivors' polling threads use no more
+processor time than before, so the likely cause is that their [run-queue waits](long-cycles.md) are no longer masked by a third chain.
+
+The second of the resume had 8 to 19 ms; an earlier 154 ms did not recur. At 200,000 requests/s, the threads that serve the log then took
+155 to 220 ms on the donor, and C2 up to 220 ms, all at normal priority. That is not fixed.
+
+## Separate machines
+
+Three 4-core VMs with tunnels, round trips of 1 to 2 ms and up to 39 s of steal time per run. A second's p99 was 10 to 50 ms without a fault.
+The injector of delays takes a core, and about 0.35 s to start. No completed check found a wrong answer; the first run's check did not complete, because its servers stopped too early.
+
+| Build | Requests/s | Leader's jitter: periods, refusals | Longest delay, killed and paused, ms |
+|---|--:|---|---|
+| Before | 400,000 | 1: **37,457** | 100, not recorded |
+| One override of the rules against flapping per minute; margin of 6 ms | 100,000; 200,000 | 2: none | 69, 83; 70, 53 |
+| Reordered statuses are sampled | 200,000, twice | 2: none | 44, 45; 44, 74 |
+| The same, later | 200,000; 400,000 | 2: **7,137; 199,270** | 48, 46; not hit, 69 |
+| The override returns after 1 s; a new leader has a margin of 60 ms | 400,000, twice | 10: **20,297; 15,280; 32,351** | 82, 55; 74, 147 |
+| A token bucket | 400,000 | 8: none | |
+| A view's initial log is no loss | 400,000, twice | 10: none | 54, 59; 49, 81 |
+
+- Noise makes every member slow now and then. So the rules against flapping were usually in force when a real fault came, and so was
+  the limit of one override per minute. The leader stayed until it was ejected for loss.
+- With a margin of 6 ms, a new leader was deposed while it took the backlog, up to twice in succession.
+- Wrong guesses for the refusals after a prompt handover: a relay through the slow machine, and a held session. A log line showed that a follower's
+  request for the view's initial log counted as loss, which limited the new leader to 16 uncommitted entries for 5 s.
+- Near saturation there were seven handovers in two minutes, and 11 to 23 views on 2-core machines. The token bucket bounds that. Its price
+  showed in one run: after four handovers in 25 s, a leader with a slow disk stayed for the 2 s of that fault.
+- The view moved within 0.2 to 0.7 s for busy processes in eight runs and after 2.2 s in one. Before a probation could be overridden, it twice did not move.
+  It moved within 0.5 s for a delay of 20 or 40 ms, and otherwise within 0.9 s for a disk of 500 writes/s. On a follower, these faults gave a p99 of 10 to 29 ms.
+- A flapping link to the gateways delayed requests by 113 to 216 ms at its first interruption, and by no more than the noise at the next two.
+- One schedule paused three replicas 4 s after a machine had resumed, which had not yet caught up. The stage lost its majority, and refused 766,562 requests.
+- Not traced: 9,329 refusals without a fault in one of the last runs, after 12 s in which the p99 often exceeded 200 ms, and three such seconds in an earlier run.
+  The limit of 16 entries, set by a few real losses, would explain them.
+
+## Refills on real processes
+
+A starved replica was ejected for lag, and then for loss. That restarted its timer, and the slot moved after 58 s. Only a readmission ends
+the timer now, and three runs took 31.5 to 32.1 s. In two of them the slot went to another busy spare: emulated machines all see their host's load.
+
+With two busy spares and an idle one, each a 4-core VM, three slots went to one spare each. A spare whose newest node was starting counted as
+saturated, so all three tied. That now applies only without a free core, and in one more run all three slots went to the idle spare.

@@ -160,8 +160,8 @@ public final class Emitter implements EntryHandler, Agent {
       link.withholdBatches();
     }
     if (!enabled) {
-      // Two order replicas are within the flow window, so a longer ring only costs page faults.
-      link.discardBefore(index - maxBatchesBehind);
+      // Entries that two order replicas have long applied would only cost page faults.
+      link.discardBefore(Math.min(index, progress.getMajorityIndex(Role.ORDER)) - maxBatchesBehind);
     }
   }
 

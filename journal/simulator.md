@@ -159,6 +159,6 @@ A regression seed's history changes with any timing, so each product bug needs a
 |---|---|---|
 | 93, 5144 | `RegressionScenarioTest` | Yes |
 | 594, 1778 | `RegressionScenarioTest`, with the simulated supervisor only | Yes |
-| 240; 49,685; 213,777; 314,726 | `GatewayOutcomeTest`; `StreamTest`; the replica's recovery tests; `CorruptFileTest` | Not tried |
+| 240; 49,685; 213,777; 314,726 | `GatewayOutcomeTest`; `StreamTest`; `RejoinTest`; `CorruptFileTest` | Not tried |
 
 Seeds 115, 1415, 1760 and 415,424 were defects of the test code.

@@ -129,7 +129,7 @@ The injector of delays takes a core, and about 0.35 s to start. No completed che
   request for the view's initial log counted as loss, which limited the new leader to 16 uncommitted entries for 5 s.
 - Near saturation there were seven handovers in two minutes, and 11 to 23 views on 2-core machines. The token bucket bounds that. Its price
   showed in one run: after four handovers in 25 s, a leader with a slow disk stayed for the 2 s of that fault.
-- The view moved within 0.2 to 0.7 s for busy processes in eight runs and after 2.2 s in one. Before a probation could be overridden, it twice did not move.
+- The view moved within 0.2 to 0.7 s for busy processes in seven runs and after 2.2 s in one. Before a probation could be overridden, it twice did not move.
   It moved within 0.5 s for a delay of 20 or 40 ms, and otherwise within 0.9 s for a disk of 500 writes/s. On a follower, these faults gave a p99 of 10 to 29 ms.
 - A flapping link to the gateways delayed requests by 113 to 216 ms at its first interruption, and by no more than the noise at the next two.
 - One schedule paused three replicas 4 s after a machine had resumed, which had not yet caught up. The stage lost its majority, and refused 766,562 requests.

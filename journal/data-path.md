@@ -142,7 +142,7 @@ With the warm-up, three runs of 20 s had 1.07 / 5.1, 1.52 / 6.5 and 1.27 / 6.3 m
 The polling threads used 4.4 cores, audit writers 0.73, index writers 0.43 and compilers 0.26. The reply stage's mean is below the risk stage's because it needs only the two fastest senders.
 
 **The fixed cost of a round,** from `perf stat` over `run-lan 3 2` with one gateway socket, is 29 sends, 130 system calls without yields, and 28 wake-ups.
-[The design](../DESIGN.md) counted 104 datagrams and 217 system calls. Waking threads on other cores takes about a fifth of the leader's time.
+The original design counted 104 datagrams and 217 system calls. Waking threads on other cores takes about a fifth of the leader's time.
 A link now signs a packet once for its three receivers; that gain was not measured alone.
 
 **Twelve separate VMs** of 2 cores and a client of 4, at an MTU of 9,000 and 400,000/s. Runs of 15 s alternated with the topology probe.

@@ -73,3 +73,14 @@ third.
 
 Before release 4346c72, the same benchmark gave 850,000-1,052,000 requests/s at 306-395 ns of CPU time each for `Gateway`,
 and 677,000-788,000 at 865-1,191 ns for `GatewayClient`. With one outstanding request the p50 was 0.39-0.58 ms.
+
+## Reference
+
+### Sessions
+
+An idle session probes its sequencers every 20 ms times the partition count, from 0.4 s (1 s with 100
+gateways) to 10 s. If the sequencers fail between two probes, refusals begin 0.5 to 0.9 s after the next
+request. After two unanswered probes, and at least 20 ms, requests go through a follower.
+
+Each gateway beyond 20 in `cluster.toml` lengthens the interval of a session's repair messages by 3 ms, up
+to 240 ms, so that a slow partition is not flooded. Configure no more gateways than you need.

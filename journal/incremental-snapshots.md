@@ -64,3 +64,12 @@ The writer's two arrays with a value per segment passed 256 KB at 2,000,000 rows
 They are now in slabs. That was reasoned; in one run each, the worst second of a growth to 10,000,000 orders had a p99 of 42 ms before and 14 ms after.
 In two such runs just after a restart with a large index, on saturated cores, all risk replicas had pauses of 250 to 490 ms during
 a collection. Those did not recur with the collector's log on, and are not traced.
+
+## Reference
+
+### Risk tables
+
+A row never moves, and a new key takes the lowest vacant row, so row indexes are equal on all replicas.
+A snapshot is a **chain** of at most 32 files. Each checkpoint adds one, with the changed rows and at least one of 32 stripes of
+all rows. A file leaves the chain when later ones cover every stripe. A worker writes it, while the polling thread keeps a
+copy of each row that it changes. A load copies the rows to their indexes, oldest file first, and rebuilds the hash index.

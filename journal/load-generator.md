@@ -83,3 +83,52 @@ from 103 and 56 ms to 51 and 31 ms. Later seconds had 6 to 35 ms.
 Of 66 spreadsheet variants of a sample file, one was misread silently: a space after each comma became part of
 each ID. Padding is now ignored if the header has it. Exponents, thousands separators and title rows are
 rejected with their cause; a spreadsheet that writes an exponent has usually rounded the value.
+
+## Reference
+
+### Figures
+
+The load is open loop. Latency runs from a request's intended send time until its gateway has the
+confirmed decision. A refused or unanswered request counts as late, with the value of `--timeout`
+(30 s). The summary of a run of two minutes or more also has a line for each complete minute.
+The last line of the output has `key=value` pairs:
+
+| Key | Meaning |
+|---|---|
+| `p50_us`, `p99_us`, `p999_us`, `max_us` | Latency of all measured requests |
+| `worst_second_p99_us` | The highest p99 of the requests that were due in one second |
+| `decided_p99_us` | The p99 without refused and unanswered requests |
+| `offered_rate`, `achieved_rate` | The highest phase's rate, and decisions per second |
+| `decided`, `refused`, `unanswered` | Counts of measured requests |
+| `cold_rate`, `cold_p99_micros` | Decisions per second and their p99 for the gateway of `cold-retries`, which the other figures exclude |
+| `generator_cores`, `generator_gc_count` | The load generator's CPU use and garbage collections |
+| `checked`, `unchecked`, `verdict` | The checker's result, with the warm-up. The exit code is 1 unless the verdict is `pass` |
+
+`benchmarks/plot rates OUTPUT... --output FILE` plots latency against rate from saved output, and
+`benchmarks/plot series CSV... --output FILE` plots series files. Both need matplotlib.
+
+### What is checked
+
+The checker shares no decision code with the stages, and fails the run at the first violation. It checks
+a run of 1,000,000 to 67,000,000 requests after the last answer, so that it takes no CPU time from a
+cluster on the same machine. Other runs, and those whose answers could exceed half of the heap, are
+checked as they proceed.
+
+| Violation | Meaning |
+|---|---|
+| `WRONG_DECISION` | An answer differs from that of a plain model, applied in sequence order |
+| `INCONSISTENT_RETRY` | An ID was decided twice or forgotten early, a retry got another decision, or an undated one ignored the previous day |
+| `GATEWAY_ORDER` | A gateway's requests were not applied in the order sent |
+| `SEQUENCE_ORDER` | Two decisions share a sequence number, or one precedes an answer that was checked before it was sent |
+| `REFUSED_BUT_APPLIED` | The cluster has a decision for a refused request. Up to 50,000 of them are queried after the run |
+| `WRONG_ACCOUNT_STATE` | After the run, an account's balance, exposures or open order count differs from the model's |
+| `EMPTY_HISTORY` | No request was decided |
+
+A request with an unknown outcome is resubmitted until it is decided. If its trading day expires
+first, later decisions of its account count as `unchecked`. The run fails if a request stays
+unresolved for 30 s beyond its timeout, and sending pauses after one has been unresolved for 20 to
+40 s.
+
+The model starts from the accounts' current state and follows the trading day and the limit of open orders. It does
+not know other clients, kill switches or order limits, so these make a run fail. The generator and
+the checker need 16 bytes per unchecked answer, at most 1 GiB, and a quarter of a byte per request.

@@ -191,3 +191,61 @@ every 4,000,000 IDs.
 | Disk per ID | 24.80 bytes |
 | Load of the last snapshot | 12.4 s |
 | Lookups of 200,000 random old IDs after that load, all correct | 50,000/s |
+
+## Reference
+
+### Request index
+
+A key is 96 bits of SipHash-1-3 over the account and the ID, under a secret from the log. An entry holds the key, the first
+sequence number, a 64-bit fingerprint of the values, and 64 bits of tags for the [optional parts](../docs/requests.md#retries).
+Two of a day's 1,000,000,000 IDs collide with a probability of 6 x 10^-12.
+
+| Part, per day | Content | Location |
+|---|---|---|
+| Recent entries | The newest 3 x 2^20 entries, with a hash table | Memory |
+| Run | 2^20 consecutive entries, grouped by key into checksummed blocks of about 2.8 KB. Never merged | Disk |
+| Locator | For 2^n consecutive runs, a compressed map from the first 39 bits of each key to its run | Memory and disk |
+| Filter | A Bloom filter of 32 MiB over the locators of fewer than 64 runs | Memory; rebuilt after a load |
+
+A lookup searches the recent entries, the filter and the locators, and reads one block of each run that they name. A new ID causes a
+read with a probability of 2^-19 per run: 0.18% after 1,000,000,000 IDs. The polling thread reads a cached block itself.
+Otherwise one of eight workers does, while the batch waits and the reads of later batches start. An undated request also searches
+the previous day. So a client whose IDs start again each day causes a read for each of them, unless it dates its requests.
+
+### Decision store
+
+One byte per sequence number, in pages of 2^22. The newest two pages are in memory. A full page is written once, in
+checksummed blocks of 2 KiB, and is read like a run.
+
+### Files
+
+A data directory holds manifests and immutable `HASH.data` files, named by their XXH3-128 hash. All replicas
+write the same files, so a recovering one fetches only those that it lacks. An order or reply snapshot adds only the unfinished
+run or page, in eighths. Every file starts with a format version; a build refuses an unknown one by name, and leaves the file in place.
+
+Background work yields to the requests:
+
+- Files are written in steps of 64 KiB, 1 ms apart, and freed in steps of 128 KiB, so that a log on the same device rarely waits.
+- The second and third replica start each snapshot and flush 0.3 and 0.6 s after the first, unless a node is ejected. They take turns at merges too.
+- An order replica omits these pauses above 700,000 IDs/s, and when a flush is late. At 400,000/s it needs about
+  350 disk operations per second, mostly in sequence, so each must take under 2 ms.
+
+| Event | Effect |
+|---|---|
+| A checksum or hash does not match | The file is deleted and [fetched from a peer](../docs/recovery.md#verification-of-stored-files). A corrupt entry is never reported as absent |
+| Memory does not match the state hash when it is written | The replica recovers from a checkpoint |
+| Two runs, or seven pages, wait for the disk | The replica applies no batch until one is written. Its peers continue |
+| The disk is full during a snapshot | That snapshot fails |
+| The disk is full while a run, locator or page is written | The replica recovers from a checkpoint |
+
+### Metrics
+
+The first three rows also exist with the prefix `decisions_`.
+
+| Metric, after `index_` | Meaning |
+|---|---|
+| `cached_reads_total`, `blocking_reads_total` | Lookups served from the page cache, and by a worker |
+| `write_stalls_total` | Attempts to apply a batch that had to wait for writes |
+| `failures_total` | Failed reads or writes, each followed by a recovery |
+| `locator_memory_bytes`, `locator_resident_bytes` | Memory that counts against the cap, and its highest value since the load |
+| `evictions_total`, `merge_steps_total` | Evicted locator segments of 3 MB, and steps of merges |

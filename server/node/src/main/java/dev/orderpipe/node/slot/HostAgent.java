@@ -43,8 +43,9 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private static final long RESERVATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   /**
-   * A spare counts as saturated for this long after it gets a node. Its lowest load sample lacks
-   * that node, and would rank it above spares with fewer nodes, whose samples are complete.
+   * A spare without a free core counts as saturated for this long after it gets a node. Its lowest
+   * load sample lacks that node, and would rank it above spares with fewer nodes, whose samples are
+   * complete.
    */
   private static final long NODE_START_DURATION_NS = TimeUnit.SECONDS.toNanos(11);
 
@@ -62,6 +63,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private ClusterConfig config;
   private List<NodeConfig> nodes;
   private @Nullable ProcessorLoad load;
+  private int coreCount;
   private long startEndNs = Long.MIN_VALUE;
 
   /** Reads the stored tables and binds the supervisor port. Blocking. */
@@ -106,6 +108,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
    * @param source supplies the busy share of all processors since its previous call
    */
   public void measureLoad(DoubleSupplier source, int coreCount) {
+    this.coreCount = coreCount;
     if (config.refill().spares().contains(host)) {
       load = new ProcessorLoad(source, coreCount, clock.getMonotonicNs());
     }
@@ -190,7 +193,8 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
       reservationDeadlinesNs.put(name, nowNs + RESERVATION_TIMEOUT_NS);
     }
     boolean saturated =
-        nowNs < startEndNs || (load != null && load.wouldSaturate(nodes.size(), names.size()));
+        (nowNs < startEndNs && names.size() > coreCount)
+            || (load != null && load.wouldSaturate(nodes.size(), names.size()));
     return new HostResponse(request.nonce(), otherNodeCount, reserved, saturated);
   }
 

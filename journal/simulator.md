@@ -146,7 +146,7 @@ That was the only failure in seeds 500,000 to 519,999 on `aa7d9d6`. Seeds 600,00
 ## Slow machines, and what backs the regression seeds
 
 Random schedules had no delay, jitter or slow processor, so no handover overlapped another fault, and five scenarios ran only on request.
-With those in the mix, 8,800 mixed and 950 small-machine seeds ran on five builds. Two failed, both in the test code:
+With those in the mix, 10,400 mixed and 1,150 small-machine seeds ran on six builds. Two failed, both in the test code:
 
 | Seed | Cause |
 |--:|---|

@@ -110,7 +110,7 @@ The second of the resume had 8 to 19 ms; an earlier 154 ms did not recur. At 200
 ## Separate machines
 
 Three 4-core VMs with tunnels, round trips of 1 to 2 ms and up to 39 s of steal time per run. A second's p99 was 10 to 50 ms without a fault.
-The injector of delays takes a core, and about 0.35 s to start. No completed check found a wrong answer; the first run's check did not complete, because its servers stopped too early.
+The injector of delays takes a core, and about 0.35 s to start. No completed check found a wrong answer; the first run's servers stopped before its check, and the second run's verdict was not kept.
 
 | Build | Requests/s | Leader's jitter: periods, refusals | Longest delay, killed and paused, ms |
 |---|--:|---|---|
@@ -134,7 +134,8 @@ The injector of delays takes a core, and about 0.35 s to start. No completed che
 - A flapping link to the gateways delayed requests by 113 to 216 ms at its first interruption, and by no more than the noise at the next two.
 - One schedule paused three replicas 4 s after a machine had resumed, which had not yet caught up. The stage lost its majority, and refused 766,562 requests.
 - Not traced: 9,329 refusals without a fault in one of the last runs, after 12 s in which the p99 often exceeded 200 ms, and three such seconds in an earlier run.
-  The limit of 16 entries, set by a few real losses, would explain them.
+  The guess was the limit of 16 entries, set by a few real losses. But at 0.05% loss, one run with that limit and one without had
+  worst seconds of 40 and 36 ms, and no refusal.
 
 ## Refills on real processes
 

@@ -133,3 +133,13 @@ In the first five seconds of load the stage's warm-up looked better on a fast ho
 
 So the p99 is back at the release's on one VM, and still above it on the other. It is 2 to 4 times Aeron's, apart from one run, and the requirement of 1 is missed.
 [The remaining time](data-path.md#remaining-misses-hop-by-hop) is spent waiting for cores.
+
+A new user is not root, so the workers stay in the normal class. Six further triples of 15 s ran as `nobody` on the same VMs.
+
+| Build | p99 in ms, or the share of refused requests | Beside a simulator that fills all cores; one run |
+|---|---|---|
+| Pairs | 14.6, 8.0, 6.6, 20.7, 12.1, 25.7 | 23% |
+| Unpinned and without a warm-up: `profile = "shared"` | 2.1%, 15.4, 24.0, 0.3%, 2.3%, 4.0% | 18% |
+| The release | 11.4, 6.5, 12.2, 13.0, 19.2, 17.2 | 85 |
+
+An earlier run of pairs refused 0.8% on a slow host. **At this rate, 8 cores have less headroom than with the release,** which refused nothing.

@@ -46,7 +46,7 @@ it would add 5 ms to the p50 at high rates, where rounds are efficient.
 ## A starting spare looked idle
 
 A spare's load is the lowest of ten samples, so that a node's start does not count. In run 2, a spare that had been starting three nodes for 10 s was therefore saturated, while
-one that was starting four still had an idle sample, and got a fifth. Its nodes took 26 to 37 s. A spare now counts as saturated for 11 s after it gets
+one that was starting four still had an idle sample, and got a fifth. Its nodes took 26 to 37 s. A spare without a free core now counts as saturated for 11 s after it gets
 a node, so during a burst of refills the node count decides.
 
 ## Open
@@ -54,4 +54,4 @@ a node, so during a burst of refills the node count decides.
 - A restart on the slowest machines takes 20 to 27 s, with the core full throughout: 7 to 10 s until the four JVMs log their first line, 3 to 4 s to open their data, 5 to 7 s for the sequencer's handshake,
   and meanwhile 6 s for the order replica to fetch and load 4 MB. C1 takes 27% of the first 14 s, and the rest of the JVM's runtime 16%.
 - The wrong guess was that parsing `cluster.toml` matters. It takes 0.2 s of processor time with 27 partitions, and 0.3 s with 270.
-- Leaders handed over as slow 81 times in run 2, and 58 times in run 3, whose build never overrides the rules against flapping on one core. No handover caused a refusal.
+- Leaders handed over as slow 81 times in run 2, and 58 times in run 3, whose build never overrides the rules against flapping on one core.

@@ -17,14 +17,30 @@ A variant ran on four sets of servers, whose speeds differ, so only large effect
 | 2 | | Not pinned; this also enabled the warm-up | One refused at 110, and two reached 200 |
 | 2 | | Compression, pinned or not | Seven of eight refused in every second |
 | 3 | `d15bdf38`, [refusals end](#refusals-that-never-ended) | Pinned, no handover, a remote source only after 100 ms | Ordinary seconds had a p99 under 200 ms up to 220, but a stall came every 6 s |
-| 3 | | Not pinned: alone, with those changes, and with long timers too | All three were worse |
+| 3 | | Not pinned, without those changes | Worse |
 | 4 | `7cc8f282`, index writer at normal priority | Rounds of 64 KiB | Held 130, 160, 160, 190 |
 | 4 | | That, without handovers | Under 130, 130, 190 |
 | 4 | | 16 KiB, without handovers | Under 130, 190, 220, 220 |
 | 4 | | 256 KiB and long timers, without handovers | 130, 160, 160, 190 |
 | 5 | `d3ee9c41` | Defaults, on six of the release's sets | Under 130 twice, 130, 150, 170, 195 |
 
-The release ran once on each set, 15 minutes before round 5, and not in repeated alternation.
+Later rounds used 36 other servers and 3-core gateway machines. A receiver now waited longer for its local source, and from round 7 on handovers were limited.
+In rounds 7 and 8, half of the sets ran the release, and then the other half. Each row lists the same nine sets, unless it has fewer.
+
+| Round | Build | Variant | Highest step; 0 is none from 130 on | Median |
+|--:|---|---|---|--:|
+| 6 | `5b83c18d` | No handovers | 195, 150, 220 | 195 |
+| 6 | | Also no idle class | 195, 195, 0 | 195 |
+| 6 | | Also rounds of 128 KiB, and copies deferred by 16 ms | 170, 195, 0 | 170 |
+| 6 | | Also compression | 130, 0, 0 | 0 |
+| 7, 8 | `4346c72` | | 250, 195, 250, 220, 220, 170, 195, 195, 250 | 220 |
+| 7, 8 | `cbb55286` | **Defaults** | 0, 195, 170, 195, 195, 0, 150, 195, 0 | 170 |
+| 9 | `67d68adf` | Not pinned, index writer at normal priority. The last step was 220 | 220, 195, 170, 220, 220, 170, 220, 170, 130 | 195 |
+
+The third, sixth and ninth set of round 9 had rounds of 64 KiB instead of 16. On the three other sets, the release held 195, 250 and 250, and round 9 held 195 on each.
+
+Eight clusters of round 3 and three of round 7 do not count: the measuring script had kept the previous round's compression. That made unpinned nodes look worse than
+pinned ones. Round 9 shows the opposite on these VMs, while [emulated 2-core servers](core-pinning.md) gain from pinning. Its variant has not been adopted.
 
 ## Roofline
 
@@ -32,7 +48,17 @@ An overloaded server of round 1 spent about 30% of its time in the tunnel's thre
 authentication. No Java method had over 1.5%. The hosts withheld another 15%. So even free stages would gain a third, and twice the rate needs a real network or fewer bytes.
 
 At 195,000/s, a follower of the release sends 90 bytes per request, and its leader 140. At 130,000/s the current build sends 120 and 210: it omits two copies of the log, but no longer compresses.
-The wrong guess was that compression would therefore help here. That round still had the next defect, so it deserves another trial.
+The wrong guess was that compression would therefore help here. It was worse in rounds 2 and 6.
+
+At 130,000/s in round 8, in percent of a core, as the mean of 18 servers each:
+
+| Threads | `4346c72` | `cbb55286` |
+|---|--:|--:|
+| Polling | 71 | 66 |
+| Tunnel and kernel workers | 53 | 62 |
+| Audit writer | 0 | 9 |
+| C2 | 5 | 11 |
+| All | 140 | 164 |
 
 ## Refusals that never ended
 
@@ -62,8 +88,22 @@ The stall came with each index flush, once per million requests. On a saturated 
 | `d3ee9c41` | 3 | 400,000 | 28, 144, 205, 289, 223 | 0 |
 | | 7 | 1,000,000 | 38, 2,316, late | 417,505 of 60,000,000 |
 
+## Linear growth on equal cores
+
+`benchmarks/run-scaling` on an 8-core VM; each cell lists the p99 of each step in ms. [The manual](../docs/scaling.md#linear-growth) has the runs with its defaults.
+
+| Variant | Thousands of requests/s per partition | One partition | Two |
+|---|---|---|---|
+| One socket, steps of 5 s | 10 to 40 | 9, 15, 9, 15, 8, 12, 8, 14, 10, 9 | 7, 16, 8, 14, 10, 25, 14, 23, 15, 29 |
+| One socket | 15 to 52 | 11, 10, 12, 15, 21, 23, 25, 20 | 12, 13, 15, 19, 29, 21, 28, 25 |
+| One socket, C2 | 15 to 52 | 5, 4, 4, 5, 4, 6, 4, 3 | 6, 6, 4, 6, 10, 8, 8, 7 |
+| 20 sockets, C2 | 40 to 155 | 7, 10, 11, 20, 12, 21, 30, 174 | 13, 18, 16, 16, 18, 20, 17, 130 |
+
+Every other step of 5 s is slower, which matches the checkpoint interval, so a step now lasts 10 s. With C2 both sizes saturate between 130,000 and 155,000/s per partition: the capacity doubles, but the p99 at low rates rises.
+The cause was not traced; two partitions leave the generators only two cores. A single Zipf distribution would cap eight partitions at 0.61 of linear, so each partition adds one.
+
 ## Open
 
-- Whoever leads a saturated partition is slow, so leaders hand over again and again: 11 to 23 views in a run of round 5, often 2 s apart. Without handovers round 4 had 1 to 5 views, but the same median rate.
-- A chain that lags still draws 11,000 to 18,000 retransmitted batches and about 11,000 subscriptions in a run that ends in overload. They go to the machine that can least afford them.
+- Whoever leads a saturated partition is slow, so round 5 had 11 to 23 views in a run. Handovers are limited since.
+- In round 6, a run that ended in overload still had 6,000 to 15,000 retransmitted batches. Subscriptions fell from about 11,000 to at most 3,300.
 - The serial collector paused sequencers for 140 to 630 ms.

@@ -72,7 +72,7 @@ The stall came with each index flush, once per million requests. On a saturated 
 | Index writer | `index_write_stalls_total` of a run |
 |---|---|
 | Idle class | 7,000 to 20,000 |
-| Nice 10, not pinned | 200 to 17,000 |
+| Nice 10, not pinned | 2,500 to 17,000 |
 | Normal priority | 0 to 1,700; 0 in 9 of 15 |
 | **Promoted while it starves** | 0 to 235 |
 

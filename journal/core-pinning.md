@@ -143,3 +143,7 @@ A new user is not root, so the workers stay in the normal class. Six further tri
 | The release | 11.4, 6.5, 12.2, 13.0, 19.2, 17.2 | 85 |
 
 An earlier run of pairs refused 0.8% on a slow host. **At this rate, 8 cores have less headroom than with the release,** which refused nothing.
+At 2,000/s beside eight busy loops, the maximum was 57 ms with pairs and 91 ms without, in one run each.
+
+**Pairs may cost throughput on saturated servers.** On nine sets of separate 2-core VMs with 200 gateways, the median highest rate at a p99 of 200 ms was 170,000/s.
+Unpinned and with the index writer at nice 0 it was 195,000/s, and with the release 220,000/s. Those two changes were not measured separately. Pairs stay for their latency.

@@ -410,6 +410,39 @@ repeatedly under `bench --rate 75000`, with the options in turn:
 So the optimizing compiler, whose restriction on 4 cores was lifted for the sake of latency, costs about 5.5 s of each restart.
 The guess that a lower priority would hide it was wrong. Not tried: keeping C2 off only until the node has caught up.
 
+## Runs 23 to 27: a shorter rejoin
+
+Both schedules, unchanged, ran while [the rejoin's phases](rejoin-overlap.md) and [its compilation](restart-compilation.md) were shortened.
+Each run sent 37,500,000 rows at 75,000 requests/s. Servers and spares had 4 cores, and the MTU was 1,500. The memory check was not run.
+
+| Run | Schedule | Commit | Verdict |
+|--:|---|---|---|
+| 23 | Fixed | 1a131c4d | `fail`: two late rejoins, and an [outdated rule](#mistakes-in-the-checker) of the checker. With the new rule, all answers were right |
+| 24 | Random 2 | 487dceaa | `fail`: `kill-replicas` ended late, and delayed a request by 348 ms, which was not traced |
+| 25 | Random 2 | 886fe6e3 | `fail`: `kill-replicas` ended late |
+| 26 | Fixed | 49b297c1 | `pass` with the actual fault times, see below. One machine's fault delayed a request by at most 119 ms |
+| 27 | Random 2 | 67d68adf | Not yet checked |
+
+Seconds until all nodes were active, and in parentheses the gap before the next fault:
+
+| Fault | Run 23 | Run 26 | Run 24 | Run 25 | Run 27 |
+|---|--:|--:|--:|--:|--:|
+| `kill-replicas` | 8.8 | 5.3 (10) | 9.2 | 9.5 | 7.1 (9) |
+| `kill-machine` | 8.1, late | 5.0, 6.4 (11) | 8.1 | 8.8 | 6.6 (11) |
+| `power-loss` | 8.8, 9.7 | 6.7 (11), 9.7 (17) | 10.1 | 8.4 | 9.8 (11) |
+| `old-disk` | 15.0 | 8.5 (22) | 13.2 | 12.0 | 10.5 (20) |
+| `empty-disk`; `corrupt-disk` if random | 16.9 | 11.4 (24) | 7.6 | 12.8 | 10.7 (24) |
+| `kill-other-machines` | 11.3 | 6.8 (22) | 7.0 | 5.8 | (11) |
+| `power-loss-all` | Late | 6.9 (11) | 10.9 | 8.2 | (15) |
+| `power-loss-all-with-empty-disk` | 18.9 | 14.7 (29) | | | |
+
+Equal restarts differ by up to 4 s, so the random schedule's margins do not predict that every run passes.
+
+The fault files held the planned times, but a slow injection delays all later ones. In run 26, the call that injected `block-inbound`
+returned an error after 10 s, although the machine was ejected for lag. That fault lasted 4.0 s longer, and so the rest of the schedule began 4.0 s late.
+**With the planned times the verdict was `fail`:** five outages seemed to have decisions without a majority. The availability check was repeated with
+the 4.0 s from the injector's log added, and passed. The other runs keep their planned times; their steps were up to 2 s late, which inflates their figures.
+
 ## The check of all interfaces
 
 The check above sees only `replay`, and it passed while FIX, HTTP, the commands and the audit gave wrong answers.

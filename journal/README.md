@@ -7,13 +7,16 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A leader that is slow but alive](slow-leader.md)
 - [A sequencer that is reverted together with its proof](reverted-sequencer.md)
 - [Aeron Cluster as the peer](aeron-peer.md)
+- [Assumed days and unchecked report fields](assumed-days.md)
 - [Assumptions about Linux, the JDK and QuickFIX/J](platform-assumptions.md)
 - [Authenticating datagrams](datagram-authentication.md)
 - [Batching and overload](overload.md)
 - [Blocking, spinning and scheduler hints](idle-strategy.md)
 - [Charging file reads to their session](read-charging.md)
 - [Clients, undated requests and the record format](request-identity.md)
+- [Compilation and start-up in a restart](restart-compilation.md)
 - [Compression between machines](compression.md)
+- [Do the regression tests detect the faults of `4346c72`?](regression-tests.md)
 - [End-to-end latency: roofline, attempts and what remains](latency.md)
 - [FIX and HTTP front ends](front-ends.md)
 - [Failover on one-core machines](one-core-failover.md)
@@ -30,6 +33,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [How the log is written](log-storage.md)
 - [Incremental snapshots of the risk tables](incremental-snapshots.md)
 - [JVM options and warm-up](jvm-options.md)
+- [Keeping heap commits off the polling threads](heap-commits.md)
 - [Keeping tools from harming a live cluster](live-cluster-guards.md)
 - [Limits that follow the memory](memory-limits.md)
 - [Memory and latency over a long run, and idle memory](soak.md)
@@ -40,9 +44,11 @@ Each file records one decision, with the options tried and their numbers. A late
 - [One datagram for all sessions of a thread](shared-datagrams.md)
 - [One sequencer group, not one per stage](one-sequencer-group.md)
 - [One tuning profile](tuning-profiles.md)
+- [Overlapping the phases of a rejoin](rejoin-overlap.md)
 - [Performance of `4346c72`](performance-4346c72.md)
 - [Pinning threads on 8 cores](core-pinning.md)
 - [Placement, host names and the host file](placement.md)
+- [Planted bugs](planted-bugs.md)
 - [Recovery of stage replicas](replica-recovery.md)
 - [Removing the stalls of log writes](disk-stalls.md)
 - [Replicas take turns at background work](background-turns.md)
@@ -60,12 +66,17 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The gateway library](gateway-library.md)
 - [The independent check](independent-check.md)
 - [The link between groups](link-protocol.md)
+- [The live path of the feed](live-feed.md)
 - [The load generator and the checker](load-generator.md)
 - [The pace of the rounds](round-pacing.md)
 - [The protocol of the replicated log](log-protocol.md)
+- [The redesigned data path on 2-core VMs](two-core-capacity.md)
 - [The request index](request-index.md)
+- [The restart of a sequencer](sequencer-restart.md)
 - [The risk stage's tables](risk-tables.md)
+- [The strict schedule on 100 machines](fleet-failover.md)
 - [The time of a restart under load](restart-time.md)
+- [Tracing the slow seconds](slow-seconds.md)
 - [Trading days and clocks](trading-days.md)
 - [Traffic like a real day](realistic-traffic.md)
 - [Warming up on a private pipeline](warm-up.md)

@@ -71,3 +71,36 @@ proof directories. The systemd unit and the alert rules were not run.
 
 Two reproductions missed at first. A heap of 192 MiB held 1,800,000 orders. The archive survived a failed copy that lasted
 until the restart: the fault needs a later segment to be copied first.
+
+## The tests of each promise
+
+Names in lower case are chaos scenarios, and the checkers run in the simulator.
+
+| [Promise](../docs/guarantees.md) | Tests |
+|---|---|
+| P1 | `CommitTest`, `LinkConfirmationTest`, `DeferredCopyTest`, `ConfirmationTest`, `GatewayDeliveryTest`, `ConfirmationChecker`, `ModelChecker` |
+| P2 | `RequestIndexModelTest`, `RequestIdentityTest`, `RequestCommandsTest`, `RetryChecker`, `gateway-twice` |
+| P3 | `DigestComparisonTest`, `DigestChecker`, `wrong-decision-STAGE` |
+| P4 | `SessionProtocolTest`, `GatewayOrderChecker`, `HistoryChecker` |
+| P7 | `ViewChangeTest`, `LogChecker`, `partial-delivery` |
+| P11 | `RecoveryTest`, `LogStoreTest`, `power-loss-all`. The simulator also drops unsynced writes |
+| P12 | `RecoveryTest`, `RevertedSequencerScenario`, `RejoinTest`, `CorruptFileTest`, `FileScrubberTest`, `ClusterFuzzersTest`, `disk-old`, `disk-empty`, `disk-corrupt` |
+| A slot moves to another machine without breaking a promise | `SlotOccupancyTest`, `ReplacementRulesTest`, `ReplacementTest`, and the simulator's replacement, migration and forgotten-fence scenarios |
+| P5 | `GatewayOutcomeTest`, `FailureDetectionTest`, `DelayChecker`, `majority-lost-ROLE`, `leader-killed` |
+| P6 | `ConfirmationTest`, `BrokenChainsScenario`, `DelayChecker`, `replicas-killed`, `replicas-paused` |
+| P8 | `LossMatrixTest`, `MembershipPolicyTest`, `HandoverPolicyTest`, `PacketLossSimulationTest`, `loss-into-X`, `loss-from-X` |
+| P9 | `RejoinTest`, `CheckpointSelectionTest`, `ProgressChecker`, `rejoin` |
+| P13 | `TradingDayPolicyTest`, `ClockScenario`, `TradingDayTest`, `leader-clock-ahead` |
+| P10 | `RequestIndexTest`, `BatchWindowTest`, `FlowWindowTest`, `GatewayOutcomeTest`. The simulator runs with tiny bounds |
+| P14 | `MemoryLimitTest`, `MemoryBudgetTest`, `OpenOrderLimitPolicyTest`, `HostAgentTest`, `NodeMemoryTest` |
+| Only a fill can take an account's exposure above its balance | `RiskRulesTest`, `ModelChecker` |
+| A refused attempt is never applied | `GatewayOutcomeTest`, `majority-lost-ROLE` |
+| A dated request is never executed on another day | `OrderStateMachineTest`, `GatewayResendCases` |
+| A FIX or HTTP resend gets the original decision through any gateway | `GatewayResendCases`, `TradingCalendarTest` |
+| A FIX or HTTP client uses only its own accounts | `GatewayApiCases`, `ClientRegistryTest` |
+| A gateway's key cannot act as a node, an operator or another gateway | `TransportRejectionTest`, `BulkTransportTest` |
+| Malformed client input stops no node | `RecordValidatorTest`, `DatagramFuzzerTest`, `StagesFuzzerTest` |
+| A risk control takes effect at one sequence number, survives restarts, and blocks no cancel | `RiskRulesTest`, `OperatorCommandsTest` |
+| The audit exports every decision that was asked for, or fails | `AuditRecordTest`, `OperatorCommandsTest` |
+| The feed delivers only confirmed decisions, without a gap or a repeat | `FeedChecker` in every simulator seed, `RouterTest` |
+| A file of an unknown format version is refused and kept | `FileStoreTest`, `LogStoreTest`, `DataDirectoryCompatibilityTest` |

@@ -124,7 +124,7 @@ Three network namespaces on one 8-core VM, each limited to 400 Mbit/s with an MT
 
 ## 100 machines
 
-The machines and the load were those of [the manual](../docs/fleet-faults.md), for 195 s.
+The machines and the load were those of [the later runs](fleet-failover.md#failures-on-one-core-machines), for 195 s.
 
 | Measured second | Fault |
 |--:|---|

@@ -84,3 +84,53 @@ Two instrumented runs of `leader-killed` on 8 cores, with longest delays of 139 
 The killed process took 77 and 93 ms to exit. The kernel unmaps its memory before it closes its sockets, which probably is why
 the refused connection comes so late. Rejected: a margin of 20 ms instead of 60 when the TCP probe is unanswered too. It would
 save about 15 ms after a kill and 40 ms after a pause, but any 25 ms stall of a virtual machine would then change the view.
+
+## Reference
+
+### Fault testing
+
+    ./orderpipe chaos
+    ./orderpipe chaos --scenario leader,power-loss --rate 100000 --warmup 10
+    benchmarks/run-faults 400000
+
+`chaos` starts its own temporary cluster; the nodes of other clusters have no fault injection. It runs
+the scenarios in an order that `--seed` selects. The seed also selects the nodes and the requests, but
+real processes do not repeat their timing. `benchmarks/run-faults` gives each scenario a fresh cluster.
+
+Every scenario checks each answer and the final account states against a model, compares the replicas'
+digests, and requires all 12 nodes to become active again. A failed run keeps its logs and disks.
+Reaction times are reported, and fail a scenario only after 60 s.
+
+| Scenario | Fault | Also checked |
+|---|---|---|
+| `no-fault` | None; the reference for the others | |
+| `replicas-killed`, `-paused` | SIGKILL or SIGSTOP for one replica of each stage | Decisions continue |
+| `leader-killed`, `-paused`, `-isolated`, `-disk-stalled` | The sequencer leader fails | Decisions continue |
+| `slow-leader-delay`, `-jitter`, `-processor`, `-disk` | The leader's machine is slow | The leader changes, and `status` names the machine |
+| `leader-clock-ahead` | The leader's clock is two days ahead while a day is closed | `status` names the clock, and the day starts at the true time |
+| `partial-delivery` | The leader is killed while a follower and an order replica lack at least 2,000 requests | The old leader's committed entries are on both other disks. All sequencers stop for this comparison, so ignore the latencies |
+| `loss-into-X`, `loss-from-X` | 1% datagram loss at the `leader`, another `sequencer`, or an `order`, `risk` or `reply` replica | That node, and no other, is ejected for loss |
+| `rejoin` | A risk replica loses its disk while many orders are open | Decisions continue |
+| `majority-lost-ROLE` | Two nodes of a group are killed | Requests are refused, none is decided, and service resumes with one node back |
+| `power-loss-one`, `-all` | One node of each group, or all, are killed and lose their shared memory. Unsynced writes survive; only the simulator drops them | |
+| `disk-old`, `-empty`, `-corrupt` | One node of each group restarts with such a disk | Decisions continue |
+| `disk-full-one` | One node of each group cannot extend any file | Decisions continue |
+| `disk-full-two` | The same, and a second node of one group | Deposits are refused as `low_disk`, and decided again when that node has space |
+| `wrong-decision-STAGE` | The fastest replica computes one wrong result | It is ejected for `digest_mismatch` and rebuilt |
+| `gateway-twice` | A second client takes over a gateway ID and resends its requests | The first is fenced, and each request is applied once |
+
+### All scenarios
+
+    benchmarks/run-faults 400000
+
+This runs each [scenario](#fault-testing) on a fresh single-machine cluster. The fault starts after 15 s of load and
+lasts 3 s. [The last complete tables](fault-runs.md) are of earlier builds, as are the runs on separate machines
+and those of `sudo benchmarks/run-slow-rejoin 400` on a network of 400 Mbit/s.
+
+| Figure | Meaning |
+|---|---|
+| Worst second's p99 | Includes the recovery. "-" if requests were refused |
+| Longest delay | Of the decided requests |
+| ejection, refusal, handover | From the start of the fault |
+| readmission, rejoin | From its end until all 12 nodes are active, including the start of the JVMs |
+| resumption | From the restart until requests are decided again |

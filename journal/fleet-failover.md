@@ -1,7 +1,7 @@
 # The strict schedule on 100 machines
 
 The per-machine chains, the audit record and the single batch controller had never run on one-core VMs.
-[The manual](../docs/fleet-faults.md) has the set-up.
+[The last section](#failures-on-one-core-machines) has the set-up.
 
 ## Schedule
 
@@ -55,3 +55,50 @@ a node, so during a burst of refills the node count decides.
   and meanwhile 6 s for the order replica to fetch and load 4 MB. C1 takes 27% of the first 14 s, and the rest of the JVM's runtime 16%.
 - The wrong guess was that parsing `cluster.toml` matters. It takes 0.2 s of processor time with 27 partitions, and 0.3 s with 270.
 - Leaders handed over as slow 81 times in run 2, and 58 times in run 3, whose build never overrides the rules against flapping on one core.
+
+## Set-up, and the result of run 3
+
+### Failures on one-core machines
+
+27 partitions, which are 324 nodes, ran on 81 VMs with one core and 4 GiB in three failure domains, with 13 such spares.
+Five 6-core machines ran 100 gateways, and another ran `status`. The VMs' speeds differ by a factor of two, and they lost up to 19% of a run's time to
+their hosts. The network is tunnelled through the VMs' own cores, with an MTU of 9,000.
+
+```sh
+orderpipe init DIR --test --host-file HOSTS --partitions 27 --gateways 100 --accounts 600000 \
+  --datagram-bytes 8972 --refill-delay 40
+orderpipe supervise DIR HOST    # on each server, after `format`, and on each spare
+orderpipe bench DIR --rate 42000 --share K/5 --start-at TIME --report FILE --warmup 20 --seconds 160 \
+  --threads 3 --separate-sockets
+```
+
+| Measured second | Fault |
+|--:|---|
+| 0 | Domain 2 loses 1% of the packets that it sends |
+| 12 | Domain 1 falls silent, loses power and restarts |
+| From 23 | All machines lose 1% of their packets, the gateways too |
+| 23 to 37 | Each machine of domain 2 falls silent as soon as its partition has readmitted the previous one. At second 36 all lose power, whether or not that has happened, and restart |
+| 47 to 71 | Domain 3 fails in the same way. 14 machines restart, 7 return after their slots have moved, and 6 are destroyed |
+| 124 | Domain 1 fails again, whether or not all refills have ended |
+
+Silence is a stop of the processes. A power loss drops unsynced writes and shared memory; the JDK stays in the page cache.
+This is the last of three runs, each of which had a fix that the one before lacked.
+
+| Result | |
+|---|--:|
+| Machine failures | 108 |
+| Of those, within 1 s of a readmission | At least 45 |
+| Answers checked, with the warm-up | 7,560,000 |
+| While each group had a majority: refused; longest delay | 0; 739 ms |
+| Failures that came before the previous machine's nodes had caught up | 4 |
+| **Their refusals; longest delay** | **12,574; 4.5 s** |
+| p50, p99, with refusals as late | 23, 164 ms |
+| The same in the median second before the first failure | 17, 79 ms |
+| From a restart to the readmission of all four nodes: least, median, most | 8, 14, 27 s |
+| Lost slots refilled | 52 of 52, four on each spare |
+| From a slot's move to its readmission | 1 to 26 s |
+| Old occupants that exited when they ran again | 28 of 28 |
+| Positions for which `status` sampled two or more digests, all equal | 31,706 |
+
+A bare relay with the same hops and synchronous writes had a p50 of 5 to 7 ms and a p99 of 8 to 35 ms, on the machines of five partitions.
+It had the same rate, but only 20 gateways, no loss and no confirmation.

@@ -1,6 +1,6 @@
 # Fuzzing
 
-The first two [targets](../docs/testing.md#fuzzing) covered only what clients send. Random bytes cannot test
+The first two [targets](#reference) covered only what clients send. Random bytes cannot test
 messages between nodes or files: a tag or checksum rejects them, and an isolated decoder has no oracle but
 an exception. So `messages` and `files` alter the real traffic and files of a simulated cluster, whose
 checkers judge the result. They know no layout, and needed no change when the formats were rewritten.
@@ -52,3 +52,18 @@ Each ran twice for 180 s under Jazzer, from one random input, on a busy 8-core V
 |---|--:|--:|--:|--:|
 | 552cfc17 | 28,271 | 69,011 | 6,099 | 31,129 |
 | 83baf2e4 | 23,004 | 60,998 | 5,144 | 29,682 |
+
+## Reference
+
+| Target | Input | Requirement |
+|---|---|---|
+| `stages` | Logged records, through the three state machines | No exception. Batch boundaries, index sizes and reloads change no digest |
+| `datagrams` | Clients' messages and slot datagrams, and unauthenticated bytes | No node stops, and another gateway is served |
+| `messages` | Replayed and truncated messages between nodes, and bulk requests, under load and faults | Every simulator check |
+| | The same with forged values, types and senders | No exception but a failed invariant or check |
+| `files` | One machine's log, vote, manifest, snapshot and index files: overwritten, truncated, exchanged, outdated or deleted | Every simulator check |
+| `fix`, `http` | A client's messages and requests, with altered fields, framing and sequence numbers | No exception, well-formed answers, and no submission beyond the client's permissions |
+| `fix-requests`, `http-requests` | Well-framed requests with altered, repeated or missing fields and credentials | No submission without the password. Each submission equals an independent reading of the fields. One answer per request, an acceptance only after the cluster's, and no password in the log |
+| `manifests` | A manifest body with a valid checksum | It is rejected, or equal after encoding and decoding |
+
+`mvn verify` runs each target on a few seeded inputs, without Jazzer.

@@ -162,3 +162,75 @@ A regression seed's history changes with any timing, so each product bug needs a
 | 240; 49,685; 213,777; 314,726 | `GatewayOutcomeTest`; `StreamTest`; `RejoinTest`; `CorruptFileTest` | Not tried |
 
 Seeds 115, 1415, 1760 and 415,424 were defects of the test code.
+
+## Reference
+
+### The simulator
+
+The simulator runs the production nodes and the gateway library on one thread, with a simulated clock,
+network and disks. A seed determines the settings, the requests, the faults and every delay. It replays
+exactly on the same commit; any change to the timing of the code gives it another history. A seed takes
+0.5 to 1 s on one core, and covers about 7 s of simulated time.
+
+Each run starts a cluster, funds the accounts, sends generated load, injects faults, ends them, and waits
+for recovery. It then resolves every unknown outcome and compares every account with a model.
+
+| Scenario | Share of seeds | Settings | Faults |
+|---|--:|---|---|
+| Random faults | 37% | Random and tiny, so that rings wrap, logs are trimmed and indexes merge. One or two partitions | A random subset of the kinds, overlapping, for 4 s |
+| Failovers | 18% | The same | The sequencers' faults change just after each election |
+| Single fault | 9% | The defaults | One fault, with its time bound checked |
+| Replacements | 28% | Tiny, with four spares | Slots move by command and by refill, with other faults just after each commit. Then old occupants return while disks are lost or restored |
+| Migration | 0.6% | The defaults | All 12 slots move within the 1 s bound. Then all machines lose power, only the spares return, and the gateways restart with the initial configuration |
+| Forgotten fence | 0.6% | The defaults | A sequencer with an old disk reaches only a deposed leader and a replaced occupant |
+| Reverted sequencer | 0.6% | The defaults | A sequencer's disk and proof are reverted while the other holder of its newest entries is down |
+| Slow machine | 1.2% | The defaults | The leader's machine has a delay, jitter, a slow processor or disk, or a flapping link. Requests are fast again within 2 s |
+| Lossy handover, slow spare, clocks | 1.2% each | The defaults | A handover under loss; a slot that must move again; a wrong clock |
+| Broken chains | 1.2% | The defaults | One replica fails on each of three machines, and no request waits over 10 ms |
+| Fleet | 0.2% | 6 partitions and 15 spares in three domains; 300 nodes with `--fleet 25 --threads 1` | Three machines and a spare die. Their slots must spread evenly |
+| Small machines | Only with `--small-machines` | The defaults, 100 or 200 gateways, and three machines that take 60 to 200 µs per datagram | 1% loss, and two machines that fail in succession. No request may be refused or take over 1 s |
+
+### Faults
+
+| Area | Kinds |
+|---|---|
+| Processes | Crash or power loss of a node, two or three of a group, a machine, or all; pause; clock offset and rates from 0.5 to 2; a wrong decision |
+| Network | Isolation; one-way and partial partitions; loss into or out of a process; loss, delay, duplication and reordering on all links; bit flips |
+| Slow machines | Delay, jitter, a slow processor |
+| Disks | Stalled, slow, full, failing syncs; empty, restored from a backup, bit flips |
+| Clients | Gateway restart, two processes under one gateway ID, end of day |
+
+A crash stops a disk job between any two calls. A power loss also drops a random subset of the unsynced
+512-byte sectors and directory operations. Data is destroyed on one node of a group at a time.
+
+### Checkers
+
+| Promise | Checker |
+|---|---|
+| A request is answered only after a majority of every stage has applied it correctly | `ConfirmationChecker`, on a stream of account queries |
+| Every answer is right, and nothing acknowledged is lost | `ModelChecker` |
+| An ID has one decision, which every retry returns | `RetryChecker` |
+| A gateway's requests are applied in order | `GatewayOrderChecker` |
+| The total order agrees with real time, and a refused attempt is never applied | `HistoryChecker` |
+| A stage's replicas have equal digests at every sequence number, and after every snapshot load | `DigestChecker` |
+| No view change, power loss or bad disk changes a committed entry; stages see only committed entries; a view has one leader | `LogChecker` |
+| The failure and rejoin of a replica delay no request over 10 ms, and those of a sequencer none over 1 s. Nothing is refused | `DelayChecker`, on a stream of account queries |
+| Without a majority, requests are refused within 1 s. 1% loss ejects that node and no other | `SingleFaultScenario` |
+| After the faults, requests are decided within 10 s, and all nodes become active without an operator | `ProgressChecker` |
+
+A run also fails if a node exits, unless an injected I/O error caused that. A repair can hide a defect from these
+checkers, so `UnexpectedRepairTest` requires that three repairs stay unused without their faults.
+
+### Simulated I/O in unit tests
+
+The module `simulated-io` is a test dependency of the other modules. Tests that need the transports of
+nodes and clients open them with `SimulatedPartition`.
+
+```java
+Simulation simulation = new Simulation(seed);
+SimulatedProcess process = simulation.createProcess("sender"); // An Environment.
+SimulatedDisk disk = simulation.createDisk();
+process.start(agent);
+simulation.getNetwork().setOutboundLoss("sender", 0.1);
+assertThat(simulation.runUntil(condition, Duration.ofSeconds(1))).isTrue();
+```

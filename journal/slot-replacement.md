@@ -68,3 +68,82 @@ clients had only the initial configuration.
 | Requests | 1,400,000 decided and checked, none refused; longest delay 310 ms |
 | The spares restart without shared memory, and the three initial hosts are gone | `status` and `account` answer in 1 s |
 | Idle supervisor | 69 MB, and 0.9% of a core when it still polled every 100 ms; it now polls every 2 s |
+
+## Reference
+
+### Spare machines
+
+    ./orderpipe init cluster --hosts a,b,c --spares d,e --refill-delay 300
+
+A spare runs `orderpipe up cluster --host d`, or `orderpipe supervise cluster d` under a service manager,
+like every other machine. While idle it has one process, the supervisor, which sends and receives nothing.
+
+When no sequencer has heard from a node for `refill_delay_seconds`, the leader moves its slot to the spare
+that runs the fewest nodes. It skips spares that do not answer, that run `max_nodes_per_spare` nodes, that [lack the memory](../docs/storage.md#memory-limits), or
+that share a machine or failure domain with another node of the group. If none is left, it logs a warning
+and tries again after 10 s.
+
+- A spare is **saturated** if it would have more nodes than cores, and its lowest processor load of the last 10 s, scaled to that
+  node count, exceeds 85%, or it got a node within 11 s. It gets a slot only if no other spare can take it.
+- A spare without nodes is saturated if other programs keep its load above 85%.
+- A node on a spare that falls behind the stream, and is not readmitted within the delay, and at least 30 s, moves to an unsaturated spare.
+  Each such move doubles its next timeout.
+- Choose a delay above the duration of a reboot. A change of leader restarts the delay.
+- A node that is stopped or keeps crashing counts as dead too.
+- A slot does not move back by itself. To reuse a repaired machine, move slots to it with `replace`, or add
+  it to `spares` and restart the sequencers one at a time.
+
+### How addresses are found
+
+A `SlotReplaced` log entry creates the next version of the partition's **slot table**. Every datagram names
+the version that its sender has, and two processes that differ exchange the newer table. A gateway gets it only
+on request, and asks at most one node every 200 ms. No node asks a gateway. Nodes and
+supervisors write a table to disk before they use it or pass it on, so it survives a power loss on all
+machines. The sequencers send it to the new occupant's supervisor until that occupant reports.
+
+A client or node to which no sequencer answers asks, once per second, all 12 addresses that it knows, and the
+supervisors of the spares and of the partition's hosts in its `cluster.toml`. Each time it asks the next
+256 ÷ partitions spares, but at least 4. On a machine with nodes, commands start from the tables in `data/`.
+
+**Boundary.** An old `cluster.toml` works as long as one of those machines runs a node of the partition, or a
+supervisor whose table leads to one. If all slots have moved elsewhere and those machines are gone, add one
+current host to `spares` in that copy of the file.
+
+| Port | Use |
+|---|---|
+| `supervisor_port`, UDP | The supervisor, on every machine of a cluster that has several |
+| `supervisor_port` + 1 + 12 × partition + node index, UDP and TCP | A moved slot, on any machine |
+
+If the sequencers' logs were reset to a state before a replacement, by formatting or with `trust-disk
+--accept-data-loss`, the stored tables are ahead of the log. The nodes keep their addresses, and the leader
+logs the lost replacements again.
+
+### Why moving a sequencer is safe
+
+The quorum stays two of three slots. The risk is that both occupants of one slot each form a majority with a
+different peer. Four rules exclude that:
+
+1. The new occupant recovers from both peers before it votes.
+2. A peer answers it only at the address in the peer's own table. So both peers have fenced the old occupant,
+   durably, before the new one votes. Until then, the old occupant is the only voter of its slot.
+3. A member with an old or empty disk, or a corrupt table, may have forgotten the fence. It recovers from both
+   peers too, and ignores their answers until it has stored a table as new as theirs.
+4. No other sequencer slot moves until the new occupant has caught up.
+
+### Slot datagrams
+
+Messages about [replacements](../docs/replacement.md) share the UDP ports, but name no slot and have no counter.
+
+    0x53 | clusterId (8) | partition (2) | principal (2) | type (1) | fields | tag (16)
+
+`principal` selects the key: -1 among nodes and supervisors, 0 for operators, or a gateway ID. The tag's key
+is `HMAC-SHA256(key, "slot datagram")`. An address is 16 bytes of IPv6 or mapped IPv4, and a port.
+
+| Type | Direction | Fields |
+|---|---|---|
+| 1 `TableRequest` | Anyone to a node or supervisor | Known version (4) |
+| 2 `TableUpdate` | Node or supervisor to anyone | Count (1); per moved slot its node index (1), generation (4) and address (18) |
+| 3 `HostRequest` | Leader to supervisor | Nonce (8), node index (1), highest node count at which to reserve room (4), required memory in open orders (8) |
+| 4 `HostResponse` | Supervisor to leader | Nonce (8), node count (4), reserved (1) |
+| 5 `ReplaceRequest` | Operator to sequencers | Nonce (8), the leader's single-use token (8), node index (1), host (18) |
+| 6 `ReplaceResponse` | Leader to operator | Nonce (8), next token (8), verdict (1) |

@@ -144,3 +144,31 @@ the timer now, and three runs took 31.5 to 32.1 s. In two of them the slot went 
 
 With two busy spares and an idle one, each a 4-core VM, three slots went to one spare each. A spare whose newest node was starting counted as
 saturated, so all three tied. That now applies only without a free core, and in one more run all three slots went to the idle spare.
+
+## Reference
+
+### Slow machines
+
+Every 25 ms (100 with the `shared` profile), each sequencer compares its round trips and sync time with those of the other two. A round trip includes the
+waits for a processor. A member is **slow** if their sum is twice its peers', and at least 1 ms more (10 ms with the
+`shared` profile), for four comparisons at an excess of 10 ms and 0.6 s at 1 ms. `status` then warns `slow machine: NAME`, and
+`log_excess_delay_nanoseconds` has the excess. A slow member is not ejected.
+
+A slow leader stops stamping and gives up its view, so nobody waits for a timeout. These rules prevent flapping:
+
+- All three members must run. One slow link, or a delay that two members share, makes nobody slow.
+- A member that was slow is the last choice for 3 s, and takes no handover with the `shared` profile. Each relapse doubles that time, up to 60 s.
+- A group makes three such handovers in succession, and then one a minute.
+- A successor that is slow from its first second keeps the view for 60 s, because the leader's own load may be the cause.
+
+With the `dedicated` profile, an excess of 15 ms overrides the last two rules. A member does that again only after it has led for 1 s
+without such an excess, or after 60 s.
+
+A gateway that loses its link to the leader sends through a follower, and stays there until the leader has answered every probe for 10 s.
+
+### A spare that cannot keep up
+
+    sudo benchmarks/run-slow-spare 6 1
+
+Other programs saturate the spare that has taken a risk replica, at 50,000 requests/s. In three runs the slot moved again after
+31.6, 31.5 and 32.1 s, and no request was refused. Emulated spares all measure their host's load, so this does not test the choice of the spare.

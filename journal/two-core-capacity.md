@@ -1,7 +1,7 @@
 # The redesigned data path on 2-core VMs
 
 The targets were twice the rate per partition of `4346c72` at a p99 of 200 ms, and 4,000,000 requests/s on 48 servers. Both are missed, and the first measurement found a regression.
-[The manual](../docs/scaling.md) describes the machines.
+[The last section](#machines-commands-and-results) describes the machines.
 
 ## Method
 
@@ -90,7 +90,7 @@ The stall came with each index flush, once per million requests. On a saturated 
 
 ## Linear growth on equal cores
 
-`benchmarks/run-scaling` on an 8-core VM; each cell lists the p99 of each step in ms. [The manual](../docs/scaling.md#linear-growth) has the runs with its defaults.
+`benchmarks/run-scaling` on an 8-core VM; each cell lists the p99 of each step in ms. [The last table](#linear-growth) has the runs with its defaults.
 
 | Variant | Thousands of requests/s per partition | One partition | Two |
 |---|---|---|---|
@@ -107,3 +107,35 @@ The cause was not traced; two partitions leave the generators only two cores. A 
 - Whoever leads a saturated partition is slow, so round 5 had 11 to 23 views in a run. Handovers are limited since.
 - In round 6, a run that ended in overload still had 6,000 to 15,000 retransmitted batches. Subscriptions fell from about 11,000 to at most 3,300.
 - The serial collector paused sequencers for 140 to 630 ms.
+
+## Machines, commands and results
+
+Each row with [several partitions](#several-partitions) is one run, with 200 gateways, 375,000 accounts per partition, and every answer checked. The gateways ran on 4, 5 or 16 machines
+with 4 cores, each with two sockets and its own Zipf distribution:
+
+```sh
+orderpipe bench DIR --share K/N --start-at TIME --report FILE --rate LIST --seconds LIST --warmup 20 --threads 2
+```
+
+The VMs are AMD EPYC with 8 GiB. Their speeds differ by up to a factor of two, and their hosts withhold 10 to 15% of a busy VM's time. The network has an MTU of 9,000, and is
+tunnelled through the VMs' own cores, which takes about 30% of a loaded server. So real machines should hold more.
+These rows predate the last fixes for saturated servers. In those with 48 servers, the index writer always had normal priority.
+
+**On these VMs one partition holds less than the previous release, `4346c72`.** These are the highest steps of 10 s with a p99 of at most 200 ms and no refusal,
+in turn on the same nine sets of three servers, with a socket for each of 200 gateways:
+
+| Build | Thousands of requests/s | Median |
+|---|---|--:|
+| Current | Under 130, 195, 170, 195, 195, under 130, 150, 195, under 130 | 170 |
+| `4346c72` | 250, 195, 250, 220, 220, 170, 195, 195, 250 | 220 |
+
+The steps ran from 130 to 250.
+
+### Linear growth
+
+With its defaults, `benchmarks/run-scaling` has 20 gateway sockets, and one Zipf distribution per partition.
+
+| Partitions | Highest rate in each of three runs, requests/s | Share of linear growth | p99 at 8,000/s per partition, ms | At 26,000/s |
+|--:|---|---|---|---|
+| 1 | 18,000; 10,000; 12,000 | | 8.6, 10.8, 6.8 | 15, 16, 15 |
+| 2 | 20,000; none; 16,000 | 0.56, none, 0.67 | 9.6, 10.4, 9.9 | 21, 22, 31 |

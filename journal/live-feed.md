@@ -61,3 +61,39 @@ equalled a later read of the history. Each second's p99 stayed between 4 and 11 
 
 The leader's join is rarely late, so commit `188a3a68` moved live subscribers there. The lag above shows no gain. With 12 nodes on 5 cores at
 100,000/s, a subscriber raised the p99 by factors of 0.9, 1.5 and 1.2 at the leader, and 1.2, 1.2 and 0.8 at a follower. It was removed.
+
+## The first copy of several streams
+
+An up-to-date subscriber now has a thread per sequencer, and a queue keeps the first copy of each entry. Catching up, outages and
+lost positions remain with the reader of one sequencer. One selector for all streams would save a hand-over between threads, but needs
+connects and reads that never block. It was not built.
+
+One cluster of `run-lan 3 2` served all runs, with the generator on one core, and the subscriber and its probing gateway on another.
+A temporary `FeedBenchmark` used 1, 3, 2 and no streams in turn for 5 s each, and began each round at another sequencer. The lag
+covers the middle 4.3 s, or 2,150 probes. The host withheld at most 0.04 s per phase. Cells are each phase's p99 in ms; semicolons separate runs.
+
+| Rate | Streams | Lag | Main job |
+|---|--:|---|---|
+| 100,000/s | 0 | | 1.6, 1.4, 2.2; 2.1, 2.6, 2.4; 2.7, 2.7, 2.8 |
+| | 1 | 0.46, 0.79, 3.59; 0.56, 0.93, 1.04 | 6.7, 1.7, 4.3; 5.1, 2.9, 3.2; 5.6, 2.0, 2.4 |
+| | 2 | 0.39, 0.44, 0.52; 0.93, 0.56, 0.98 | 3.2, 3.5, 4.7; 2.8, 2.5, 2.3; 3.4, 4.0, 3.3 |
+| | **3** | 0.44, 0.60, 0.63; 2.09, 0.57, 0.60 | 2.4, 1.6, 2.3; 2.1, 2.3, 2.3; 3.4, 3.1, 5.2 |
+| 200,000/s | 0 | | 3.9, 3.9, 4.0 |
+| | 1 | 1.60, 1.09, 3.76 | 8.4, 3.4, 6.7 |
+| | 2 | 0.94, 0.92, 0.96 | 6.1, 7.7, 6.4 |
+| | **3** | 1.48, 1.03, 1.01 | 5.1, 7.7, 5.6 |
+
+The first run has no lags, because the temporary benchmark also expected the probes of phases without a subscriber. The main job's
+first phase was the slowest of every run, which probably biases it against one stream. Its p50 at 200,000/s was 1.5 to 1.8 ms without
+a subscriber, 1.5 to 2.4 ms with one stream, and 1.8 to 2.3 ms with three. The lag's p50 was 0.10 to 0.23 ms throughout.
+
+On a quiet host the gain is modest, and one stream lags much less than above. The clear gain is under a fault. The old and the new
+subscriber ran side by side, while each sequencer in turn was stopped for 1 s within 12 s:
+
+| Load | One stream: lag p99 / maximum | Three streams |
+|---|--:|--:|
+| Only the probes, 1,000/s | 176 / 255 | 0.41 / 2.0 |
+
+Two streams had a slightly lower lag than three, perhaps because all threads shared one core. Three were kept: they need no rule for replacing
+a failed sequencer, and still leave a choice while one is down. The cost is that a live subscriber counts at every sequencer. So a partition
+streams to 2 subscribers instead of 6, and serves 8 live ones instead of 30. Two more table entries are reserved for backups and refilling peers.

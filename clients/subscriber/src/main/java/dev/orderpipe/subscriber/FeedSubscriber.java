@@ -17,7 +17,8 @@ import java.util.Optional;
 /**
  * Reads every request and command of one partition with its confirmed decision, in sequence order:
  * first the retained ones, then new ones as they are decided. Node failures cause neither a gap nor
- * a repetition. One thread at a time may use it; its speed has no effect on the cluster.
+ * a repetition. One thread at a time may use it; its speed has no effect on the cluster. While it
+ * is up to date, three daemon threads receive for it, until {@link #close}.
  */
 public final class FeedSubscriber implements AutoCloseable {
   private static final int MAX_WAIT_MS = 100;
@@ -46,6 +47,7 @@ public final class FeedSubscriber implements AutoCloseable {
     reader =
         new FeedReader(
             client, start.sequence() + 1, environment.getRandom().nextInt(NodeId.GROUP_SIZE));
+    reader.enableLiveReceivers();
   }
 
   /** Continues after {@code position}, which must belong to this cluster. Does not block. */

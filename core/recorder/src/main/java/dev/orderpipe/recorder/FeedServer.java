@@ -90,7 +90,9 @@ final class FeedServer implements Network.BulkHandler {
     }
     SubscriberTable.Subscriber subscriber =
         subscribers.admitSubscriber(
-            request.subscriberId(), environment.getClock().getMonotonicNs());
+            request.subscriberId(),
+            request.maxWaitMs() > 0,
+            environment.getClock().getMonotonicNs());
     long sequence = request.sequence();
     int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);
     MessageSink sink = response.getInterimSink();

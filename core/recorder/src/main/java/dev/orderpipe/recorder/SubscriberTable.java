@@ -4,6 +4,7 @@ import dev.orderpipe.io.Network;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 final class SubscriberTable {
   /** Includes the two other sequencers while they fill gaps. */
   private static final int MAX_SUBSCRIBERS = 10;
+
+  /** These use all sequencers at once, so this leaves room for backups and peers. */
+  private static final int MAX_WAITING_SUBSCRIBERS = 8;
 
   /** A subscriber counts for as long as the node keeps its idle connection open. */
   private static final long IDLE_TIMEOUT_NS =
@@ -25,21 +29,28 @@ final class SubscriberTable {
   static final class Subscriber {
     volatile ReadPosition readPosition = new ReadPosition("", 0, 0);
     private long requestNs;
+    private boolean waitsForDecisions;
   }
 
   private final Map<Long, Subscriber> subscribersById = new HashMap<>();
 
-  synchronized Subscriber admitSubscriber(long id, long nowNs) throws IOException {
-    Subscriber subscriber = subscribersById.get(id);
-    if (subscriber == null) {
-      subscribersById.values().removeIf(other -> nowNs - other.requestNs > IDLE_TIMEOUT_NS);
-      if (subscribersById.size() >= MAX_SUBSCRIBERS) {
-        throw new IOException("this sequencer already serves " + MAX_SUBSCRIBERS + " subscribers");
-      }
-      subscriber = new Subscriber();
-      subscribersById.put(id, subscriber);
+  synchronized Subscriber admitSubscriber(long id, boolean waitsForDecisions, long nowNs)
+      throws IOException {
+    Subscriber subscriber =
+        Objects.requireNonNullElseGet(subscribersById.remove(id), Subscriber::new);
+    subscribersById.values().removeIf(other -> nowNs - other.requestNs > IDLE_TIMEOUT_NS);
+    if (subscribersById.size() >= MAX_SUBSCRIBERS
+        || (waitsForDecisions && countWaitingSubscribers() >= MAX_WAITING_SUBSCRIBERS)) {
+      throw new IOException(
+          "this sequencer already serves " + subscribersById.size() + " subscribers");
     }
     subscriber.requestNs = nowNs;
+    subscriber.waitsForDecisions = waitsForDecisions;
+    subscribersById.put(id, subscriber);
     return subscriber;
+  }
+
+  private long countWaitingSubscribers() {
+    return subscribersById.values().stream().filter(other -> other.waitsForDecisions).count();
   }
 }

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches decided entries from the sequencers of one partition. Blocking, and not thread-safe. */
@@ -32,30 +33,56 @@ public final class FeedClient {
   public record Answer(
       FetchStatus status, long nextSequence, long lastSequence, BlockCursor entries) {}
 
+  private record SequencerAddresses(int slotTableVersion, List<InetSocketAddress> bySlot) {}
+
   private final BulkMessage response = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
   private final Environment environment;
   private final FeedEnvelope requests;
   private final FeedEnvelope responses;
-  private final List<InetSocketAddress> addresses;
+  private final TransportSettings settings;
+  private final Key feedKey;
+  private final AtomicReference<SequencerAddresses> addresses;
   private final long subscriberId;
-  private int slotTableVersion;
   private int timeoutMs = Network.BULK_TIMEOUT_MS;
   private @Nullable MessageSource stream;
   private long nextNonce;
 
   public FeedClient(Environment environment, TransportSettings settings, Key feedKey) {
+    this(
+        environment,
+        settings,
+        feedKey,
+        environment.getRandom().nextLong(),
+        new AtomicReference<>(
+            new SequencerAddresses(
+                settings.slotTable().getVersion(),
+                settings.nodeAddresses().subList(0, NodeId.GROUP_SIZE))));
+  }
+
+  private FeedClient(
+      Environment environment,
+      TransportSettings settings,
+      Key feedKey,
+      long subscriberId,
+      AtomicReference<SequencerAddresses> addresses) {
     this.environment = environment;
+    this.settings = settings;
+    this.feedKey = feedKey;
+    this.subscriberId = subscriberId;
+    this.addresses = addresses;
     requests = FeedEnvelope.forRequests(feedKey, settings);
     responses = FeedEnvelope.forResponses(feedKey, settings);
-    addresses = new ArrayList<>(settings.nodeAddresses().subList(0, NodeId.GROUP_SIZE));
-    slotTableVersion = settings.slotTable().getVersion();
-    subscriberId = environment.getRandom().nextLong();
+  }
+
+  /** Returns a client for another thread, which shares the subscriber ID and the addresses. */
+  FeedClient createCopy() {
+    return new FeedClient(environment, settings, feedKey, subscriberId, addresses);
   }
 
   /** Returns the newest address of the sequencer in {@code slot} that any answer has named. */
   public InetSocketAddress getAddress(int slot) {
-    return addresses.get(slot);
+    return getKnownAddresses().bySlot().get(slot);
   }
 
   /**
@@ -117,7 +144,7 @@ public final class FeedClient {
                 response.getOffset(),
                 FetchResponseDecoder.BLOCK_LENGTH,
                 FetchResponseDecoder.SCHEMA_VERSION);
-    if (header.slotTableVersion() > slotTableVersion) {
+    if (header.slotTableVersion() > getKnownAddresses().slotTableVersion()) {
       adoptAddresses(header);
     }
     response.trim(FetchResponseDecoder.BLOCK_LENGTH, 0);
@@ -129,13 +156,19 @@ public final class FeedClient {
     this.timeoutMs = timeoutMs;
   }
 
+  private SequencerAddresses getKnownAddresses() {
+    return Objects.requireNonNull(addresses.get());
+  }
+
   private void adoptAddresses(FetchResponseDecoder header) {
-    slotTableVersion = header.slotTableVersion();
+    List<InetSocketAddress> bySlot = new ArrayList<>();
     int offset = header.offset() + FetchResponseDecoder.addressesEncodingOffset();
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      addresses.set(
-          slot,
+      bySlot.add(
           Addresses.decode(header.buffer(), offset + slot * Addresses.LENGTH, header.ports(slot)));
     }
+    addresses.accumulateAndGet(
+        new SequencerAddresses(header.slotTableVersion(), bySlot),
+        (known, named) -> named.slotTableVersion() > known.slotTableVersion() ? named : known);
   }
 }

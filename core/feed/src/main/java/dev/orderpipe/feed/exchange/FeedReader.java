@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every record of a partition in sequence order. It stays with one sequencer for as long as
- * that has the next record or is up to date. Blocking, and not thread-safe.
+ * that has the next record or is up to date, unless {@link #enableLiveReceivers} was called.
+ * Blocking, and not thread-safe.
  */
 public final class FeedReader implements Closeable {
   /** Consumes the current record of {@code entry}, and must not move its cursor. */
@@ -34,6 +35,9 @@ public final class FeedReader implements Closeable {
   /** A poll takes no further answer of a stream once it has passed this many records. */
   private static final int MAX_RECORDS_PER_POLL = 4096;
 
+  /** A reader that is at most this many records behind counts as up to date. */
+  private static final int MAX_LIVE_BACKLOG = 1024;
+
   private final FeedClient client;
   private long nextSequence;
   private long lastKnownSequence;
@@ -43,12 +47,22 @@ public final class FeedReader implements Closeable {
   private boolean hasUnpassedRecords;
 
   private @Nullable String outageCause;
+  private boolean usesLiveReceivers;
+  private @Nullable LiveReceivers receivers;
 
   /** Starts at {@code firstSequence}, with the sequencer in {@code slot}. */
   public FeedReader(FeedClient client, long firstSequence, int slot) {
     this.client = client;
     this.slot = slot;
     nextSequence = firstSequence;
+  }
+
+  /**
+   * Makes this reader take the first copy of each entry from all sequencers while it is up to date.
+   * That starts threads, so the client's environment must not be a simulated one.
+   */
+  public void enableLiveReceivers() {
+    usesLiveReceivers = true;
   }
 
   public long getNextSequence() {
@@ -72,6 +86,10 @@ public final class FeedReader implements Closeable {
    * @throws PositionGoneException if all three sequencers lack the next record
    */
   public void pollRecords(int maxWaitMs, RecordHandler handler) throws IOException {
+    if (receivers != null && tryPollQueue(receivers.getQueue(), maxWaitMs, handler)) {
+      return;
+    }
+    closeReceivers();
     long endSequence = nextSequence + MAX_RECORDS_PER_POLL;
     do {
       BlockCursor entries = fetchEntries(maxWaitMs);
@@ -79,11 +97,36 @@ public final class FeedReader implements Closeable {
         passRecords(entries, handler);
       }
     } while (nextSequence < endSequence && client.hasWaitingAnswer());
+    if (usesLiveReceivers
+        && outageCause == null
+        && lastKnownSequence < nextSequence + MAX_LIVE_BACKLOG) {
+      client.closeStream();
+      receivers = new LiveReceivers(client, nextSequence, maxWaitMs);
+    }
   }
 
   @Override
   public void close() throws IOException {
+    closeReceivers();
     client.closeStream();
+  }
+
+  private void closeReceivers() {
+    if (receivers != null) {
+      receivers.close();
+      receivers = null;
+    }
+  }
+
+  /** Returns false if {@code queue} has overflowed, or no sequencer fills it. */
+  private boolean tryPollQueue(FirstCopyQueue queue, int maxWaitMs, RecordHandler handler)
+      throws IOException {
+    boolean isServed = hasUnpassedRecords || queue.tryTakeEntries(maxWaitMs + FAILOVER_TIMEOUT_MS);
+    lastKnownSequence = Math.max(lastKnownSequence, queue.getLastKnownSequence());
+    if (isServed) {
+      passRecords(queue.getTakenEntries(), handler);
+    }
+    return isServed;
   }
 
   private void passRecords(BlockCursor entries, RecordHandler handler) throws IOException {

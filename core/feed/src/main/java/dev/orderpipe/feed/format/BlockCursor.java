@@ -27,6 +27,15 @@ public final class BlockCursor {
     return this;
   }
 
+  /** Like {@link #wrap}, for a {@code message} of entries without a block header. */
+  public BlockCursor wrapEntries(BulkMessage message) {
+    entries.wrap(message.getArray());
+    entryOffset = message.getOffset();
+    entriesEnd = entryOffset + message.getLength();
+    blockOffset = blocksEnd;
+    return this;
+  }
+
   /** Returns the next entry, which is valid until the next call, or null at the end. */
   public @Nullable DecidedEntry nextEntry() throws IOException {
     if (entryOffset == entriesEnd) {

@@ -1,0 +1,76 @@
+package dev.orderpipe.feed.exchange;
+
+import dev.orderpipe.feed.exchange.FeedClient.Answer;
+import dev.orderpipe.feed.message.FetchStatus;
+import dev.orderpipe.protocol.NodeId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fills a {@link FirstCopyQueue} from every sequencer, with a thread for each, until the queue
+ * closes. So one slow machine delays no entry; see journal/live-feed.md.
+ */
+final class LiveReceivers {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  private final List<Thread> threads = new ArrayList<>();
+  private final FirstCopyQueue queue;
+  private final int maxWaitMs;
+
+  /** Starts the threads, each with its own copy of {@code client}. */
+  LiveReceivers(FeedClient client, long firstSequence, int maxWaitMs) {
+    this.maxWaitMs = maxWaitMs;
+    queue = new FirstCopyQueue(firstSequence);
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      startThread(client.createCopy(), slot);
+    }
+  }
+
+  FirstCopyQueue getQueue() {
+    return queue;
+  }
+
+  void close() {
+    queue.close();
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void startThread(FeedClient client, int slot) {
+    threads.add(
+        Thread.ofPlatform()
+            .name("feed-receiver-" + (slot + 1))
+            .daemon()
+            .start(() -> receiveAnswers(client, slot)));
+  }
+
+  private void receiveAnswers(FeedClient client, int slot) {
+    try (Closeable _ = client::closeStream) {
+      while (!queue.isClosed()) {
+        if (!tryReceiveAnswer(client, slot)) {
+          Thread.sleep(RETRY_DELAY);
+        }
+      }
+    } catch (InterruptedException | IOException _) {
+      // Both occur only while this thread ends.
+    } finally {
+      queue.close();
+    }
+  }
+
+  /** Drops the cause of a failure: if all sequencers fail, {@link FeedReader} asks them again. */
+  private boolean tryReceiveAnswer(FeedClient client, int slot) {
+    try {
+      Answer answer =
+          client.isStreaming()
+              ? client.readAnswer()
+              : client.fetchEntries(client.getAddress(slot), queue.getNextSequence(), maxWaitMs);
+      queue.addAnswer(answer);
+      return answer.status() != FetchStatus.ABSENT;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.orderpipe.feed.exchange;
+
+import dev.orderpipe.feed.format.BlockEncoder;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
+import dev.orderpipe.feed.message.FetchRequestDecoder;
+import dev.orderpipe.feed.message.FetchResponseEncoder;
+import dev.orderpipe.feed.message.FetchStatus;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Network;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.transport.TransportSettings;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Streams entries of {@link #ENTRY_RECORD_COUNT} records, with the faults that a test sets. */
+final class FakeSequencer implements Network.BulkHandler {
+  static final int ENTRY_RECORD_COUNT = 1000;
+
+  volatile long firstSequence = 1;
+  volatile long lastSequence;
+  volatile boolean isFailing;
+
+  private final Key key;
+  private final TransportSettings settings;
+
+  FakeSequencer(Key key, TransportSettings settings) {
+    this.key = key;
+    this.settings = settings;
+  }
+
+  @Override
+  public void handle(byte[] request, BulkMessage response) throws IOException {
+    BulkMessage message = new BulkMessage();
+    message.append(request);
+    long nonce = FeedEnvelope.forRequests(key, settings).openMessage(message);
+    long sequence =
+        new Buffer(request)
+            .getLong(message.getOffset() + FetchRequestDecoder.sequenceEncodingOffset());
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+    FeedEnvelope envelope = FeedEnvelope.forResponses(key, settings);
+    boolean isSent = true;
+    while (isSent && sequence <= lastSequence && sequence >= firstSequence) {
+      encodeAnswer(envelope, nonce++, sequence, message);
+      isSent = response.getInterimSink().sendMessage(message);
+      sequence = getEntryStart(sequence) + ENTRY_RECORD_COUNT;
+    }
+    encodeAnswer(envelope, nonce, sequence, response);
+  }
+
+  private void encodeAnswer(FeedEnvelope envelope, long nonce, long sequence, BulkMessage message)
+      throws IOException {
+    if (isFailing) {
+      throw new IOException("injected failure");
+    }
+    long decidedSequence = lastSequence;
+    FetchStatus status = sequence > decidedSequence ? FetchStatus.NOT_DECIDED : FetchStatus.FOUND;
+    if (sequence < firstSequence) {
+      status = FetchStatus.ABSENT;
+    }
+    envelope.beginMessage(message, nonce);
+    int offset = message.claim(FetchResponseEncoder.BLOCK_LENGTH);
+    new FetchResponseEncoder()
+        .wrap(new Buffer(message.getArray()), offset)
+        .status(status)
+        .slotTableVersion(0)
+        .nextSequence(firstSequence)
+        .lastSequence(decidedSequence);
+    if (status == FetchStatus.FOUND) {
+      message.append(createBlock(getEntryStart(sequence)));
+    }
+    envelope.signMessage(message);
+  }
+
+  private static long getEntryStart(long sequence) {
+    return sequence - (sequence - 1) % ENTRY_RECORD_COUNT;
+  }
+
+  private static byte[] createBlock(long sequence) {
+    BatchWriter batch = new BatchWriter(16 * ENTRY_RECORD_COUNT);
+    batch.beginBatch(sequence, 0);
+    batch.beginRun(1, sequence, sequence);
+    for (int index = 0; index < ENTRY_RECORD_COUNT; index++) {
+      batch.appendDecision(Reason.OK);
+    }
+    int entryBytes = DecidedEntry.HEADER_BYTES + batch.getLength() + ENTRY_RECORD_COUNT;
+    Buffer block = new Buffer(RecordBlocks.HEADER_BYTES + entryBytes);
+    var header =
+        new DecidedEntryHeaderEncoder()
+            .wrap(block, RecordBlocks.HEADER_BYTES)
+            .recordCount(ENTRY_RECORD_COUNT)
+            .payloadBytes(batch.getLength())
+            .decisionBytes(ENTRY_RECORD_COUNT);
+    block.putBytes(header.limit(), batch.getBuffer(), 0, batch.getLength());
+    new BlockEncoder().putUncompressedHeader(block.byteArray(), 0, entryBytes);
+    return block.byteArray();
+  }
+}

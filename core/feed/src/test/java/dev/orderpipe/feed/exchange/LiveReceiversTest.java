@@ -1,0 +1,169 @@
+package dev.orderpipe.feed.exchange;
+
+import static dev.orderpipe.feed.exchange.FakeSequencer.ENTRY_RECORD_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.orderpipe.feed.PositionGoneException;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.transport.TransportSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LiveReceiversTest {
+  /** Exceeds the tests' timeout, so that no test passes because of a failover. */
+  private static final int LONG_WAIT_MS = 65_000;
+
+  private final List<FakeSequencer> sequencers = new ArrayList<>();
+  private final List<Closeable> listeners = new ArrayList<>();
+  private SystemEnvironment environment;
+  private FeedReader reader;
+  private int maxWaitMs = LONG_WAIT_MS;
+  private long receivedSequence;
+  private long failingSequence;
+
+  @BeforeEach
+  void startReceivers() throws IOException {
+    environment = new SystemEnvironment(PollingSettings.PORTABLE);
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (int index = 0; index < NodeId.COUNT; index++) {
+      addresses.add(index < NodeId.GROUP_SIZE ? startListener(index) : addresses.getFirst());
+    }
+    Key key = Key.generate(environment.getRandom());
+    TransportSettings settings = new TransportSettings(42, 0, addresses, 1472);
+    listeners.forEach(_ -> sequencers.add(new FakeSequencer(key, settings)));
+    reader = new FeedReader(new FeedClient(environment, settings, key), 1, 0);
+    reader.enableLiveReceivers();
+    readThrough(decideEntries(1, sequencers));
+  }
+
+  @AfterEach
+  void stopReceivers() throws IOException, InterruptedException {
+    reader.close();
+    joinReceivers();
+    for (Closeable listener : listeners) {
+      listener.close();
+    }
+    environment.close();
+  }
+
+  @Test
+  void takesEachEntryOnceFromTheFirstSequencerThatHasIt() throws IOException {
+    List<Thread> receivers = listReceivers();
+    for (int step = 0; step < 12; step++) {
+      readThrough(decideEntries(2, List.of(sequencers.get(step % NodeId.GROUP_SIZE))));
+      readThrough(decideEntries(5, sequencers));
+    }
+    assertThat(receivers).hasSize(NodeId.GROUP_SIZE).allMatch(Thread::isAlive);
+  }
+
+  @Test
+  void usesASequencerAgainAfterItsFailure() throws IOException {
+    for (FakeSequencer survivor : sequencers) {
+      sequencers.forEach(sequencer -> sequencer.isFailing = !sequencer.equals(survivor));
+      readThrough(decideEntries(20, sequencers));
+    }
+  }
+
+  @Test
+  void passesOnlyTheFailedRecordAgain() throws IOException {
+    failingSequence = receivedSequence + ENTRY_RECORD_COUNT + 7;
+    long lastSequence = decideEntries(5, sequencers);
+    assertThatThrownBy(() -> readThrough(lastSequence)).hasMessage("handler failure");
+    assertThat(reader.getNextSequence()).isEqualTo(failingSequence);
+
+    failingSequence = 0;
+    readThrough(lastSequence);
+  }
+
+  @Test
+  void stopsForASlowConsumerAndResumesWithoutAGap() throws Exception {
+    long lastSequence = decideEntries(700, sequencers);
+    joinReceivers();
+
+    readThrough(lastSequence);
+    readThrough(decideEntries(1, List.of(sequencers.getLast())));
+  }
+
+  @Test
+  void reportsAnOutageOfAllSequencersAndResumes() throws IOException {
+    sequencers.forEach(sequencer -> sequencer.isFailing = true);
+    while (reader.getOutageCause() == null) {
+      reader.pollRecords(1, this::checkRecord);
+    }
+
+    sequencers.getLast().isFailing = false;
+    readThrough(decideEntries(3, sequencers));
+    assertThat(reader.getOutageCause()).isNull();
+  }
+
+  @Test
+  void reportsAPositionThatNoSequencerRetains() {
+    maxWaitMs = 1;
+    long retainedSequence = receivedSequence + ENTRY_RECORD_COUNT + 1;
+    sequencers.forEach(sequencer -> sequencer.firstSequence = retainedSequence);
+
+    assertThatThrownBy(() -> readThrough(decideEntries(3, sequencers)))
+        .isInstanceOf(PositionGoneException.class);
+  }
+
+  private InetSocketAddress startListener(int slot) throws IOException {
+    InetSocketAddress address;
+    try (var placeholder = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = (InetSocketAddress) placeholder.getLocalSocketAddress();
+    }
+    listeners.add(
+        environment
+            .getNetwork()
+            .listen(
+                address, (request, response) -> sequencers.get(slot).handle(request, response)));
+    return address;
+  }
+
+  private long decideEntries(long entryCount, List<FakeSequencer> targets) {
+    long lastSequence = receivedSequence + entryCount * ENTRY_RECORD_COUNT;
+    targets.forEach(sequencer -> sequencer.lastSequence = lastSequence);
+    return lastSequence;
+  }
+
+  private void readThrough(long lastSequence) throws IOException {
+    while (reader.getNextSequence() <= lastSequence) {
+      reader.pollRecords(maxWaitMs, this::checkRecord);
+    }
+    assertThat(receivedSequence).isEqualTo(lastSequence);
+  }
+
+  private void checkRecord(DecidedEntry entry) throws IOException {
+    if (entry.getRecord().getSequence() == failingSequence) {
+      throw new IOException("handler failure");
+    }
+    assertEquals(++receivedSequence, entry.getRecord().getSequence());
+  }
+
+  private static List<Thread> listReceivers() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("feed-receiver-"))
+        .toList();
+  }
+
+  private static void joinReceivers() throws InterruptedException {
+    for (Thread thread : listReceivers()) {
+      thread.join();
+    }
+  }
+}

@@ -93,6 +93,11 @@ subscriber ran side by side, while each sequencer in turn was stopped for 1 s wi
 | Load | One stream: lag p99 / maximum | Three streams |
 |---|--:|--:|
 | Only the probes, 1,000/s | 176 / 255 | 0.41 / 2.0 |
+| The 12 s before, without stops | 0.44 / 3.4 | 0.41 / 7.8 |
+| 100,000/s | 179 / 186 | 1.41 / 7.9 |
+| The 12 s before, without stops | 3.17 / 57 | 2.50 / 22 |
+
+Both JVMs shared one core. In the last row, the main job also had a stall of 107 ms whose cause was not examined.
 
 Two streams had a slightly lower lag than three, perhaps because all threads shared one core. Three were kept: they need no rule for replacing
 a failed sequencer, and still leave a choice while one is down. The cost is that a live subscriber counts at every sequencer. So a partition

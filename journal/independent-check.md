@@ -421,7 +421,7 @@ Each run sent 37,500,000 rows at 75,000 requests/s. Servers and spares had 4 cor
 | 24 | Random 2 | 487dceaa | `fail`: `kill-replicas` ended late, and delayed a request by 348 ms, which was not traced |
 | 25 | Random 2 | 886fe6e3 | `fail`: `kill-replicas` ended late |
 | 26 | Fixed | 49b297c1 | `pass` with the actual fault times, see below. One machine's fault delayed a request by at most 119 ms |
-| 27 | Random 2 | 67d68adf | Not yet checked |
+| 27 | Random 2 | 67d68adf | Every rejoin in time; the answers are not yet checked |
 
 Seconds until all nodes were active, and in parentheses the gap before the next fault:
 
@@ -432,8 +432,8 @@ Seconds until all nodes were active, and in parentheses the gap before the next 
 | `power-loss` | 8.8, 9.7 | 6.7 (11), 9.7 (17) | 10.1 | 8.4 | 9.8 (11) |
 | `old-disk` | 15.0 | 8.5 (22) | 13.2 | 12.0 | 10.5 (20) |
 | `empty-disk`; `corrupt-disk` if random | 16.9 | 11.4 (24) | 7.6 | 12.8 | 10.7 (24) |
-| `kill-other-machines` | 11.3 | 6.8 (22) | 7.0 | 5.8 | (11) |
-| `power-loss-all` | Late | 6.9 (11) | 10.9 | 8.2 | (15) |
+| `kill-other-machines` | 11.3 | 6.8 (22) | 7.0 | 5.8 | 5.7 (11) |
+| `power-loss-all` | Late | 6.9 (11) | 10.9 | 8.2 | 9.4 (15) |
 | `power-loss-all-with-empty-disk` | 18.9 | 14.7 (29) | | | |
 
 Equal restarts differ by up to 4 s, so the random schedule's margins do not predict that every run passes.

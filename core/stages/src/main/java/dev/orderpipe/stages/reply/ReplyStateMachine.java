@@ -138,9 +138,19 @@ public final class ReplyStateMachine implements StateMachine {
     output.endRecord(RecordType.REPLY);
     ClientSession session = sessions.findSession(input.getSessionId());
     if (session != null) {
-      counters.countReply(reason, duplicate);
+      if (!answersQuery(input.getRecordType(), reason)) {
+        counters.countReply(reason, duplicate);
+      }
       addReply(session, input, reason);
     }
+  }
+
+  /** A decision query that finds its request is indistinguishable from a retry. */
+  private static boolean answersQuery(RecordType type, byte reason) {
+    return type == RecordType.ACCOUNT_STATE
+        || type == RecordType.CONTROL_STATE
+        || type == RecordType.ORDER_STATE
+        || reason == Reason.NOT_FOUND.code();
   }
 
   /** Applies a record, and returns its byte of the {@link StoredDecisions}. */

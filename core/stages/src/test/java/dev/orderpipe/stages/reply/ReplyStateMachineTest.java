@@ -12,6 +12,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.ReplyNakEncoder;
+import dev.orderpipe.protocol.record.AccountStateEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DecisionEncoder;
@@ -91,6 +92,13 @@ class ReplyStateMachineTest {
     assertThat(releaseThrough(2)).containsExactly(new Reply(0, 2, Reason.OK, false));
     assertThat(sendNak(gateway, 0)).containsExactly(new Reply(0, 2, Reason.OK, false));
     assertThat(releaseThrough(3)).containsExactly(new Reply(1, 3, Reason.OVERFLOW, false));
+  }
+
+  @Test
+  void doesNotCountQueriesAsDecisions() {
+    applyDecision(Reason.OK);
+    applyRequest(AccountStateEncoder.TEMPLATE_ID);
+    assertThat(process.getMetrics().register("reply_decisions_total{reason=\"ok\"}")).hasValue(1);
   }
 
   @Test

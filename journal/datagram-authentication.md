@@ -71,3 +71,85 @@ tolerate anyway.
 
 "Expected minus received", as in RTP, counts a reordered datagram as lost until it arrives, and one
 healed partition would look like heavy loss. So a hole counts only after 30 ms, and a gap above 32 never does.
+
+## Reference
+
+### Packets
+
+    envelope | type, length, body | type, length, body | ... | padding | tag
+
+| Offset | Bytes | Field | Meaning |
+|--:|--:|---|---|
+| 0 | 1 | `formatVersion` | 3. An unknown value is dropped and counted |
+| 1 | 8 | `clusterId` | From `cluster.toml` |
+| 9 | 2 | `partition` | |
+| 11 | 2 | `source` | An endpoint: a node or a client |
+| 13 | 2 | `destination` | An endpoint: a node, a group or a client |
+| 15 | 4 | `slotTableVersion` | How many [replacements](../docs/replacement.md) the source knows of |
+| 19 | 8 | `bootId` | Random at each start of the source |
+| 27 | 8 | `counter` | From 1, per boot ID and destination |
+| 35 | 1 | `tagAlgorithm` | 0 for HMAC, 1 for GMAC |
+| 36 | 1 | `extraGatewayCount` | See [gateway ranges](shared-datagrams.md#gateway-ranges) |
+| 37 | | messages | Each has a 1-byte type, a 2-byte length and the body. Type 0 starts the padding |
+| end - 16 | 16 | tag | HMAC-SHA256 of all bytes before it, under `HMAC-SHA256(key, "datagram")`. Or their AES-256-GMAC, with destination (4 bytes) and counter as the nonce, under `HMAC-SHA256(key, "gmac SOURCE BOOT_ID")` |
+
+The key is the node key between nodes, and otherwise [the client's](../docs/formats.md#packets). Only nodes use GMAC, for packets
+of at least 1,024 bytes to each other.
+
+| Endpoints | Meaning |
+|---|---|
+| 0 to 11 | `sequencer-1` to `-3`, then the order, risk and reply replicas |
+| 12 to 15 | The four groups. One signed packet is sent by unicast to each member |
+| 16 | Operators |
+| 16 + N | Gateway N |
+
+`MessageType` in `core/transport` lists each type's code and who may send it; a message from anyone else is dropped.
+The bodies are defined in each module's `src/main/sbe`.
+
+### Fragments
+
+A packet from or to a client is one datagram of at most `datagram_bytes`. All but the last of a burst are padded to
+that size, because the kernel sends equal datagrams for the cost of one.
+
+A packet between nodes holds up to 25,000 bytes, or one datagram if that is larger. After signing, it is split:
+
+    0x46 | clusterId (8) | last 8 bytes of the tag | packet length (2) | offset (2) | part
+
+Fragments may arrive in any order within 500 ms. One lost fragment loses its packet, so repairs put each large batch
+into a packet of its own. A forged fragment can make a packet fail its tag, but cannot change it.
+
+### Compression
+
+With `compression = true`, a packet between nodes that exceeds one datagram carries its messages as one Zstandard
+frame, in a message of type 99. That halves the bytes and [adds latency](data-path.md), so it is off by default.
+Without it, the leader's machine of three sends about 1,700 bits per request.
+
+The bundled library runs on Linux (x86-64, AArch64) and macOS (AArch64), and is unpacked into `java.io.tmpdir`,
+which must permit execution.
+
+### Bulk exchange
+
+A TCP connection alternates requests and responses, until an error or 3 s without a request.
+Each is a big-endian 32-bit length of at most
+2 MiB, then an envelope, the body and a tag. A negative length is the bitwise complement of the length of
+an unauthenticated error text. A connection times out after 3 s without progress, or 30 s for one message. A node
+serves 16 connections at a time.
+
+A response's body ends with a little-endian 32-bit trailer: the original length if the rest is one Zstandard frame, and
+otherwise 0. With `compression = true`, sequencers compress responses of 1 KiB or more.
+
+### What a node checks
+
+A datagram passes these checks in order. One that fails is dropped without an answer and counted in
+`transport_rejected_<name>_total`, which `orderpipe status DIR --metrics` shows. The node logs the
+first of each kind with its source address.
+
+| Name | Dropped if |
+|---|---|
+| `malformed` | It is shorter than envelope and tag. Also counts an authentic message that overruns its datagram |
+| `unknown_version` | Its format version is not this build's |
+| `misdirected` | It names another cluster, partition or destination, or an invalid source |
+| `authentication_failure` | Its tag is not valid under the key of the source that it names |
+| `fenced` | It comes from an earlier occupant of a replaced slot |
+| `replay` | Its counter was seen before, or lies 2,048 or more below the highest one seen |
+| `forbidden_type` | Its message type is unknown, or not permitted for its sender |

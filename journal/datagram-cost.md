@@ -109,3 +109,23 @@ round, three alternating runs:
 
 The second socket saves a third of the time, but waits for one particular sender, needs a timer for that sender's
 crash, and gains nothing while receivers spin. Risk and reply replicas need two copies in any case.
+
+## Reference
+
+### System calls
+
+On Linux (x86-64 and AArch64), a JVM started with `--enable-native-access=ALL-UNNAMED` calls the C
+library directly, with UDP segmentation offload and receive offload. `orderpipe` passes that flag. Any
+other JVM uses NIO and the same wire format, so the client library works without it.
+
+| System property | Effect |
+|---|---|
+| `-Dorderpipe.nio=true` | Uses NIO even where native calls are available |
+| `-Dorderpipe.spinMicros=N` | While traffic flows, an idle thread polls for N µs before it blocks. The default is that of the tuning profile; 0 in the client library |
+
+Nodes sign large datagrams with the system's `libcrypto.so.3`. Without it they log a warning, sign with HMAC, and
+verify other nodes' GMAC with the JDK, which allocates. Install it on all machines or on none.
+
+Each socket requests 4 MiB buffers. The gauge `socket_receive_buffer_bytes` shows what the kernel granted;
+`sysctl -w net.core.rmem_max=4194304 net.core.wmem_max=4194304` allows the full size.
+`socket_failed_sends_total` counts the datagrams that the kernel refused.

@@ -157,3 +157,50 @@ link, which is never attributed to a node.
 At first any node with low disk space refused orders, to keep that disk from filling. It was the only fault of one machine that refused
 anything. Now a low disk refuses only when a majority depends on it. The price: that disk can fill completely, and if a peer then fails
 too, no reserve is left for cancels.
+
+## Reference
+
+### Ejection
+
+| Cause | Condition | What to check |
+|---|---|---|
+| `silence` | No sequencer has received a report for the ejection timeout. A node that has never reported gets 5 s. | The process and its machine |
+| `lag` | The node applies a batch later than both peers, by more than the ejection timeout. | CPU, memory and disk of that node |
+| `digest_mismatch` | It consumed the correct input, and both peers computed another output. It discards its state and rejoins. | Its hardware and its build |
+| `inbound_loss`, `outbound_loss` | It keeps losing over 0.3% of the datagrams from, or to, several peers. | Its network interface and cable |
+
+The ejection timeout is 500 ms. It rises to at most 2 s while most nodes' reports arrive late, as on an overloaded machine. A pause of
+the sequencer itself does not count as silence of the others.
+
+An ejected replica still receives and applies the stream, but gets a smaller retransmission budget. An ejected sequencer still stores
+and emits the log, but does not lead while the other two run. Nobody waits for a group's slowest node, ejected or not.
+
+Loss and lag eject a node only while both of its peers are admitted and live. A single lossy link or gateway ejects nobody, and a
+lossy sender does not get its receivers ejected. A lossy leader that cannot be ejected gives up its view if both peers are live,
+and one is admitted and without a fault.
+
+Loss in the whole network ejects nobody. While the links between the other two slots lose datagrams in both directions, a node is
+ejected only if it is clearly worse than both of its peers, and it is not probed. A peer that is down or has just recovered never
+counts as the better one.
+
+Loss is measured on the existing traffic. After a first loss, each sequencer also
+exchanges up to 1,600 small probes a second with the suspected node, for one second, and 160 a second after that. Probes also show an idle
+cluster that a loss has ended. A node is not probed while one of its peers is down or recovering.
+
+Losses do not count against a node while it, or another node in the same slot, is loading or catching up:
+the transfers of a recovery can congest their machine's link. On Linux, datagrams that a node's full socket buffer dropped do not count either.
+Nor do losses that a link reveals after it was idle for over 750 ms.
+
+### Loss measurement
+
+A receiver counts a missing `counter` as one lost datagram 30 to 60 ms after a higher one arrived, so reordering
+is not counted. Nor is a gap of more than 32, which is an outage, or a datagram that the full socket buffer dropped.
+These counts find a lossy node even when the other replicas' copies hide every loss.
+
+### Readmission
+
+An ejected node is readmitted after a probation during which it is caught up and shows no fault: 250 ms after silence, and 1 s otherwise.
+Each further ejection within 30 s of a readmission doubles the latter, up to 8 s. Ejections for silence do not count, and a
+returning node keeps that cause until it has caught up.
+
+If another node of the group fails, an ejected node that is caught up is readmitted at once, unless its state has diverged.

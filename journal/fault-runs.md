@@ -105,7 +105,7 @@ lost packets by itself in the first minute, and its nodes were ejected repeatedl
 | C cannot send for 4 s | 55 | 0 | All readmitted within 1 s |
 | Power loss on C | 93 | 0 | All readmitted after 17 s |
 
-The first row predates [the handover by a lossy leader](../docs/membership.md#ejection). In the simulator the view passes to the
+The first row predates [the handover by a lossy leader](failure-detection.md#ejection). In the simulator the view passes to the
 clean machine in under 1 s; that has not been measured on separate machines.
 [The independent check](independent-check.md) covers more faults, at 75,000 requests/s.
 

@@ -101,3 +101,83 @@ Three runs on an 8-core VM, with all three members on its one disk:
 |---|---|---|
 | The start of three synchronous writes, to the end of the second | 0.31-0.35 | 0.58-0.91 |
 | A request's arrival, to its commit, at 400,000 requests/s | 0.58-0.61 | 1.7-2.1 |
+
+## Reference
+
+### Commit
+
+The leader of view `v` is the member in slot `v mod 3`. It stamps an entry with an index, its view
+and a digest that chains all earlier entries, and sends it to both followers while it writes its
+own copy. Each member sends its durable mark (view, index, digest) to both others. An entry is
+committed when two members hold it on disk in the same view. Every member concludes that for itself.
+
+The leader starts the next write when its previous write has ended, or when the followers have
+committed it first. Requests accumulate meanwhile, and one slow disk delays nothing.
+
+On Linux 5.12 or later, the polling thread submits writes through io_uring. Where that is forbidden,
+as in most containers, the node logs this and uses writer threads, which add about 0.2 ms per write.
+If a disk has a single queue, worker threads avoid the core that takes its interrupts, provided that
+three other cores remain.
+
+Mark, heartbeat, suspicion and vote are fields of one status message, and the newest status replaces
+all earlier ones. A member sends it on every change, every 5 ms under load and every 50 ms when idle.
+Only the last of the three marks for an entry, which commits nothing, waits for the next status.
+
+### View change
+
+A member enters a later view when it and one peer suspect the leader, or when a peer is already there.
+
+| Cause | Detected after |
+|---|---|
+| The leader's process has ended | A heartbeat is 4 ms late and a TCP connection to the leader is refused |
+| The leader is silent, or reports that it receives nothing | A heartbeat is late by twice the greatest recent lateness, from 6 ms to 400 ms. At least 25 ms when idle, and 60 with the `shared` profile or in the first 0.5 s of a view |
+| The leader's machine is slow | 0.1 to 2 s |
+| The leader's disk is stalled while the followers commit | 100 ms, or when 8 MiB wait for that disk |
+| A view is not established or commits nothing, and no member is copying | 400 ms, doubling with each repetition up to 6.4 s. At least 1.6 s if the only other member is warming up |
+| The leader has restarted, is ejected, is far behind both peers or cannot reach a stage | At once |
+
+Time during which a member itself was not running does not count, except for up to 25 ms per tick if
+consecutive ticks are late. The next view is the first whose leader is reachable, has a working disk, is up to
+date, and is not ejected, slow or warming up, as far as one exists. A member is warming up for 60 s after it has
+started and joined an active group. After a leader's failure, an ejected member is preferred to such a member.
+
+1. Each member syncs its promise of the view, and then publishes it.
+2. The new leader takes the best log of a quorum, by (last view whose initial log it held, length).
+3. It appends every entry that continues the hash chain from the voters' logs and reorder buffers.
+4. Leader and followers claim the view for their log only when their copy is durable. A member
+   truncates only entries that the new log lacks.
+5. The leader stamps new entries once everything inherited is committed and delivered.
+
+**Boundary of P7.** A committed entry never changes, and only committed entries reach a stage. An
+uncommitted entry keeps its index if it and all its predecessors have reached a member that takes
+part in the view change, on disk or in memory. From the first entry that none of them holds, the
+stamps are void and the gateways resend those requests. No hole is filled with an empty entry.
+
+### Repair and state transfer
+
+| The member lacks | It fetches |
+|---|---|
+| Up to 512 entries in the leader's cache (the newest 16 MiB) | Up to 128 KiB per request, over UDP |
+| More, or older, entries | About 1 MiB per request and four requests at a time, over TCP, preferably from the other follower |
+| Over 1,024 entries before the stable checkpoint, while both peers work | That checkpoint's snapshot, then the entries after it. Until the next one is stable, it depends on its peers for a rewind to the fallback |
+| Entries that the donor has trimmed | The donor's base snapshot, then the entries after it |
+| An entry that is corrupt when it is read for a replay | That entry, from either peer |
+
+While all running followers have lost an uncommitted entry in the last 5 s, the leader assumes that the network is congested, and
+keeps at most 16 entries uncommitted. `log_congestion_events_total` counts these periods. If a follower requests the same
+uncommitted entry four times, new entries fit one datagram for the next 5 s.
+
+### Restart and recovery
+
+A restored old disk passes every checksum. So before a member publishes a mark or a promise, it
+records it in a *proof* file in memory, outside the data directory.
+
+| At start-up | The member |
+|---|---|
+| The disk matches the proof (process restart) | Votes at once, but never leads its old view |
+| No proof (reboot), or an empty, old or corrupt disk | Is `recovering`: it needs an answer from **both** peers |
+
+A recovering member asks both peers, with a fresh nonce, for its highest incarnation and takes a
+higher one. The peers sync it and from then on disregard earlier incarnations. The member then
+copies the leader's log, and sends marks once that copy is durable. A quorum for a view change is
+two proven members, or all three.

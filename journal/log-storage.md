@@ -148,3 +148,33 @@ for the write in progress and then for its own, and one write alone takes 0.3 ms
 threads the group takes 1.1 to 1.3 cores at 400,000 requests/s: 0.26 for context switches and wake-ups,
 0.25 for MACs and copies, 0.05 for notifying the device, and nothing else above 0.02. Omitting the
 proof record changed nothing measurable (1.28 against 1.31 cores), and the hash chain takes 0.01.
+
+## Reference
+
+### Files
+
+All integers are little-endian; `consensus/src/main/sbe/log-files.xml` lists the fields. Every record
+begins with a checksum (8 bytes), `OPLG`, the format version (2, currently 1), the type (2) and the
+body length (4). A node refuses to start on an unknown version.
+
+| File | Content |
+|---|---|
+| `log-NNNNNNNNNNNN.segment` | Frames, in 32 MiB that are allocated in advance. One spare is ready, and a second grows in step with the log. |
+| `log-N.reserve` | Zeros that become a segment. The first `up` writes them, up to `log_retention_mib`. They may be deleted while the node is stopped. |
+| `log-vote` | Two copies, written in turn, of: promised view, log view, incarnations, bound of a lost log |
+| `log-base` | The base: the snapshot with which the log begins, and its position. Optionally the resume point, and an index of the frames between the two. Replaced by renaming. |
+| `log-proof` (in memory) | Disk ID, revision of the vote, last durable frame and entry |
+
+A frame is one direct synchronous write of at most 512 KiB, padded to 4 KiB. Two may be in flight.
+
+- The header holds the frame's own position, the checksum of the previous header, the index and
+  digest before and after its entries, the commit index, and the last frame known to be durable.
+- An entry is index, view, digest (8 bytes each), payload length (4) and payload.
+- A frame replaces everything after its previous index, so a truncation rewrites no block.
+- An unreadable frame is *corrupt* if a later frame, the vote or the proof states that it was durable,
+  and *torn* otherwise. After 100 ms without a write, an empty frame supplies that statement.
+
+A restart verifies and delivers the log from the *resume point*, which is the stable checkpoint. Corruption before it shows only when
+it is read; a donor then sends that snapshot instead. Segments before the base
+are recycled or deleted once all segments together exceed `log_retention_mib`; later ones never are.
+`LogAudit.readEntries` reads and verifies the committed entries of all retained segments.

@@ -110,3 +110,22 @@ socket and a tree of deadlines serve all partitions. With 250 partitions such a 
 
 One sender thread submits 99% of the requests within 0.9 ms of their time. Two took 1.3 ms, and raised
 the p50 from 2.0 to 2.9 ms (one run each).
+
+## Reference
+
+### Replies
+
+Each reply replica sends a session's replies as soon as the order and the risk stage have endorsed them for its slot.
+A *run* answers consecutive requests of one batch, and its digest covers the chained digests of all stages.
+
+The client confirms a run when two replicas have sent equal bytes in the same epoch. Their slots differ, so two
+distinct replicas of every stage have computed it.
+
+| Part of a run | Bytes |
+|---|--:|
+| First request number, first sequence number, digest, count and length | 28 |
+| Each reply: its reason and two flags | 1 |
+| The original sequence number of a duplicate | 8 |
+| The answer to an account query | 24 |
+
+A client that gets no confirmation for three round trips, at least 5 ms, sends all three replicas a `ReplyNak`.

@@ -39,3 +39,24 @@ The evidence was only in memory, so restarting the replicas, as `down` and `up` 
 A status may be arbitrarily old, and the reverted cluster may have a lower view than the gateway has seen, so neither
 "the leader lacks my request" nor the view proves a loss. A committed log that is long enough and lacks the request does, at any age.
 A short log needs a timeout, which must follow one fixed sequence number: under load, every status is older than the newest reply.
+
+## Reference
+
+### Witnesses
+
+The snapshot of a virtual machine reverts the proof together with the disk. So a new leader, and a restarted
+follower that does not see the other follower active, first ask the nine replicas for the index and digest of the
+newest entry that they have received. That precedes step 4, so the absent member's log is never outranked.
+A replica keeps that entry across restarts in `data/NAME/witness`: index, digest (8 bytes each) and CRC-32C. A background thread
+rewrites the file every 100 ms, without a sync. A missing or corrupt file contradicts nothing.
+
+| Quorum | Becomes active when |
+|---|---|
+| Two members, of which one has restarted | Its log contains the entries of two replicas of each stage, and all have answered or 100 ms have passed |
+| Any other | Two replicas of each stage confirm it, or 100 ms have passed |
+
+Neither does while two replicas name entries that the log lacks.
+
+A gateway compares the sequencers' committed state with its own confirmed replies. It closes itself with
+`decisions_lost` if the log lacks them although it is long enough, or if a serving leader's log stays too short
+for 3 s. The cluster takes no notice of that.

@@ -137,3 +137,38 @@ The first version took the followers' copying of a new leader's initial log for 
 Two rules remain outside the controller, because they run in other processes and need no signal of their own. A gateway
 sends eight times per round trip; a fixed 400 us changed nothing (1.15 / 4.5 against 1.15 / 4.4 ms on `run-lan 3 2`).
 A stage emits a third of its backlog at a time. Links no longer estimate the round interval, and use their last gap.
+
+## Reference
+
+### Rounds
+
+A *round* is the batches of one write. Each round costs every node CPU time whatever its size, so the
+leader's `BatchController` keeps a minimum interval between rounds, which `sequencer_round_interval_nanoseconds` shows:
+
+    interval = 2 × delay, at most 10 ms
+
+`delay` is the average age of the oldest committed batch that the median reply replica has not applied. The interval thus
+settles at the time that the stages take for a round. With a core per node, that is normally shorter than a write.
+While a node that was silent catches up, for at most 15 s, the interval is at least 3 ms.
+A round does not wait if:
+
+- 16 KiB of requests are queued, or half of one session's credit;
+- its request comes from the only active client, which has all its earlier answers.
+
+With a core per node or pinned pair, a stage emits after a third of its backlog, from 128 to 2,048 requests, so that the
+stages work on a burst in parallel.
+
+### Machines with more than two nodes per core
+
+In a cluster of several machines, a sequencer on such a machine leaves processor time for a failover:
+
+| | Normally | On such a machine |
+|---|--:|--:|
+| Status interval under load | 5 ms | 20 ms |
+| Lateness at which a follower connects to the leader | 4 ms | 16 ms |
+| Round interval at the start of a view | 0 | 30 ms |
+| Datagrams read per cycle, also by stage replicas | 64 | 256 |
+| Shortest interval before a round under 2 KiB | 0 | 10 ms |
+| Longest round interval | 10 ms | 40 ms |
+| Most [loss probes](failure-detection.md#ejection) per second | 1,600 | 400 |
+| An ejected or lossy leader hands over to a member that is warming up | Yes | No |

@@ -54,3 +54,15 @@ No Java method had over 4.5%, and the hash routines of the tags had 3.6%. So GMA
 
 On the same cluster, one run each: 3 rows took 1.3 s, and 5,060,000 rows that were all due at once 13.9 s, with start-up,
 validation and warm-up. A profile of the validation has no method over 8%, so the parser was left alone.
+
+## Reference
+
+### Gateway ranges
+
+If an envelope's last byte, `extraGatewayCount`, is not 0, its client endpoint stands for that gateway and as
+many following ones. The key is `HMAC-SHA256(S, "combination")`, where `S` is the XOR of
+`HMAC-SHA256(gateway key, "range share")` over the range. A message of type 97 holds the 2-byte ID of the
+gateway that the following messages are from or for; an ID outside the range ends the datagram.
+
+A node answers in the same form once it has received such a datagram from that address. Until then it
+addresses single gateways, and the client responds with a datagram that holds only a selector.

@@ -53,7 +53,42 @@ A polling thread used to spin if it had two cores. On a 2-core gateway machine t
 These runs still had the lowered compiler priority. Connected gateways are not free: 100 idle ones raise a
 sequencer to 3 or 4% of a core. A node does not return memory after load.
 
-The measurement was repeated with only the C1 compiler and the slower timers; [Deployment](../docs/deployment.md#sizing) has it.
+The measurement was repeated with only the C1 compiler and the slower timers; [the last section](#sizing) has it.
 The p99 at 30,000 requests/s rose to 339 ms. Idle sequencers took 1.6, 2.1 and 2.7% of a core on three machines, and 1.8 to 3.0%
 after the load. Their profile is flat, with 55% in Java and 36% in the kernel. The machines differed from those above, so the compiler's
 part in this is not known.
+
+## Measurements before the redesigned data path
+
+### Sizing
+
+These figures are from the small VMs described in [Scaling](../docs/scaling.md). [Performance](../docs/performance.md) covers larger ones.
+
+| Server | Nodes | Requests/s per partition | p99 |
+|---|--:|---|---|
+| 1 core, 4 GiB | 8 | 1,600, 5,000 and 15,000 from 20 gateways | 121, 146 and 339 ms |
+| 1 core, 4 GiB | 4 | 50,000 from 12 gateways | 60 ms |
+| 2 cores, 8 GiB | 4 | 150,000 from 200 gateways | 54 to 143 ms in 32 runs of one partition |
+
+An idle node should take at most 150 MB and 2% of a core. **A node exceeds the memory limit after its warm-up, and sequencers on one core can exceed the CPU limit.**
+These are the ranges in the fourth idle minute, with 8 nodes per core, for build `aa7d9d6` without gateways:
+
+| Process | RSS | CPU | Highest RSS in overload |
+|---|--:|--:|--:|
+| Sequencer | 109 MB | 1.6-2.7% | 440 MB |
+| Order | 105-107 MB | 0.4-0.8% | 670 MB |
+| Risk | 98 MB | 0.4-0.8% | 280 MB |
+| Reply | 86 MB | 0.4-0.7% | 140 MB |
+| Supervisor | 86 MB | 0.4-0.7% | |
+
+The last column is from an earlier build, after 15,000,000 requests. The nodes of a machine share about 40 MB of each RSS. Under the load
+above, a machine with eight nodes used 1.1 GiB. 100 connected gateways raise a sequencer's CPU use to 3 or 4%.
+
+On 4 cores, 75 s after the warm-up, nodes had an RSS of 167 to 198 MB, of which 50 MB are shared files. Without the warm-up, a reply node had 105 MB.
+A node that becomes idle after load keeps its tables, and so can stay above 150 MB. With more than two cores, it returns its retransmission
+ring within four minutes, and with the `shared` profile its unused heap. With `dedicated` it keeps its largest heap, for an RSS of 320 to 380 MiB after the
+warm-up, because [committing it again](heap-commits.md) delays requests; `-XX:+ZUncommit` in `jvm_options` returns it. [Storage](../docs/storage.md#sizing) has the
+disk and memory per request, and [Configuration](../docs/configuration.md) the limits that bound them.
+
+Provide spares for the largest failure domain: one for every `max_nodes_per_spare` nodes in it. On one core, four
+nodes typically need 20 to 45 s to start and catch up under load, so choose a longer refill delay.

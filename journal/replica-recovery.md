@@ -131,3 +131,115 @@ Wrong guesses:
 Not built: serving before the cold index files are local. The time to become active would no longer depend on the index
 size, but old retries would need remote reads, and an "active" replica would depend on its peers. Also not built:
 stopping the live stream during the first round, which would free about 10 MB/s here.
+
+## Reference
+
+### Checkpoints
+
+A checkpoint is a log entry at which every node takes a snapshot. The leader issues one after `checkpoint_interval_requests` requests,
+after 10 s in which anything was logged, and when a rejoining replica needs a newer one. A new cluster takes its first one
+within 50,000 requests.
+
+It becomes **stable** when two nodes of every group hold it with equal digests, and each stage's input digest equals the output digest
+of the stage before. A checkpoint that is not stable after 8 s is superseded, and the next one gets twice the time, up to 64 s. The log
+is kept from the stable checkpoint before last.
+
+### Recovery
+
+1. The replica waits for a sequencer to name the epoch, the checkpoints and their digests, so an old disk cannot mislead it.
+   Meanwhile it **preloads** the risk rows or index locators of its newest local snapshot.
+2. It buffers the live stream, and [selects a checkpoint](#checkpoint-selection). While it waits for a new one, it fetches the stable one's files.
+3. It fetches the files that it lacks from its peers, retrying every 200 ms.
+4. It loads the files that it has not preloaded, recomputes the state hash, and compares that with the manifest's.
+5. It applies the stream from there, and requests the batches that it has not buffered.
+
+Until step 5, an order replica has its code compiled on a scratch state.
+After a transfer that takes 4 s or outlasts the upstream rings it returns to step 2, as long as each takes at most half as long as the last.
+
+| Reported state | Meaning |
+|---|---|
+| `LOADING`, `CATCHING_UP` | Steps 1 to 4, and step 5 |
+| `LIVE` | It has come within 100 ms of the stream, and counts toward availability |
+| `EMPTY` | It needs a newer checkpoint, so the leader starts a rejoin or a rewind |
+
+**Rejoin.** While the stage has two working replicas, the leader appends a new checkpoint. Requests are answered throughout.
+
+**Rewind.** With fewer, a copy of the survivor's state would make one computation count twice. So the leader opens a new epoch: all nine
+replicas return to the stable checkpoint, and the sequencers replay the log. New requests are refused meanwhile. If no replica of some stage can load
+that checkpoint, the next epoch starts from the fallback.
+
+A replica that is paused or loses packets keeps its state. It discards it, and counts `replica_discards_CAUSE_total`, in these cases:
+
+| Cause | Event |
+|---|---|
+| `fell_off_ring` | Its next batch has left the upstream rings, and a later checkpoint is stable |
+| `rewind` | A new epoch begins |
+| `diverged`, `outvoted_input` | Its digest, or the copy that it consumed, is outvoted |
+| `corrupt_state` | Its memory, a file or the stable manifest is [corrupt](#verification-of-stored-files) |
+| `disk_failure` | A read, or a write outside a snapshot, fails |
+
+### Checkpoint selection
+
+The first matching row applies.
+
+| Situation | Checkpoint |
+|---|---|
+| No announcement or batch arrives within 400 ms of the start | The newest local one. It is discarded unless it is then named as stable |
+| The partition is unavailable, or a request has gone unanswered for 5 s | The stable one |
+| The stable one is at most 256 batches old | That one |
+| Otherwise | The next one, on request. An order replica needs only its two peers to hold it, because its input is the committed log |
+
+A replica that did not load the stable checkpoint may have lost one of its two copies. So it stays `CATCHING_UP` until
+a later one is stable, or the partition is unavailable.
+
+### Rewind
+
+A replica without state loads the stable checkpoint and catches up from its upstream group's retransmission rings. If the rings no
+longer reach back that far, it needs a newer checkpoint, which takes two working peers. Without them the leader opens a new **epoch**:
+all nine replicas load the stable checkpoint, and the sequencers replay the log from there. Requests are refused until two replicas
+of each stage have caught up.
+
+| Situation | Result |
+|---|---|
+| Two replicas of a stage are paused or cut off | No rewind. The partition resumes when one returns. |
+| A replica needs a newer checkpoint, and a peer needs one too, is silent, or has not advanced for 2 s | Rewind |
+| Two replicas disagree for 1 s, and the third does not decide between them | Rewind |
+| After a rewind, no running replica of a stage can obtain the stable checkpoint | Rewinds alternate between it and the one before, until one loads |
+
+If all copies of both checkpoints of a stage are lost, the partition stays unavailable.
+
+### Transfer
+
+The replica pulls files from both peers over authenticated TCP, at up to 256 MiB/s. Files are addressed by their hash and verified on arrival, so a peer that lacks the
+checkpoint still supplies those that it has. Completed files survive a change of donor, a newer checkpoint and a restart.
+
+Between machines the recovery yields to the live stream. While requests queue for over 35 ms, the replica halves its rate and pauses, for at most
+half of the time. The rate stays above 8 MiB/s and 100 bytes per live request, so the copy outruns the growth of the state.
+
+### Verification of stored files
+
+A file that is corrupt, or unreadable twice in a second, is deleted, and the replica recovers.
+
+| When | What | Rate |
+|---|---|---|
+| A load or preload | The hash of every file that it uses, but only the footers of index runs and decision pages | |
+| A lookup | The block's checksum | |
+| After the catch-up | Each file that this process has neither written nor read in full | 32 MB/s: 13 minutes for 25 GB |
+| An hour after each pass | Each file of the newest snapshot | 4 MiB/s |
+| A copy does not match its hash | That file, on its donors | |
+| Every 10 s | The stable manifest, and that none of its files was deleted | |
+
+During the first pass `status` shows `files to verify: N`. Wait for that to end before you erase another disk of the same stage.
+
+### Metrics
+
+| Name, after `replica_` | Meaning |
+|---|---|
+| `applied_sequence`, `applied_batches_total` | Progress |
+| `{receive,apply,send}_latency_microseconds` | Histograms from the sequencer's stamp to that step, including any clock offset. `benchmarks/hops DIR SECONDS` prints them |
+| `{,skipped_,failed_}checkpoints_total` | Checkpoints by result |
+| `checkpoint_duration_microseconds`, `checkpoint_timestamp_seconds` | The last checkpoint's duration, with the wait for this replica's turn, and its Unix time |
+| `snapshot_{transfers,failed_transfers,fetched_bytes}_total` | As the joining replica |
+| `snapshot_{served_bytes,failed_requests}_total` | As a donor |
+| `corrupt_snapshots_total`, `failed_recoveries_total` | Loads that failed although all files existed, and attempts in which all sources failed |
+| `unverified_files`, `scrub_{passes,failures}_total` | The verification passes |

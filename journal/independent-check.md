@@ -421,7 +421,7 @@ Each run sent 37,500,000 rows at 75,000 requests/s. Servers and spares had 4 cor
 | 24 | Random 2 | 487dceaa | `fail`: `kill-replicas` ended late, and delayed a request by 348 ms, which was not traced |
 | 25 | Random 2 | 886fe6e3 | `fail`: `kill-replicas` ended late |
 | 26 | Fixed | 49b297c1 | `pass` with the actual fault times, see below. One machine's fault delayed a request by at most 119 ms |
-| 27 | Random 2 | 67d68adf | Every rejoin in time; the answers are not yet checked |
+| 27 | Random 2 | 67d68adf | `pass`. One machine's fault delayed a request by at most 168 ms |
 
 Seconds until all nodes were active, and in parentheses the gap before the next fault:
 

@@ -1,4 +1,4 @@
-"""Formats the samples of benchmarks/run-soak as a table. docs/storage.md explains the rows."""
+"""Formats the samples of benchmarks/run-soak as a table."""
 
 import statistics
 from collections import Counter

@@ -33,7 +33,7 @@ public record NodeStatus(
    * What only a sequencer knows about its partition.
    *
    * @param tradingDay 0 if unknown
-   * @param lowDisk whether gateways are told to refuse new orders and deposits
+   * @param lowDisk whether gateways are told to refuse new orders and transfers
    * @param stalled whether the log or the stages have had work for a second without any progress
    * @param cause names the nodes that are not live or are low on disk space
    * @param warning a fault that refuses no request; otherwise empty

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param link the bounds of every link of the partition, into which the flow window must fit
  * @param checkpointIntervalRequests the most records between two checkpoints
  * @param checkpointInterval the longest time between two checkpoints, unless nothing was logged
- * @param minFreeDiskBytes the free space below which gateways refuse orders and deposits
+ * @param minFreeDiskBytes the free space below which gateways refuse orders and transfers
  * @param endOfDay when to close the trading day, or null to close it by command only
  */
 public record SequencerSettings(

@@ -29,6 +29,22 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
   }
 
   @Test
+  void aKillSwitchForAMisspeltClientFails() throws Exception {
+    ClusterFixture cluster = fixture.getCluster();
+    CommandProcess.Result result =
+        cluster.runCommand("kill-switch", "engage", "--client=tresury", "--cause=test");
+    assertThat(result.assertExitCode(1).errorOutput()).contains("'tresury' has no file");
+    cluster
+        .runCommand("kill-switch", "release", "--client=tresury", "--cause=test")
+        .assertExitCode(0);
+
+    fixture.addClient("halted", "--accounts=21");
+    cluster
+        .runCommand("kill-switch", "engage", "--client=halted", "--cause=test")
+        .assertExitCode(0);
+  }
+
+  @Test
   void moneyLeavesAfterAFillIsSettled() throws Exception {
     treasury.postDeposit(21, "D", 100);
     trader.requestReport(createOrder(21, "A", 60));

@@ -52,6 +52,11 @@ public final class ClientRegistry {
     return clientCount;
   }
 
+  /** Returns whether this machine has client files, but none for {@code name}. */
+  public boolean lacksClient(String name) {
+    return Files.exists(directory) && !Files.exists(getFile(name));
+  }
+
   /** Creates a client's file, and returns its password. Fails if the client exists. */
   public String addClient(String name, Permissions permissions) throws IOException {
     checkName(name);

@@ -7,7 +7,7 @@ import static dev.orderpipe.protocol.Ranges.checkRange;
  *
  * @param maxOpenOrders takes effect only when a partition starts for the first time
  * @param logRetentionMib how much log a sequencer keeps although recovery no longer needs it
- * @param minFreeDiskMib the free disk space below which new orders and deposits are refused
+ * @param minFreeDiskMib the free disk space below which new orders and transfers are refused
  * @param indexMemoryMib the memory cap of an order replica's request index
  * @param ringMib the size of a node's retransmission ring
  * @param auditRecordMib the most that a sequencer's audit record takes; 0 divides half of the disk

@@ -2,8 +2,10 @@ package dev.orderpipe.cli.control;
 
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,14 @@ public final class KillSwitchCommand implements Callable<Integer> {
             new Request().setClientKillSwitch(client, action == Action.ENGAGE, operator, cause),
         /* namesAccount= */ false);
     printResult("client " + client);
+    // The switch is engaged first, because this machine's client files may be outdated.
+    if (action == Action.ENGAGE
+        && new ClientRegistry(options.getDirectory().path()).lacksClient(client)) {
+      throw CommandException.forFailure(
+          "--client '"
+              + client
+              + "' has no file in clients/, so the switch may stop no orders; check the spelling");
+    }
   }
 
   private void printResult(String description) {

@@ -8,7 +8,7 @@ public enum ServiceState {
   STALLED("does not accept requests, because nothing has been decided for over 1 s"),
   /** The observer reaches too few nodes. Gateways may still reach them. */
   UNKNOWN("is in an unknown state"),
-  LOW_DISK("refuses new orders and deposits as low_disk"),
+  LOW_DISK("refuses new orders and transfers as low_disk"),
   HALTED("rejects all new orders, because the firm's kill switch is engaged"),
   ORDER_LIMIT("rejects all new orders, because it holds its maximum of open orders"),
   ACCEPTING("accepts requests");

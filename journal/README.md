@@ -52,6 +52,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Recovery of stage replicas](replica-recovery.md)
 - [Removing the stalls of log writes](disk-stalls.md)
 - [Replicas take turns at background work](background-turns.md)
+- [Runs on 32 cores](performance-runs.md)
 - [SBE codecs on our own buffer class](codecs.md)
 - [Scaling out: datagrams, skew and the slowest leader](scale-out.md)
 - [Slot replacement](slot-replacement.md)

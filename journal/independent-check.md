@@ -507,3 +507,65 @@ Finding 1 makes the model diverge, so run 1 was checked again without that compa
   decision, so P2 holds. The checker now requires `id_conflict` before the close and `day_closed` after it.
 - `record.py` dropped the sign of an assumed day, so it never sent the retry that the manual prescribes. It now sends that
   one and the dated one. The first alone can hide a recorded `day_closed`, which would make a later `id_conflict` look wrong.
+
+## The whole check of e0dfd2c4: verdict `fail`
+
+No answer, order, retry, digest or audit row was wrong. P5, P9 and P10 were violated, and none of that is fixed.
+
+### Runs 28 to 33
+
+Each schedule ran unchanged on three sets of VMs at once, as root: 4-core servers and spares, 8-core gateway machines, an MTU of 1,500,
+and 37,500,000 rows at 75,000 requests/s. The fixed schedule's fault files include a delay of 0.9 s from the injector's log,
+from `kill-other-machines` on. No new schedule was drawn.
+
+| Run | Schedule | Decisions | Final retries | Longest delay from one machine's fault (ms) | `check.py` | Sequencers' peak, of 430 MiB |
+|--:|---|--:|--:|--:|---|--:|
+| 28 | Fixed | 34,037,987 | 2,099,437 | 152 | `pass` | **617** |
+| 29 | Fixed | 34,031,911 | 2,088,040 | 106 | `pass` | **581** |
+| 30 | Fixed | 33,874,135 | 2,121,063 | 163 | **`fail`**: P9 | **578** |
+| 31 | Random 2 | 34,673,084 | 1,977,906 | 74 | `pass` | **547** |
+| 32 | Random 2 | 34,372,289 | 2,143,098 | 338 | **`fail`**: P9 twice | **561** |
+| 33 | Random 2 | 34,688,966 | 2,035,306 | **1,012** | **`fail`**: P9, P5 | **629** |
+
+No fault of one machine refused a request, and no replica's fault delayed one by over 58 ms.
+
+| Run | Fault | Violation | Cause |
+|--:|---|---|---|
+| 30 | Second `kill-machine` | Readmitted after 11.5 s of 11 | The risk replica loaded until 9.9 s. Its loader ran for 2.4 s and waited 4.2 s for a core, beside four nodes' compilers. Steal was 3%. Runs 28 and 29 took 9.5 and 8.2 s |
+| 32 | `kill-other-machines` | Live after 11.1 s of 11 | `end-of-day` had been refused during the random kills, so all open orders remained. On the slower spare, the risk replica loaded until 8.6 s, and the order replica caught up for 6.0 s |
+| 32 | `power-loss-all` | Live after 18.7 s of 15 | The same risk replica preloaded until 7.4 s. Its peers had resumed by then, so it fetched a newer checkpoint and loaded for another 5.5 s |
+| 33 | `power-loss` | Not active after 11 s | The order replica had loaded after 6.2 s, and was still catching up on a saturated machine. Steal was 5% |
+| 33 | `block-outbound` | A delay of 1,012 ms | The ejected sequencer had entered a view of its own while it could not send. **After the fault, both healthy peers followed it into that view**, which took 0.8 s to start at about 50% steal. It then gave the view up, because it was ejected |
+
+**Memory.** Since 6e8dddf3, a sequencer's ring takes up to three times `ring_mib`, but the manual and the checker state one.
+That and the audit's 8 MiB ring would raise the limit to 566 MiB, which four runs still exceed. The rest was not traced;
+dedicated nodes now also [keep their heap and defer collections](heap-commits.md). The limit is unchanged.
+All replicas stayed within theirs, the closest with 1,412 of 1,474 MiB.
+
+### The other checks, which all passed
+
+| Check | Extent |
+|---|---|
+| `check_interfaces.py` | Seeds 101 to 103, in 165, 158 and 156 s |
+| Simulator | Seeds 9,000,000 to 9,019,999, which draw both profiles. From seed 9,100,000, 48 of each named scenario and 16 with small machines |
+| Fuzzers | Five processes of 300 s each. Inputs: `stages` 101,449, `datagrams` 12,297, `messages` 1,085, `files` 942, `manifests` 224,059,587, `fix` 186,067, `http` 485,437, `fix-requests` 40,051, `http-requests` 203,279 |
+| Upgrade | Below |
+
+As an unprivileged user on one 8-core VM, 4346c72 set four controls, decided two trading days at 100,000 requests/s, and got SIGKILL under load.
+The new code opened the directory, and all 6,200,000 rows were sent again. It kept the controls, 5,425,383 decisions, 29,344 conflicts and
+5,454,732 audit rows. All decisions and all 60,000 accounts equalled the model's. After another SIGKILL, each of the 1,227,781 open orders could be cancelled.
+
+Of two small rehearsals on an earlier commit, one passed. In the other, on an overloaded machine, nodes were unresponsive for 2 s and
+1,076 of 1,409 cancels were refused. Eight busy loops did not reproduce that.
+
+### Review of the changes from 2c99b977
+
+A reading of the product's changes found no wrong answer, loss or leak. It did not cover the larger ring, which is older.
+
+| Change | Finding |
+|---|---|
+| `HistoryChecker`, assumed days | The case of seed 730148 is real, but the exemption covered any reason. It now covers only `day_closed` |
+| `OwnCore` | Without privileges, workers entered the idle class and could not leave it. Fixed |
+| `ClusterSpec` | Most seeds dropped the sparse round interval. Fixed |
+| `PrefetchGate` | It repeated `getMajorityMark`. Fixed |
+| `GatewayStateTest`, `OverloadDetectorTest`, `OwnCoreTest` | They follow intended changes, and are as strict |

@@ -537,7 +537,7 @@ No fault of one machine refused a request, and no replica's fault delayed one by
 | 33 | `power-loss` | Not active after 11 s | The order replica had loaded after 6.2 s, and was still catching up on a saturated machine. Steal was 5% |
 | 33 | `block-outbound` | A delay of 1,012 ms | The ejected sequencer had entered a view of its own while it could not send. **After the fault, both healthy peers followed it into that view**, which took 0.8 s to start at about 50% steal. It then gave the view up, because it was ejected |
 
-**Memory.** Since 6e8dddf3, a sequencer's ring takes up to three times `ring_mib`, but the manual and the checker state one.
+**Memory.** Since 6e8dddf3, a sequencer's ring takes up to three times `ring_mib`, but the checker assumes one, as the manual of e0dfd2c4 did.
 That and the audit's 8 MiB ring would raise the limit to 566 MiB, which four runs still exceed. The rest was not traced;
 dedicated nodes now also [keep their heap and defer collections](heap-commits.md). The limit is unchanged.
 All replicas stayed within theirs, the closest with 1,412 of 1,474 MiB.

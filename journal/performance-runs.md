@@ -56,6 +56,21 @@ There was no time for a third run. The two had 1.2 and 0.4 s of steal.
 the end of the output was kept. Its last line was the third second at 2,500,000/s. Run 1 decided 2,115,876 requests in it and refused 384,124.
 Run 2 decided all, with a p99 of 207 ms. Whether the check was merely unfinished is not known.
 
+## The highest rate: `1521b804`
+
+    benchmarks/run 1500000,2000000,2500000 3,3,3 --warmup 4 --threads 4
+
+The runs alternated with `4346c72` at the first rate, on 32 cores, and all passed their check. A cell has each second's p99 in ms.
+
+| Requests/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 1,500,000, `4346c72` | 9.7, 7.3, 5.9 | 5.7, 5.6, 4.4 | 3.5, 4.5, 3.8 |
+| 1,500,000 | 5.4, 9.5, 6.6 | 5.6, 6.7, 8.5 | 4.6, 5.3, 4.6 |
+| 2,000,000 | 39, 229, 291 | 17, 61, 176 | 11, 19, 9 |
+| 2,500,000: refused of 7,500,000 | 1,622,764 | 1,147,676 | 839,481 |
+
+At 1,500,000/s the new code is no faster than the old. At 2,000,000/s the backlog grew in two runs, so that rate is not held.
+
 ## Faults, restarts and a cold cache: `cbb55286`
 
 Three emulated 4-core servers at 400,000/s. All runs passed their check, and none refused a request or left one unanswered.

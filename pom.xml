@@ -317,6 +317,13 @@
       <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- @ExpectedToFail marks the tests of the README's known issues. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

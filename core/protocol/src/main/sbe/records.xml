@@ -241,8 +241,21 @@
   <!-- Permits generated load, for good. It has an effect only before Configure. -->
   <sbe:message name="TestCluster" id="29"/>
 
-  <!-- The date and start of the current day, by two sequencers' clocks. It follows Configure and
-       each EndOfDay, and is repeated to correct a start that lies in the future. -->
+  <!-- The date and start of the current day, by two sequencers' clocks, and its ClosePlan. It follows
+       Configure and each EndOfDay, and is repeated when the schedule changes or the clocks step. -->
+  <sbe:message name="DayPlanned" id="38">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="epochDay" id="2" type="int32"/>
+    <field name="startMicros" id="3" type="int64"/>
+    <field name="previousStartMicros" id="4" type="int64"/>
+    <field name="scheduleId" id="5" type="int64"/>
+    <field name="clockStepMicros" id="6" type="int64"/>
+    <field name="originalEpochDay" id="7" type="int32"/>
+    <field name="originalStartMicros" id="8" type="int64"/>
+    <field name="originalPreviousStartMicros" id="9" type="int64"/>
+  </sbe:message>
+
+  <!-- A DayPlanned without a ClosePlan, in older logs. -->
   <sbe:message name="DayStarted" id="30">
     <field name="tradingDay" id="1" type="int32"/>
     <field name="epochDay" id="2" type="int32"/>

@@ -81,6 +81,7 @@ public final class EventDecoder {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED,
           NEW_ORDER,
           NEW_CANCEL,

@@ -20,6 +20,7 @@ import dev.orderpipe.protocol.record.EjectionCause;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -34,12 +35,19 @@ final class ControlEventLog {
 
   ControlEventLog(Metrics metrics) {
     this.metrics = metrics;
+    // Prometheus sees no increase in a counter that first appears with the value 1.
+    List.of("ejections", "readmissions", "replacements", "rewinds", "closed_days")
+        .forEach(name -> metrics.register(getMetricName(name)));
   }
 
   void reportRecord(long index, ControlRecord record) {
     Event event = describeRecord(record);
-    metrics.register("sequencer_" + event.counterName() + "_total").incrementAndGet();
+    metrics.register(getMetricName(event.counterName())).incrementAndGet();
     LOG.atLevel(event.level()).log("Batch {}: {}", index, event.description());
+  }
+
+  private static String getMetricName(String counterName) {
+    return "sequencer_" + counterName + "_total";
   }
 
   private static Event describeRecord(ControlRecord record) {

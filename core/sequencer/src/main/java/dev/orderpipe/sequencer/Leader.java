@@ -60,7 +60,8 @@ final class Leader {
     policies.add(new RewindPolicy(nowNs));
     policies.addAll(abdicatingPolicies);
     policies.add(
-        new TradingDayPolicy(settings.endOfDay(), monitor.getClusterClock()::getAgreedMicros));
+        new TradingDayPolicy(
+            settings.endOfDay(), monitor.getClusterClock(), settings.sharedClock()));
     policies.add(new OpenOrderLimitPolicy());
   }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointInterval the longest time between two checkpoints, unless nothing was logged
  * @param minFreeDiskBytes the free space below which gateways refuse orders and transfers
  * @param endOfDay when to close the trading day, or null to close it by command only
+ * @param sharedClock whether all three sequencers run on one machine
  */
 public record SequencerSettings(
     PartitionSettings partition,
@@ -30,7 +31,8 @@ public record SequencerSettings(
     long checkpointIntervalRequests,
     Duration checkpointInterval,
     long minFreeDiskBytes,
-    @Nullable EndOfDaySchedule endOfDay) {
+    @Nullable EndOfDaySchedule endOfDay,
+    boolean sharedClock) {
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
   private static final WindowSize MAX_WINDOW = new WindowSize(2 << 20, 2048);
 
@@ -54,7 +56,8 @@ public record SequencerSettings(
       LinkSettings link,
       long checkpointIntervalRequests,
       long minFreeDiskBytes,
-      @Nullable EndOfDaySchedule endOfDay) {
+      @Nullable EndOfDaySchedule endOfDay,
+      boolean sharedClock) {
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
@@ -64,7 +67,8 @@ public record SequencerSettings(
         checkpointIntervalRequests,
         DEFAULT_CHECKPOINT_INTERVAL,
         minFreeDiskBytes,
-        endOfDay);
+        endOfDay,
+        sharedClock);
   }
 
   public SequencerSettings withCheckpointInterval(Duration interval) {
@@ -77,7 +81,8 @@ public record SequencerSettings(
         checkpointIntervalRequests,
         interval,
         minFreeDiskBytes,
-        endOfDay);
+        endOfDay,
+        sharedClock);
   }
 
   public SequencerSettings withRingBytes(long ringBytes) {
@@ -90,7 +95,8 @@ public record SequencerSettings(
         checkpointIntervalRequests,
         checkpointInterval,
         minFreeDiskBytes,
-        endOfDay);
+        endOfDay,
+        sharedClock);
   }
 
   WindowSize getWindowSize() {

@@ -37,7 +37,8 @@ final class TestCluster {
           LINK,
           1_000_000,
           1 << 30,
-          null);
+          null,
+          /* sharedClock= */ false);
 
   record Member(
       NodeId id,

@@ -64,7 +64,8 @@ public record NodeSettings(
             link,
             limits.checkpointIntervalRequests(),
             minFreeDiskBytes,
-            cluster.endOfDay());
+            cluster.endOfDay(),
+            cluster.isSingleMachine());
     return new NodeSettings(
         createLogSettings(cluster)
             .withDetection(

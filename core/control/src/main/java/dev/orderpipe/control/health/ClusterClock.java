@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The time on which two sequencers' clocks agree (P13). It advances with this process's monotonic
- * clock, so it also outlasts a disagreement. Before the first agreement it is the local time.
+ * clock, so it also outlasts a disagreement. Until two clocks first agree it is the local time.
  */
 public final class ClusterClock implements Clock {
   /** The result of {@link #getAgreedMicros} while no two clocks agree. */
@@ -34,6 +34,7 @@ public final class ClusterClock implements Clock {
   private long offsetMicros = NO_TIME;
   private long stepOffsetMicros = NO_TIME;
   private long stepStartMicros;
+  private long totalStepMicros;
   private boolean agreed;
 
   public ClusterClock(int ownSlot, Clock localClock) {
@@ -58,6 +59,9 @@ public final class ClusterClock implements Clock {
     long expected = offsetMicros == NO_TIME ? offsetsMicros[ownSlot] : offsetMicros;
     agreed = isClose(candidate, expected) || nowMicros - stepStartMicros >= STEP_DELAY_MICROS;
     if (agreed) {
+      if (offsetMicros != NO_TIME && !isClose(candidate, offsetMicros)) {
+        totalStepMicros += candidate - offsetMicros;
+      }
       offsetMicros = candidate;
     }
   }
@@ -85,6 +89,11 @@ public final class ClusterClock implements Clock {
     return agreed ? getEpochMicros() : NO_TIME;
   }
 
+  /** Returns the sum of the steps that the agreed time has made, which is negative backwards. */
+  public long getTotalStepMicros() {
+    return totalStepMicros;
+  }
+
   /** Returns whether the other two members' clocks outvote that of {@code slot}. */
   public boolean isOutvoted(int slot) {
     return agreed && offsetsMicros[slot] != NO_TIME && !isClose(offsetsMicros[slot], offsetMicros);
@@ -99,8 +108,9 @@ public final class ClusterClock implements Clock {
   @Override
   public long getEpochMicros() {
     long localMicros = getLocalMicros();
-    long clusterMicros = offsetMicros + getMonotonicMicros();
-    return offsetMicros == NO_TIME
+    long bestOffsetMicros = offsetMicros == NO_TIME ? stepOffsetMicros : offsetMicros;
+    long clusterMicros = bestOffsetMicros + getMonotonicMicros();
+    return bestOffsetMicros == NO_TIME
             || Math.abs(localMicros - clusterMicros) <= MAX_LOCAL_ERROR_MICROS
         ? localMicros
         : clusterMicros;

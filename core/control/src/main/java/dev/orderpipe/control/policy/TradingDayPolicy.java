@@ -2,20 +2,15 @@ package dev.orderpipe.control.policy;
 
 import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.health.ClusterHealth;
+import dev.orderpipe.control.state.ClosePlan;
+import dev.orderpipe.control.state.ClosePlan.Dating;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,33 +19,35 @@ import org.jspecify.annotations.Nullable;
  * one day only, so the retries of the last active day still find their decisions.
  */
 public final class TradingDayPolicy implements Policy {
-  /** A close by command replaces a scheduled close that follows within this time. */
-  private static final Duration HALF_DAY = Duration.ofHours(12);
-
-  /** An overdue close replaces a scheduled close that follows within this time. */
-  private static final Duration MIN_DAY_DURATION = Duration.ofHours(1);
+  /** Exceeds the length of every scheduled day, so a later close rests on a wrong clock. */
+  private static final long MAX_REMAINING_MICROS = TimeUnit.HOURS.toMicros(48);
 
   private static final long MAX_CONFIGURE_SEQUENCE = 2;
 
-  private final @Nullable EndOfDaySchedule schedule;
-  private final LongSupplier agreedMicros;
+  private final CloseCalendar calendar;
+  private final ClusterClock clock;
+  private final boolean sharedClock;
 
   private int observedDay;
   private long observedSinceNs;
 
+  /** The part of the clock's steps that is logged, or that preceded this leader or this day. */
+  private long knownStepMicros;
+
   /** Whether the day began in a log without dates, whose timestamp is all that is known. */
   private boolean hasUndatedStart;
 
-  /** The current day before its first correction, which clocks that ran behind may have caused. */
-  private @Nullable DayStarted uncorrected;
-
   /**
    * @param schedule null if days close by command only
-   * @param agreedMicros supplies {@link ClusterClock#getAgreedMicros}
+   * @param sharedClock whether all sequencers read one clock, so that their agreement on a step is
+   *     no evidence
    */
-  public TradingDayPolicy(@Nullable EndOfDaySchedule schedule, LongSupplier agreedMicros) {
-    this.schedule = schedule;
-    this.agreedMicros = agreedMicros;
+  public TradingDayPolicy(
+      @Nullable EndOfDaySchedule schedule, ClusterClock clock, boolean sharedClock) {
+    calendar = new CloseCalendar(schedule);
+    this.clock = clock;
+    this.sharedClock = sharedClock;
+    knownStepMicros = clock.getTotalStepMicros();
   }
 
   @Override
@@ -64,28 +61,30 @@ public final class TradingDayPolicy implements Policy {
               && state.getLastSequence() > MAX_CONFIGURE_SEQUENCE;
       observedDay = day.number();
       observedSinceNs = nowNs;
-      uncorrected = null;
     }
-    long nowMicros = agreedMicros.getAsLong();
+    long nowMicros = clock.getAgreedMicros();
     if (nowMicros == ClusterClock.NO_TIME) {
       // This record keeps a later leader from trusting the timestamp, which rests on one clock.
       return day.epochDay() == TradingDay.NO_DATE && !hasUndatedStart
-          ? new DayStarted(day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros())
+          ? new DayStarted(
+              day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros(), day.plan())
           : null;
     }
+    long stepMicros = clock.getTotalStepMicros() - knownStepMicros;
+    knownStepMicros += stepMicros;
     if (!day.confirmed()) {
       long observedMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(nowNs - observedSinceNs);
-      return createRecord(day, selectStartMicros(day, observedMicros), day.epochDay());
+      Dating dating = createDating(day, selectStartMicros(day, observedMicros), day.epochDay());
+      return createRecord(day, dating, day.plan(), nowMicros);
+    }
+    if (sharedClock && stepMicros != 0) {
+      return createRecord(day, getDating(day), day.plan().addClockStep(stepMicros), nowMicros);
     }
     DayStarted correction = findCorrection(day, nowMicros);
     if (correction != null) {
       return correction;
     }
-    boolean isDue =
-        schedule != null
-            && !toInstant(nowMicros)
-                .isBefore(getClose(schedule, LocalDate.ofEpochDay(day.epochDay())));
-    return isDue ? new EndOfDay(day.number()) : null;
+    return isDue(day, nowMicros) ? new EndOfDay(day.number()) : null;
   }
 
   /** Keeps the timestamp of the close if the time at which this leader saw the day confirms it. */
@@ -96,51 +95,73 @@ public final class TradingDayPolicy implements Policy {
   }
 
   private @Nullable DayStarted findCorrection(TradingDay day, long nowMicros) {
+    ClosePlan plan = day.plan();
     if (day.startMicros() > nowMicros + 2 * ClusterClock.TOLERANCE_MICROS) {
-      if (uncorrected == null) {
-        uncorrected =
-            new DayStarted(
-                day.number(), day.epochDay(), day.startMicros(), day.previousStartMicros());
-      }
-      return createRecord(day, nowMicros, day.epochDay() - 1);
+      return createRecord(
+          day,
+          createDating(day, nowMicros, day.epochDay() - 1),
+          plan.isCorrected() ? plan : plan.withOriginal(getDating(day)),
+          nowMicros);
     }
-    DayStarted original = uncorrected;
-    if (original == null || nowMicros < original.startMicros()) {
-      return null;
+    Dating original = plan.original();
+    if (plan.isCorrected() && nowMicros >= original.startMicros()) {
+      // Clocks that step beyond the original start were behind. Those that run up to it were ahead.
+      boolean wereBehind = nowMicros > original.startMicros() + ClusterClock.TOLERANCE_MICROS;
+      return createRecord(
+          day,
+          wereBehind ? skipPastCloses(original, nowMicros) : getDating(day),
+          plan.withOriginal(Dating.NONE),
+          nowMicros);
     }
-    // Clocks that step beyond the original start were behind. Clocks that run up to it were ahead.
-    uncorrected = null;
-    return nowMicros > original.startMicros() + ClusterClock.TOLERANCE_MICROS ? original : null;
+    long closeMicros = calendar.getCloseMicros(day.epochDay());
+    if (plan.scheduleId() != calendar.getScheduleId()
+        || (closeMicros != CloseCalendar.NEVER && closeMicros - nowMicros > MAX_REMAINING_MICROS)) {
+      // Without a schedule, only a command can have closed the previous day.
+      int closedEpochDay =
+          plan.scheduleId() == ClosePlan.NO_SCHEDULE ? Integer.MAX_VALUE : day.epochDay() - 1;
+      Dating dating = createDating(day, day.startMicros(), closedEpochDay);
+      return createRecord(day, skipPastCloses(dating, nowMicros), plan, nowMicros);
+    }
+    return null;
   }
 
-  private DayStarted createRecord(TradingDay day, long startMicros, int closedEpochDay) {
-    LocalDate date = selectDate(toInstant(startMicros), day.number() == 1, closedEpochDay);
+  /** A shared clock must also have reached the close without its steps. */
+  private boolean isDue(TradingDay day, long nowMicros) {
+    if (nowMicros < calendar.getCloseMicros(day.epochDay())) {
+      return false;
+    }
+    ClosePlan plan = day.plan();
+    int epochDay = plan.isCorrected() ? plan.original().epochDay() : day.epochDay();
+    long remainingMicros = calendar.getCloseMicros(epochDay) - (nowMicros - plan.clockStepMicros());
+    return !sharedClock || remainingMicros <= 0 || remainingMicros > MAX_REMAINING_MICROS;
+  }
+
+  /** A close that was due before the schedule took effect is not owed. */
+  private DayStarted createRecord(TradingDay day, Dating dating, ClosePlan plan, long nowMicros) {
+    long scheduleId = calendar.getScheduleId();
     return new DayStarted(
         day.number(),
-        (int) date.toEpochDay(),
+        (plan.scheduleId() == scheduleId ? dating : skipPastCloses(dating, nowMicros)).epochDay(),
+        dating.startMicros(),
+        dating.previousStartMicros(),
+        plan.withScheduleId(scheduleId));
+  }
+
+  private Dating createDating(TradingDay day, long startMicros, int closedEpochDay) {
+    return new Dating(
+        calendar.selectDate(startMicros, day.number() == 1, closedEpochDay),
         startMicros,
         Math.min(day.previousStartMicros(), startMicros));
   }
 
-  private LocalDate selectDate(Instant start, boolean isFirstDay, int closedEpochDay) {
-    if (schedule == null) {
-      return LocalDate.ofInstant(isFirstDay ? start : start.plus(HALF_DAY), ZoneOffset.UTC);
-    }
-    LocalDate date = findNextCloseDate(schedule, start);
-    Duration minDuration = closedEpochDay >= date.toEpochDay() ? HALF_DAY : MIN_DAY_DURATION;
-    return isFirstDay ? date : findNextCloseDate(schedule, start.plus(minDuration));
+  private Dating skipPastCloses(Dating dating, long nowMicros) {
+    return new Dating(
+        calendar.skipPastCloses(dating.epochDay(), nowMicros),
+        dating.startMicros(),
+        dating.previousStartMicros());
   }
 
-  private static LocalDate findNextCloseDate(EndOfDaySchedule schedule, Instant time) {
-    LocalDate date = LocalDate.ofInstant(time, schedule.zone());
-    return getClose(schedule, date).isAfter(time) ? date : date.plusDays(1);
-  }
-
-  private static Instant getClose(EndOfDaySchedule schedule, LocalDate date) {
-    return ZonedDateTime.of(date, schedule.time(), schedule.zone()).toInstant();
-  }
-
-  private static Instant toInstant(long epochMicros) {
-    return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
+  private static Dating getDating(TradingDay day) {
+    return new Dating(day.epochDay(), day.startMicros(), day.previousStartMicros());
   }
 }

@@ -29,7 +29,8 @@ public sealed interface ControlRecord {
 
   record EndOfDay(int tradingDay) implements ControlRecord {}
 
-  record DayStarted(int tradingDay, int epochDay, long startMicros, long previousStartMicros)
+  record DayStarted(
+      int tradingDay, int epochDay, long startMicros, long previousStartMicros, ClosePlan plan)
       implements ControlRecord {}
 
   record Resize(long accountCount, int gatewayCount, long maxOpenOrders) implements ControlRecord {}

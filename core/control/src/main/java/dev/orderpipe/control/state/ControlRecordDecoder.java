@@ -19,6 +19,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CheckpointStableDecoder;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
+import dev.orderpipe.protocol.record.DayPlannedDecoder;
 import dev.orderpipe.protocol.record.DayStartedDecoder;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.MembershipChangedDecoder;
@@ -50,6 +51,7 @@ final class ControlRecordDecoder {
       case CHECKPOINT_STABLE -> decodeCheckpointStable(buffer, offset);
       case REWIND -> decodeRewind(buffer, offset);
       case END_OF_DAY -> decodeEndOfDay(buffer, offset);
+      case DAY_PLANNED -> decodeDayPlanned(buffer, offset);
       case DAY_STARTED -> decodeDayStarted(buffer, offset);
       case RESIZE -> decodeResize(buffer, offset);
       case OPEN_ORDER_LIMIT -> decodeOpenOrderLimit(buffer, offset);
@@ -155,11 +157,32 @@ final class ControlRecordDecoder {
     return new EndOfDay(record.tradingDay());
   }
 
+  private static DayStarted decodeDayPlanned(Buffer buffer, int offset) {
+    DayPlannedDecoder record =
+        new DayPlannedDecoder().wrap(buffer, offset, DayPlannedDecoder.BLOCK_LENGTH, VERSION);
+    return new DayStarted(
+        record.tradingDay(),
+        record.epochDay(),
+        record.startMicros(),
+        record.previousStartMicros(),
+        new ClosePlan(
+            record.scheduleId(),
+            record.clockStepMicros(),
+            new ClosePlan.Dating(
+                record.originalEpochDay(),
+                record.originalStartMicros(),
+                record.originalPreviousStartMicros())));
+  }
+
   private static DayStarted decodeDayStarted(Buffer buffer, int offset) {
     var record =
         new DayStartedDecoder().wrap(buffer, offset, DayStartedDecoder.BLOCK_LENGTH, VERSION);
     return new DayStarted(
-        record.tradingDay(), record.epochDay(), record.startMicros(), record.previousStartMicros());
+        record.tradingDay(),
+        record.epochDay(),
+        record.startMicros(),
+        record.previousStartMicros(),
+        ClosePlan.UNKNOWN);
   }
 
   private static Resize decodeResize(Buffer buffer, int offset) {

@@ -18,7 +18,7 @@ import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CheckpointEncoder;
 import dev.orderpipe.protocol.record.CheckpointStableEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
-import dev.orderpipe.protocol.record.DayStartedEncoder;
+import dev.orderpipe.protocol.record.DayPlannedEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.MembershipChangedEncoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
@@ -54,13 +54,18 @@ public final class ControlRecordEncoder {
   }
 
   private static void appendDayStarted(DayStarted record, BatchWriter batch) {
-    new DayStartedEncoder()
+    new DayPlannedEncoder()
         .wrap(batch.getBuffer(), batch.getBodyOffset())
         .tradingDay(record.tradingDay())
         .epochDay(record.epochDay())
         .startMicros(record.startMicros())
-        .previousStartMicros(record.previousStartMicros());
-    batch.endRecord(DayStartedEncoder.TEMPLATE_ID, DayStartedEncoder.BLOCK_LENGTH);
+        .previousStartMicros(record.previousStartMicros())
+        .scheduleId(record.plan().scheduleId())
+        .clockStepMicros(record.plan().clockStepMicros())
+        .originalEpochDay(record.plan().original().epochDay())
+        .originalStartMicros(record.plan().original().startMicros())
+        .originalPreviousStartMicros(record.plan().original().previousStartMicros());
+    batch.endRecord(DayPlannedEncoder.TEMPLATE_ID, DayPlannedEncoder.BLOCK_LENGTH);
   }
 
   private static void appendResize(Resize record, BatchWriter batch) {

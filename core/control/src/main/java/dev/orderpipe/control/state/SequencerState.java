@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * committed state. The leader also holds a speculative copy that includes its uncommitted batches.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 2;
-  private static final int MAX_FIXED_FIELD_BYTES = 256;
+  private static final int SNAPSHOT_VERSION = 3;
+  private static final int MAX_FIXED_FIELD_BYTES = 384;
 
   private final BatchReader batch = new BatchReader();
   private final RecordValidator validator = new RecordValidator();
@@ -203,7 +203,7 @@ public final class SequencerState {
     checkpointIndex = input.getLong();
     checkpointLogDigest = input.getLong();
     recordsSinceCheckpoint = input.getLong();
-    tradingDay = TradingDay.readFrom(input, /* hasDate= */ version > 1);
+    tradingDay = TradingDay.readFrom(input, version);
     stable = StableCheckpoint.readFrom(input);
     fallback = StableCheckpoint.readFrom(input);
     membership.readFrom(input);

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  *     rests on one clock, and {@code epochDay} is the date of the last confirmed day
  */
 public record TradingDay(
-    int number, long startMicros, long previousStartMicros, int epochDay, boolean confirmed) {
+    int number,
+    long startMicros,
+    long previousStartMicros,
+    int epochDay,
+    boolean confirmed,
+    ClosePlan plan) {
   /** The {@code epochDay} until the first {@link DayStarted}. */
   public static final int NO_DATE = Integer.MIN_VALUE;
 
@@ -21,7 +26,8 @@ public record TradingDay(
   public static final long UNKNOWN_START = 0;
 
   static TradingDay createFirst(long timestampMicros) {
-    return new TradingDay(1, timestampMicros, 0, NO_DATE, /* confirmed= */ false);
+    return new TradingDay(
+        1, timestampMicros, 0, NO_DATE, /* confirmed= */ false, ClosePlan.UNKNOWN);
   }
 
   static TradingDay fromRecord(DayStarted record) {
@@ -30,17 +36,19 @@ public record TradingDay(
         record.startMicros(),
         record.previousStartMicros(),
         record.epochDay(),
-        record.startMicros() != UNKNOWN_START);
+        record.startMicros() != UNKNOWN_START,
+        record.plan());
   }
 
-  /** {@code hasDate} is false for a snapshot of version 1. */
-  static TradingDay readFrom(ByteBuffer input, boolean hasDate) {
+  static TradingDay readFrom(ByteBuffer input, int snapshotVersion) {
+    boolean hasDate = snapshotVersion > 1;
     return new TradingDay(
         input.getInt(),
         input.getLong(),
         input.getLong(),
         hasDate ? input.getInt() : NO_DATE,
-        hasDate && input.get() != 0);
+        hasDate && input.get() != 0,
+        snapshotVersion > 2 ? ClosePlan.readFrom(input) : ClosePlan.UNKNOWN);
   }
 
   /** Returns the calendar date, or null until the day is confirmed. */
@@ -54,11 +62,13 @@ public record TradingDay(
         Math.max(timestampMicros, startMicros),
         startMicros,
         epochDay,
-        /* confirmed= */ false);
+        /* confirmed= */ false,
+        plan.createNext());
   }
 
   void writeTo(ByteBuffer output) {
     output.putInt(number).putLong(startMicros).putLong(previousStartMicros);
     output.putInt(epochDay).put(Flags.encode(confirmed));
+    plan.writeTo(output);
   }
 }

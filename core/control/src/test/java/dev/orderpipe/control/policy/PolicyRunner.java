@@ -15,11 +15,16 @@ final class PolicyRunner {
 
   final TestLog log = new TestLog();
   final FakeHealth health = new FakeHealth();
-  private final Policy policy;
+  private Policy policy;
   private long nowNs;
 
   PolicyRunner(Policy policy) {
     this.policy = policy;
+  }
+
+  /** Replaces the policy, as a new leader does. */
+  void startView(Policy newPolicy) {
+    policy = newPolicy;
   }
 
   /** Returns the records that the policy logs in the next {@code durationMillis}. */

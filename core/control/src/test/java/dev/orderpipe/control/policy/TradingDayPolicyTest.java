@@ -3,17 +3,21 @@ package dev.orderpipe.control.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.control.health.ClusterClock;
+import dev.orderpipe.control.state.ClosePlan;
 import dev.orderpipe.control.state.ControlRecord.Configure;
+import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,9 +30,9 @@ class TradingDayPolicyTest implements Clock {
       new EndOfDaySchedule(LocalTime.of(17, 0), ZoneId.of("America/New_York"));
   private static final long TICK_MICROS = 10_000;
 
-  private final ClusterClock clock = new ClusterClock(0, this);
+  private ClusterClock clock = new ClusterClock(0, this);
   private final PolicyRunner runner =
-      new PolicyRunner(new TradingDayPolicy(SCHEDULE, clock::getAgreedMicros));
+      new PolicyRunner(new TradingDayPolicy(SCHEDULE, clock, /* sharedClock= */ false));
   private final long[] errorsMicros = new long[3];
   private int runningMemberCount = 3;
   private long monotonicMicros;
@@ -141,6 +145,129 @@ class TradingDayPolicyTest implements Clock {
     runAt("2027-03-13T10:00:00-05:00");
 
     assertThat(getDay()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterLeaderRestoresTheDayAfterAllClocksWereBehind(boolean sharedClock) {
+    startView(SCHEDULE, sharedClock);
+    runForSeconds(1);
+    TradingDay expected = getDay();
+    runAt("2001-01-01T00:00:00Z");
+    clock = new ClusterClock(0, this);
+    startView(SCHEDULE, sharedClock);
+    runForSeconds(1);
+
+    assertThat(runAt("2027-03-13T10:00:00-05:00")).isEqualTo("1 2027-03-13");
+    assertThat(getDay().startMicros()).isEqualTo(expected.startMicros());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          oldTime, newTime, zone,                dayStart,         change,           expectedClose
+          ,        15:30,   Asia/Tokyo,          2027-03-15T15:30, 2027-03-16T09:00, 2027-03-16T15:30
+          ,        17:00,   Asia/Tokyo,          2027-03-15T15:30, 2027-03-15T16:00, 2027-03-16T17:00
+          ,        17:00,   America/Los_Angeles, 2027-03-15T06:00, 2027-03-19T09:00, 2027-03-19T17:00
+          ,        22:00,   America/Los_Angeles, 2027-03-15T07:00, 2027-03-15T09:00, 2027-03-15T22:00
+          ,        01:00,   UTC,                 2027-03-15T01:04, 2027-03-15T01:10, 2027-03-16T01:00
+          17:00,   09:00,   Pacific/Auckland,    2027-03-15T17:00, 2027-03-16T10:00, 2027-03-17T09:00
+          17:00,   16:00,   America/New_York,    2027-03-15T17:00, 2027-03-16T10:00, 2027-03-16T16:00
+          17:00,   19:00,   America/New_York,    2027-03-15T17:00, 2027-03-15T18:00, 2027-03-16T19:00
+          """)
+  void closesWhenTheNewScheduleIsNextDue(
+      @Nullable LocalTime oldTime,
+      LocalTime newTime,
+      ZoneId zone,
+      LocalDateTime dayStart,
+      LocalDateTime change,
+      LocalDateTime expectedClose) {
+    startView(
+        oldTime == null ? null : new EndOfDaySchedule(oldTime, zone), /* sharedClock= */ false);
+    waitUntil(dayStart.atZone(zone).toInstant().minusSeconds(60));
+    runner.log.appendRecord(new EndOfDay(1));
+    runForSeconds(1);
+    waitUntil(change.atZone(zone).toInstant());
+
+    startView(new EndOfDaySchedule(newTime, zone), /* sharedClock= */ false);
+
+    expectCloseAt(expectedClose.atZone(zone).toInstant(), 2);
+  }
+
+  @Test
+  void owesNoCloseOfTheTimeWithoutASchedule() {
+    runForSeconds(1);
+    startView(null, /* sharedClock= */ false);
+    runForSeconds(1);
+    waitUntil(Instant.parse("2027-03-16T09:00:00-04:00"));
+
+    startView(SCHEDULE, /* sharedClock= */ false);
+
+    expectCloseAt(Instant.parse("2027-03-16T17:00:00-04:00"), 1);
+  }
+
+  @Test
+  void owesNoCloseIfTheLogNamesNoSchedule() {
+    runner.log.appendRecord(
+        new DayStarted(1, 20_000, 20_000 * 86_400_000_000L, 0, ClosePlan.UNKNOWN));
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "9, false", "9, true", "9000, false", "9000, true"})
+  void sharedClockThatStepsForwardClosesNoDayEarly(int errorHours, boolean recovers) {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(1);
+    Arrays.fill(errorsMicros, TimeUnit.HOURS.toMicros(errorHours));
+    runForSeconds(5);
+    clock = new ClusterClock(0, this);
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(5);
+    if (recovers) {
+      Arrays.fill(errorsMicros, 0);
+    }
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @Test
+  void sharedClockThatStepsBackClosesNoDayEarly() {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(1);
+    Arrays.fill(errorsMicros, -TimeUnit.HOURS.toMicros(17));
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @Test
+  void restartedLeaderStampsTheTimeOfItsPeersAtOnce() {
+    errorsMicros[0] = TimeUnit.HOURS.toMicros(5);
+    runForSeconds(1);
+
+    assertThat(clock.getEpochMicros()).isEqualTo(trueMicros);
+  }
+
+  private void startView(@Nullable EndOfDaySchedule schedule, boolean sharedClock) {
+    runner.startView(new TradingDayPolicy(schedule, clock, sharedClock));
+  }
+
+  private void expectCloseAt(Instant close, int day) {
+    runForSeconds(5);
+    waitUntil(close.minusSeconds(3));
+    assertThat(getDay().number()).isEqualTo(day);
+    runForSeconds(3);
+    assertThat(getDay().number()).isEqualTo(day + 1);
+  }
+
+  /** Lets time pass without a step of any clock, and runs for one more second. */
+  private void waitUntil(Instant time) {
+    long elapsedMicros = time.toEpochMilli() * 1000 - trueMicros;
+    monotonicMicros += elapsedMicros;
+    trueMicros += elapsedMicros;
+    runForSeconds(1);
   }
 
   private String runAt(String time) {

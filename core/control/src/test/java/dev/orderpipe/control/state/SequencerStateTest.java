@@ -40,7 +40,7 @@ class SequencerStateTest {
           new MembershipChanged(RISK_1, EjectionCause.LAG),
           new Rewind(2, 2),
           new EndOfDay(1),
-          new DayStarted(2, 20_000, 7, 5),
+          new DayStarted(2, 20_000, 7, 5, new ClosePlan(3, 4, new ClosePlan.Dating(20_001, 9, 6))),
           new Resize(70_000, 30, 500),
           new OpenOrderLimit(400, 300));
 
@@ -86,7 +86,9 @@ class SequencerStateTest {
     }
 
     assertThat(state.getTradingDay())
-        .isEqualTo(new TradingDay(2, 500, 0, TradingDay.NO_DATE, /* confirmed= */ false));
+        .isEqualTo(
+            new TradingDay(
+                2, 500, 0, TradingDay.NO_DATE, /* confirmed= */ false, ClosePlan.UNKNOWN));
   }
 
   @Test

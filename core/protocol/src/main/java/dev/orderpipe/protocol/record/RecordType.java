@@ -42,6 +42,7 @@ public enum RecordType {
   OPEN_ORDER_LIMIT(
       OpenOrderLimitEncoder.TEMPLATE_ID, OpenOrderLimitEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   TEST_CLUSTER(TestClusterEncoder.TEMPLATE_ID, TestClusterEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  DAY_PLANNED(DayPlannedEncoder.TEMPLATE_ID, DayPlannedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   DAY_STARTED(DayStartedEncoder.TEMPLATE_ID, DayStartedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
 
   NEW_ORDER(NewOrderEncoder.TEMPLATE_ID, NewOrderEncoder.BLOCK_LENGTH, Sender.STAGE),
@@ -161,6 +162,7 @@ public enum RecordType {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED,
           NEW_ORDER,
           NEW_CANCEL,
@@ -209,6 +211,7 @@ public enum RecordType {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED,
           NEW_ORDER,
           NEW_CANCEL,

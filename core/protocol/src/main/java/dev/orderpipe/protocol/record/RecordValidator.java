@@ -77,6 +77,7 @@ public final class RecordValidator {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED ->
           true;
       case NEW_ORDER,

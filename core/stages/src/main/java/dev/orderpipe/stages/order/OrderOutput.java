@@ -63,6 +63,7 @@ final class OrderOutput {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED ->
           output.copyRecord(input);
       case DECISION_QUERY, ORDER_STATUS_QUERY -> {}

@@ -42,6 +42,7 @@ enum ReplyForm {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED,
           NEW_ORDER,
           NEW_CANCEL,

@@ -190,6 +190,7 @@ public final class ReplyStateMachine implements StateMachine {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED ->
           OK;
       case ORDER,

@@ -149,6 +149,7 @@ public final class RiskStateMachine implements StateMachine {
           REWIND,
           SLOT_REPLACED,
           TEST_CLUSTER,
+          DAY_PLANNED,
           DAY_STARTED ->
           output.copyRecord(input);
       case ORDER,

@@ -188,7 +188,8 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             Draws.drawLogUniform(random, 50, 2000),
             Duration.ofMillis(Draws.drawLogUniform(random, 200, 10_000)),
             sequencer.minFreeDiskBytes(),
-            null),
+            null,
+            sequencer.sharedClock()),
         new ReplicaSettings(
             link,
             transfer,

@@ -71,12 +71,11 @@ public final class DayCloser {
     return plans;
   }
 
-  /** Partitions on different days are accepted only if all of them close. */
+  /** Accepts only plans that all concern one day. */
   static void checkPlans(List<DayClosePlan> plans, List<TradingCalendar> calendars)
       throws OperatorException {
     if (plans.stream().noneMatch(plan -> plan.action() == DayClosePlan.Action.NEEDS_NUMBER)
-        && (plans.stream().map(DayClosePlan::day).distinct().count() == 1
-            || plans.stream().allMatch(plan -> plan.action() == DayClosePlan.Action.CLOSE))) {
+        && plans.stream().map(DayClosePlan::day).distinct().count() == 1) {
       return;
     }
     StringJoiner days = new StringJoiner("; ");

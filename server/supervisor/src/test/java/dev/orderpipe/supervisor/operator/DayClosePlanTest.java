@@ -8,9 +8,9 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DayClosePlanTest {
   @ParameterizedTest
@@ -39,9 +39,11 @@ class DayClosePlanTest {
         .isEqualTo(new DayClosePlan(action, day));
   }
 
-  @Test
-  void closesNothingIfPartitionsWouldStayOnDifferentDays() {
-    List<TradingCalendar> calendars = List.of(createCalendar(3, 0), createCalendar(1, 0));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 720})
+  void closesNothingIfPartitionsWouldStayOnDifferentDays(int ageMinutes) {
+    List<TradingCalendar> calendars =
+        List.of(createCalendar(3, ageMinutes), createCalendar(1, ageMinutes));
     List<DayClosePlan> plans =
         calendars.stream().map(calendar -> DayClosePlan.create(calendar, null)).toList();
 

@@ -34,6 +34,12 @@ class DeploymentFilesTest {
     String rules = Files.readString(DEPLOY_DIRECTORY.resolve("prometheus-alerts.yml"));
     Set<String> missingNames = new TreeSet<>(findMatches("(orderpipe_\\w+)", rules));
     assertThat(missingNames).isNotEmpty();
+    missingNames.addAll(
+        List.of(
+            "orderpipe_sequencer_ejections_total",
+            "orderpipe_sequencer_rewinds_total",
+            "orderpipe_sequencer_replacements_total",
+            "orderpipe_poller_spinning_suspended"));
     ClusterFixture fixture = new ClusterFixture(directory);
     fixture.initializeCluster("--accounts=100");
     int port = PortReservations.reservePorts(1);

@@ -87,9 +87,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
     uringWriters = new UringWriterFactory(spinsForDisk);
+    AtomicLong spinningSuspended = metrics.register("poller_spinning_suspended");
     stealMonitor =
         usesNativeCalls && settings.spinNs() > 0 && !spinsForDisk
-            ? new StealMonitor(Path.of("/proc/stat"), metrics.register("poller_spinning_suspended"))
+            ? new StealMonitor(Path.of("/proc/stat"), spinningSuspended)
             : null;
   }
 

@@ -69,7 +69,8 @@ class OperatorCommandsTest {
     assertThat(submitOrder("=A3", 11)).contains("accepted");
     runCommand("kill-switch engage --account 101 --cause typo", 2);
     runCommand("kill-switch engage --firm --cause runaway --operator alice", 0);
-    runCommand("kill-switch engage --client desk-a --cause runaway", 0);
+    runCommand("kill-switch engage --client desk-a --cause runaway", 1);
+    runCommand("kill-switch engage --client desk-a --cause runaway --unlisted", 0);
 
     fixture.killNodes(fixture.openCluster().config().getNodes());
     runCommand("up --no-restart --warm-up 0", 0);

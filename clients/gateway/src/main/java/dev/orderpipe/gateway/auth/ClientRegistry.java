@@ -52,9 +52,9 @@ public final class ClientRegistry {
     return clientCount;
   }
 
-  /** Returns whether this machine has client files, but none for {@code name}. */
+  /** Returns whether this machine has no file for {@code name}. */
   public boolean lacksClient(String name) {
-    return Files.exists(directory) && !Files.exists(getFile(name));
+    return !Files.exists(getFile(name));
   }
 
   /** Creates a client's file, and returns its password. Fails if the client exists. */

@@ -55,6 +55,11 @@ public final class KillSwitchCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Scope scope;
 
+  @Option(
+      names = "--unlisted",
+      description = "Confirms the spelling of a --client that has no file in DIR/clients.")
+  private boolean unlisted;
+
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = options.readConfig();
@@ -89,11 +94,13 @@ public final class KillSwitchCommand implements Callable<Integer> {
     printResult("client " + client);
     // The switch is engaged first, because this machine's client files may be outdated.
     if (action == Action.ENGAGE
+        && !unlisted
         && new ClientRegistry(options.getDirectory().path()).lacksClient(client)) {
       throw CommandException.forFailure(
           "--client '"
               + client
-              + "' has no file in clients/, so the switch may stop no orders; check the spelling");
+              + "' has no file in this machine's clients/, so the switch may stop no orders."
+              + " Check the spelling. If it is right, repeat the command with --unlisted");
     }
   }
 

@@ -41,10 +41,16 @@ public final class BackgroundStopper {
   static List<ProcessHandle> findProcesses(List<PidFile> files) throws IOException {
     List<ProcessHandle> processes = new ArrayList<>();
     for (PidFile file : files) {
-      file.findOwner()
-          .filter(owner -> owner.mode() == LaunchMode.BACKGROUND)
-          .flatMap(owner -> ProcessHandle.of(owner.pid()))
-          .ifPresent(processes::add);
+      PidFile.Owner owner = file.findOwner().orElse(null);
+      if (owner == null || owner.mode() != LaunchMode.BACKGROUND) {
+        continue;
+      }
+      if (!owner.isVisible()) {
+        throw CommandException.forFailure(
+            "the owner of %s runs in another PID namespace; run this command in its container"
+                .formatted(file.path()));
+      }
+      ProcessHandle.of(owner.pid()).ifPresent(processes::add);
     }
     return processes;
   }

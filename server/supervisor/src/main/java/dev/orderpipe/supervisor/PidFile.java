@@ -37,8 +37,12 @@ public record PidFile(Path path) {
    */
   private static final Map<Path, Owner> OWNED_FILES = new HashMap<>();
 
-  /** The process that holds the lock. */
-  public record Owner(long pid, LaunchMode mode) {}
+  /**
+   * The process that holds the lock.
+   *
+   * @param isVisible whether {@code pid} is valid in the PID namespace of the reader
+   */
+  public record Owner(long pid, LaunchMode mode, boolean isVisible) {}
 
   public PidFile {
     path = path.toAbsolutePath();
@@ -69,8 +73,10 @@ public record PidFile(Path path) {
         channel.close();
         return Optional.empty();
       }
-      Owner owner = new Owner(ProcessHandle.current().pid(), mode);
-      channel.truncate(0).write(US_ASCII.encode(owner.pid() + "\n" + mode + "\n"));
+      Owner owner = new Owner(ProcessHandle.current().pid(), mode, /* isVisible= */ true);
+      channel
+          .truncate(0)
+          .write(US_ASCII.encode(owner.pid() + "\n" + mode + "\n" + readPidNamespace() + "\n"));
       channel.lock(WRITTEN_POSITION, 1, false);
       OWNED_FILES.put(path, owner);
       return Optional.of(() -> releaseLock(channel));
@@ -96,10 +102,20 @@ public record PidFile(Path path) {
       List<String> lines = Files.readAllLines(path);
       return lines.isEmpty()
           ? Optional.empty()
-          : Optional.of(new Owner(Long.parseLong(lines.get(0)), LaunchMode.valueOf(lines.get(1))));
+          : Optional.of(
+              new Owner(
+                  Long.parseLong(lines.get(0)),
+                  LaunchMode.valueOf(lines.get(1)),
+                  lines.size() < 3 || lines.get(2).equals(readPidNamespace())));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns an empty text on a system without PID namespaces. */
+  private static String readPidNamespace() throws IOException {
+    Path link = Path.of("/proc/self/ns/pid");
+    return Files.isSymbolicLink(link) ? Files.readSymbolicLink(link).toString() : "";
   }
 
   private void releaseLock(FileChannel channel) throws IOException {

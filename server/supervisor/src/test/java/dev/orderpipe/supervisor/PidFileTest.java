@@ -18,7 +18,9 @@ class PidFileTest {
     try (Closeable _ = file.tryAcquire(LaunchMode.FOREGROUND).orElseThrow()) {
       assertThat(file.tryAcquire(LaunchMode.ATTACHED)).isEmpty();
       assertThat(file.findOwner())
-          .contains(new PidFile.Owner(ProcessHandle.current().pid(), LaunchMode.FOREGROUND));
+          .contains(
+              new PidFile.Owner(
+                  ProcessHandle.current().pid(), LaunchMode.FOREGROUND, /* isVisible= */ true));
     }
 
     assertThat(file.path()).isNotEmptyFile();

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeState;
+import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +27,21 @@ class LifecycleTest {
   @AfterEach
   void stopProcesses() throws IOException {
     fixture.stopProcesses();
+  }
+
+  @Test
+  void downSignalsNoProcessIdOfAnotherPidNamespace() throws Exception {
+    fixture.initializeCluster();
+    fixture.runCommand("up", "--no-restart", "--warm-up=0").assertExitCode(0);
+    Cluster cluster = fixture.openCluster();
+    Path pidFile = cluster.getPidFile(cluster.config().getNodes().getFirst()).path();
+    String content = Files.readString(pidFile);
+
+    Files.writeString(pidFile, content.replaceAll("pid:\\[\\d+]", "pid:[1]"));
+    CommandProcess.Result result = fixture.runCommand("down");
+    Files.writeString(pidFile, content);
+
+    assertThat(result.assertExitCode(1).errorOutput()).contains("another PID namespace");
   }
 
   @Test

@@ -39,6 +39,8 @@ import java.util.concurrent.ExecutorService;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 
 /** The entry point of the {@code orderpipe} command. */
 @Command(
@@ -48,6 +50,7 @@ import picocli.CommandLine.Option;
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nRun 'orderpipe COMMAND --help' for the options of a command.")
 public final class Main {
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -109,6 +112,19 @@ public final class Main {
     System.exit(commandLine.execute(arguments));
   }
 
+  /** The JVM replaces the bytes of an argument that the locale's character set cannot decode. */
+  private static int executeCommand(ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "the argument '%s' is not valid text in the locale's character set, %s"
+                .formatted(argument, System.getProperty("native.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
+  }
+
   /** Inspects only the command that {@code arguments} name, if any, which shortens the start. */
   public static CommandLine createCommandLine(String... arguments) {
     String name = arguments.length == 0 ? "" : arguments[0];
@@ -123,6 +139,7 @@ public final class Main {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::executeCommand)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);
   }

@@ -65,11 +65,22 @@ class AdminCommandsTest {
   }
 
   @Test
+  void rejectsAnArgumentThatTheLocaleCouldNotDecode() throws IOException {
+    initializeCluster();
+    assertFailure(
+        "kill-switch engage --firm --cause St" + Character.toString(0xFFFD) + "rung",
+        2,
+        "not valid text");
+  }
+
+  @Test
   void rejectsUnknownNodesAndHosts() throws IOException {
     initializeCluster();
     assertFailure("node risk-4", 2, "unknown node \"risk-4\"");
     assertFailure("up --host 127.0.0.9 --no-restart", 2, "this machine has no node");
     assertFailure("replace risk-4 --host 127.0.0.9", 2, "unknown node");
+    assertFailure("up --host 192.0.2.1", 2, "one has a loopback address");
+    assertFailure("replace risk-1 --host ::1", 2, "one has IPv4 and the other IPv6");
   }
 
   @Test

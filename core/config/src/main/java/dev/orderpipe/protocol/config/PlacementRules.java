@@ -21,11 +21,21 @@ public final class PlacementRules {
             "hosts %s and %s have the same IP address"
                 .formatted(previous.getName(), host.getName()));
       }
-      if (host.address().isLoopbackAddress() != hosts.getFirst().address().isLoopbackAddress()) {
-        throw new IllegalArgumentException(
-            "hosts %s and %s cannot reach each other, because one has a loopback address"
-                .formatted(hosts.getFirst().address(), host.address()));
-      }
+      checkReachable(hosts.getFirst().address(), host.address());
+    }
+  }
+
+  /** Checks that a socket that is bound to one address can send to the other. */
+  public static void checkReachable(InetAddress first, InetAddress second) {
+    if (first.isLoopbackAddress() != second.isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "hosts %s and %s cannot reach each other, because one has a loopback address"
+              .formatted(first, second));
+    }
+    if (first.getAddress().length != second.getAddress().length) {
+      throw new IllegalArgumentException(
+          "hosts %s and %s cannot reach each other, because one has IPv4 and the other IPv6"
+              .formatted(first, second));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Host;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.config.PlacementRules;
 import dev.orderpipe.supervisor.Ports;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.net.InetAddress;
@@ -25,11 +26,17 @@ final class HostOption {
       return config.getHosts().stream()
           .filter(listed -> listed.getName().equals(name))
           .findAny()
-          .orElseGet(() -> Host.resolve(name, null))
+          .orElseGet(() -> resolveUnlistedHost(config, name))
           .address();
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }
+  }
+
+  private static Host resolveUnlistedHost(ClusterConfig config, String name) {
+    Host unlisted = Host.resolve(name, null);
+    PlacementRules.checkReachable(config.getHosts().getFirst().address(), unlisted.address());
+    return unlisted;
   }
 
   static InetAddress resolveLocalHost(ClusterConfig config, String name) {

@@ -1,6 +1,7 @@
 package dev.orderpipe.client;
 
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
+import static dev.orderpipe.protocol.Ranges.checkRange;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Money is a count of 0.0001; see {@link dev.orderpipe.protocol.Money}. A request's identity is
  * its trading day, account and {@code id}. The same identity with the same values is a retry, and
  * returns the original decision. An undated request that repeats one of the previous trading day is
- * rejected as {@link Reason#AMBIGUOUS_DAY}; see {@link #setTradingDay}.
+ * rejected as {@link Reason#AMBIGUOUS_DAY}, and one that repeats an older one gets {@link
+ * Reason#DAY_EXPIRED}; see {@link #setTradingDay}.
  */
 public final class Request {
   /** Dates a request on the day that is current when it is first transmitted. */
@@ -105,7 +107,8 @@ public final class Request {
 
   /**
    * Makes this a fill of an order of the same trading day. It moves {@code quantity} from the open
-   * order to the filled exposure, at {@code price}.
+   * order to the filled exposure, at {@code price}. If a recent day had {@code orderId} too, it is
+   * a {@link Reason#LATE_FILL}, and releases nothing.
    */
   public Request setFill(
       long account, CharSequence id, CharSequence orderId, long quantity, long price) {
@@ -237,9 +240,9 @@ public final class Request {
    */
   public Request setResize(
       long accountCount, int gatewayCount, long maxOpenOrders, String operator, String cause) {
-    checkAtLeast("accountCount", accountCount, 0);
-    checkAtLeast("gatewayCount", gatewayCount, 0);
-    checkAtLeast("maxOpenOrders", maxOpenOrders, 0);
+    checkRange("accountCount", accountCount, 0, Limits.MAX_ACCOUNTS);
+    checkRange("gatewayCount", gatewayCount, 0, Limits.MAX_GATEWAY_ID);
+    checkRange("maxOpenOrders", maxOpenOrders, 0, Limits.MAX_OPEN_ORDERS);
     Arguments.checkOperatorAndCause(operator, cause);
     ResizeEncoder command = new ResizeEncoder().wrap(record, BODY_OFFSET);
     command.accountCount(accountCount).gatewayCount(gatewayCount).maxOpenOrders(maxOpenOrders);

@@ -124,6 +124,14 @@ class RequestTest {
   }
 
   @Test
+  void resizeHasTheLimitsOfTheConfiguration() {
+    request.setResize(1_000_000_000, 1000, 1_000_000_000, "alice", "");
+    assertInvalid("accountCount", () -> request.setResize(1_000_000_001, 0, 0, "alice", ""));
+    assertInvalid("gatewayCount", () -> request.setResize(0, 1001, 0, "alice", ""));
+    assertInvalid("maxOpenOrders", () -> request.setResize(0, 0, 1_000_000_001, "alice", ""));
+  }
+
+  @Test
   void onlyCommandsWithoutAnAccountTakeAPartition() {
     assertThatIllegalStateException().isThrownBy(() -> request.setAccountQuery(1).setPartition(0));
     request.setEndOfDay("alice", "test");

@@ -49,7 +49,7 @@ public record ClusterConfig(
       throw new IllegalArgumentException(
           "currency must be three capital letters, but is '" + currency + "'");
     }
-    checkRange("accounts", accountCount, 1, 1_000_000_000);
+    checkRange("accounts", accountCount, 1, Limits.MAX_ACCOUNTS);
     checkRange("gateways", gatewayCount, 1, Limits.MAX_GATEWAY_ID);
     checkRange(
         "datagram_bytes", datagramBytes, Limits.MIN_DATAGRAM_BYTES, Limits.MAX_DATAGRAM_BYTES);

@@ -2,6 +2,8 @@ package dev.orderpipe.protocol.config;
 
 import static dev.orderpipe.protocol.Ranges.checkRange;
 
+import dev.orderpipe.protocol.Limits;
+
 /**
  * The {@code [limits]} table. Each limit applies to one partition or one node.
  *
@@ -27,7 +29,7 @@ public record ResourceLimits(
   private static final long MAX_MIB = 1L << 30;
 
   public ResourceLimits {
-    checkRange("max_open_orders", maxOpenOrders, 1, 1_000_000_000);
+    checkRange("max_open_orders", maxOpenOrders, 1, Limits.MAX_OPEN_ORDERS);
     checkRange("log_retention_mib", logRetentionMib, 0, MAX_MIB);
     checkRange("min_free_disk_mib", minFreeDiskMib, 0, MAX_MIB);
     checkRange("index_memory_mib", indexMemoryMib, 64, 1 << 20);

@@ -38,9 +38,8 @@ class AccountChecker:
         elif original is None:
             self._check_first_decision(attempt)
         elif original.get_content() != attempt.get_content():
-            expected = self._get_conflict_reasons(attempt)
-            if attempt.reason not in expected or attempt.is_duplicate:
-                raise Violation(f"P2: {attempt} must get a new {expected} because of {original}")
+            if attempt.reason != "id_conflict" or attempt.is_duplicate:
+                raise Violation(f"P2: {attempt} must get a new id_conflict because of {original}")
         elif (attempt.sequence, attempt.reason) != (original.sequence, original.reason):
             raise Violation(f"P2: the retry {attempt} differs from {original}")
 
@@ -58,15 +57,6 @@ class AccountChecker:
         if day == assumed_day:
             return not self._was_decided_on(day + 1, attempt)
         return day == assumed_day + 1 and attempt.is_duplicate
-
-    def _get_conflict_reasons(self, attempt):
-        """An undated request does not conflict with a closed day, because it may be sent again."""
-        if attempt.requested_day != 0:
-            return {"id_conflict"}
-        return {
-            "day_closed" if attempt.day < current_day else "id_conflict"
-            for current_day in self.days.get_possible_days(attempt.sequence)
-        }
 
     def _was_decided_on(self, day, attempt):
         original = self.originals.get((day, attempt.request_id))

@@ -133,8 +133,8 @@ DEPOSITS = [("A", 1, 1, 10), ("B", 1, 1, 20), ("B", 2, 2, 30), ("C", 1, 2, 40)]
 # A result is (reason, sequence, day), and is a duplicate if it has another sequence number.
 RESULTS_AROUND_CLOSE = {
     ("A", 9, "", 15): {("id_conflict", 15, 1)},
-    ("A", 9, "", 25): {("id_conflict", 25, 1), ("day_closed", 25, 1), ("ok", 25, 2)},
-    ("A", 9, "", 50): {("day_closed", 50, 1), ("ok", 50, 2)},
+    ("A", 9, "", 25): {("id_conflict", 25, 1), ("ok", 25, 2)},
+    ("A", 9, "", 50): {("id_conflict", 50, 1), ("ok", 50, 2)},
     ("A", 9, 1, 50): {("id_conflict", 50, 1)},
     ("A", 9, -1, 50): {("id_conflict", 50, 1)},
     ("B", 9, "", 50): {("id_conflict", 50, 2)},

@@ -12,6 +12,9 @@ from request_fields import Fields, Request, parse_request
 
 UNEXECUTED_REASONS = ("ambiguous_day", "day_closed", "day_expired", "id_conflict", "malformed")
 OPTIONAL_FIELDS = ("client", "symbol", "side")
+MONEY_TYPES = ("deposit", "withdrawal", "fill", "settlement")
+# Beside the previous day. All days of a record are small.
+EARLIER_DAY_COUNT = 2
 OUTCOMES = {"ok": "accepted", "late_fill": "accepted", "day_expired": "unknown"}
 
 
@@ -52,6 +55,10 @@ def is_retry(original: Request, request: Request, day: int) -> bool:
     )
 
 
+def get_archive_key(request: Request) -> Request:
+    return request._replace(client="", order_day=0)
+
+
 def agrees_with_row(answer: Answer | None, row: Fields) -> bool:
     recorded = row["outcome"], row["reason"], row.get("duplicate_of", row["sequence"])
     return answer is not None and (answer.outcome, answer.reason, answer.sequence) == recorded
@@ -64,6 +71,9 @@ class PartitionModel:
         self.controls = ControlsModel()
         # By trading day, account and ID.
         self.originals: dict[tuple[int, int, str], Original] = {}
+        # The latest days before the previous one that had requests, newest first.
+        self._earlier_days: list[int] = []
+        self._archived_days: dict[Request, int] = {}
         self._fill_targets: set[tuple[int, int, str]] = set()
         self._accounts: dict[int, AccountModel] = {}
         self._sequence = 0
@@ -83,6 +93,8 @@ class PartitionModel:
             return self._apply_request(row)
         if row["outcome"] == "accepted" and row["type"] == "end_of_day":
             self.day += 1
+            days = {day for day, _, _ in self.originals if day < self.day - 1}
+            self._earlier_days = sorted(days, reverse=True)[:EARLIER_DAY_COUNT]
         elif row["outcome"] == "accepted" and row["type"] in ("kill_switch", "order_limit"):
             self.controls.apply_setting(row["setting"])
         return None
@@ -99,7 +111,7 @@ class PartitionModel:
         if answer is None:
             raise Violation(f"decision: the audit has {row}, but the model expects {answers}")
         if is_executed(row) or answer.reason == "day_closed":
-            key = day, request.account, request.id
+            key = answer.trading_day or day, request.account, request.id
             self.originals.setdefault(key, Original(request, answer, key in self._fill_targets))
         return Entry(row, request, *possible_answers)
 
@@ -121,10 +133,8 @@ class PartitionModel:
             return self._classify_dated(request, self.day)
         if self._was_executed(request, self.day - 1):
             return self._create_answer("ambiguous_day", self.day - 1)
-        answer = self._classify_dated(request, assumed_day)
-        if answer and answer.reason == "id_conflict":
-            return self._create_answer("day_closed", assumed_day)
-        return answer
+        day = max(assumed_day, self.day - 1)
+        return self._find_expiry(request) or self._classify_dated(request, day)
 
     def _classify_assumed_day(self, request: Request, day: int) -> Answer | None:
         if day == self.day:
@@ -132,7 +142,26 @@ class PartitionModel:
         is_of_today = day == self.day - 1 and self._was_executed(request, self.day)
         if is_of_today and not self._was_executed(request, day):
             return self._classify_dated(request, self.day)
-        return self._classify_dated(request, day)
+        is_new = day == self.day - 1 and (day, request.account, request.id) not in self.originals
+        return (is_new and self._find_expiry(request)) or self._classify_dated(request, day)
+
+    def _find_expiry(self, request: Request) -> Answer | None:
+        for day in self._earlier_days:
+            original = self._find_execution(day, request.account, request.id)
+            if original and is_retry(original.request, request, day):
+                return self._create_answer("day_expired", day)
+        day = self._archived_days.get(get_archive_key(request), self.day)
+        return self._create_answer("day_expired", day) if day < self.day - 1 else None
+
+    def _find_execution(self, day: int, account: int, request_id: str) -> Original | None:
+        original = self.originals.get((day, account, request_id))
+        return original if original and original.answer.reason != "day_closed" else None
+
+    def _find_order_day(self, fill: Request) -> int:
+        """Returns a closed day that may have the order of a fill without order day, or else 0."""
+        days = self.day - 1, *self._earlier_days
+        used_days = (day for day in days if self._find_execution(day, fill.account, fill.order_id))
+        return next(used_days, 0)
 
     def _was_executed(self, request: Request, day: int) -> bool:
         answer = self._classify_dated(request, day)
@@ -140,6 +169,10 @@ class PartitionModel:
 
     def _execute_request(self, request: Request, gateway: int) -> str:
         account = self.get_account(request.account)
+        if request.type in MONEY_TYPES:
+            self._archived_days.setdefault(get_archive_key(request), self.day)
+        if request.type == "fill" and not request.order_day:
+            request = request._replace(order_day=self._find_order_day(request))
         reason = account.apply_request(request, self.controls.check_order(request, gateway))
         if request.type == "fill" and OUTCOMES.get(reason) == "accepted":
             key = request.order_day or self.day, request.account, request.order_id

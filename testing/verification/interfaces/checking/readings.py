@@ -68,6 +68,8 @@ def answer_query(model: PartitionModel, query: Query) -> Fields:
         return {"reason": "day_expired"}
     for day in [query.day] if query.day else [model.day, model.day - 1]:
         original = model.originals.get((day, query.account, query.id))
+        if original and not query.day and original.answer.reason == "day_closed":
+            continue
         if original and query.subject == "decision":
             return original.answer._replace(duplicate=True)._asdict()
         if original and original.request.type == "order":

@@ -138,6 +138,7 @@ public final class HistoryChecker {
   public CheckSummary finishCheck() {
     Invariants.check(history.isComplete(), "every request has an answer");
     retries.checkEveryDuplicateHasOriginal();
+    retries.checkEveryExpiryHasOriginal(request);
     if (lastExpiredDay > 0 && lastExpiredDay >= finalTradingDay - 1) {
       throw new PromiseViolationException(
           Kind.INCONSISTENT_RETRY,
@@ -155,7 +156,7 @@ public final class HistoryChecker {
       retries.recordUnknownAttempt(request, answer.getTradingDay());
       // A retry with an assumed day can get the next day's decision, although the assumed day has
       // recorded the earlier attempt as DAY_CLOSED.
-      if (request.isUndated() && answer.isDuplicate() && answer.getTradingDay() > 1) {
+      if (request.isUndated() && answer.isDuplicate() && answer.isOfNextDay()) {
         retries.recordPossibleDayClosed(request, answer.getTradingDay() - 1);
       }
     }
@@ -182,6 +183,7 @@ public final class HistoryChecker {
   private void addExpiry() {
     Invariants.check(answer.getReason() == Reason.DAY_EXPIRED, "other unknowns are resubmitted");
     lastExpiredDay = Math.max(lastExpiredDay, answer.getTradingDay());
+    retries.recordExpiry(request, answer);
     if (answer.isResubmitted() && !retries.hasDecision(request, answer.getTradingDay())) {
       model.markIndeterminate(request.getAccount());
     }

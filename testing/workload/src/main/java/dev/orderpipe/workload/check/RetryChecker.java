@@ -1,11 +1,16 @@
 package dev.orderpipe.workload.check;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Checks that each request ID gets one decision, which every retry returns. It stores the decisions
@@ -13,6 +18,10 @@ import java.util.BitSet;
  * applied before its original, so whichever was applied first counts as the original.
  */
 final class RetryChecker {
+  private static final Set<RequestType> MONEY_TYPES =
+      EnumSet.of(
+          RequestType.DEPOSIT, RequestType.WITHDRAWAL, RequestType.FILL, RequestType.SETTLEMENT);
+
   private final IdentityTable identities;
 
   // By identity. The sequence number is 0 until a decision is known.
@@ -28,6 +37,15 @@ final class RetryChecker {
 
   /** IDs for which an unanswered attempt may have been recorded, but only as DAY_CLOSED. */
   private final BitSet possiblyDayClosed = new BitSet();
+
+  /** By repeatable index: undated IDs whose lost attempt may be DAY_CLOSED on an unknown day. */
+  private final BitSet possiblyDayClosedLater = new BitSet();
+
+  /** The repeatable index of each undated identity that got DAY_CLOSED. */
+  private final Int2IntHashMap dayClosedIds = new Int2IntHashMap(IdentityTable.NONE);
+
+  /** Pairs of request number and day, of the undated first attempts that got DAY_EXPIRED. */
+  private final LongArrayList expiries = new LongArrayList();
 
   RetryChecker(int repeatableCount) {
     identities = new IdentityTable(repeatableCount);
@@ -52,6 +70,20 @@ final class RetryChecker {
     }
   }
 
+  /** Takes a DAY_EXPIRED, which an undated first attempt gets only for repeating that day's. */
+  void recordExpiry(GeneratedRequest request, Answer answer) {
+    if (request.getRepeatableIndex() < 0) {
+      if (!answer.isResubmitted()) {
+        throw createViolation(request, answer, "its ID was sent only once");
+      }
+    } else if (request.isUndated() && answer.isResubmitted()) {
+      possiblyDayClosedLater.set(request.getRepeatableIndex());
+    } else if (request.isUndated()) {
+      expiries.addLong(request.getNumber());
+      expiries.addLong(answer.getTradingDay());
+    }
+  }
+
   /** Checks a decision that the cluster records, and returns whether it is its identity's first. */
   boolean recordDecision(GeneratedRequest request, Answer answer) {
     int index = addIdentity(request, answer.getTradingDay());
@@ -61,10 +93,8 @@ final class RetryChecker {
       }
       return true;
     }
-    if (mayBeUnrecorded(request, answer)
-        && reasonCodes[index] == Reason.DAY_CLOSED.code()
-        && sequences[index] != answer.getSequence()) {
-      return true;
+    if (request.isUndated() && answer.getReason() == Reason.DAY_CLOSED) {
+      dayClosedIds.put(index, request.getRepeatableIndex());
     }
     if (!answer.isDuplicate()) {
       if (answeredAsNew.get(index)) {
@@ -122,9 +152,30 @@ final class RetryChecker {
     }
   }
 
+  /** At the end of a history, checks that the day of each undated expiry may have executed it. */
+  void checkEveryExpiryHasOriginal(GeneratedRequest request) {
+    for (int i = 0; i < expiries.size(); i += 2) {
+      int day = (int) expiries.getLong(i + 1);
+      request.moveTo(expiries.getLong(i));
+      if (identities.findIdentities(request, day).noneMatch(this::mayBeExecuted)) {
+        throw new PromiseViolationException(
+            Kind.INCONSISTENT_RETRY,
+            request + " got day_expired, but was not executed on trading day " + day);
+      }
+    }
+  }
+
+  private boolean mayBeExecuted(int index) {
+    return sequences[index] == 0
+        ? possiblyApplied.get(index)
+        : reasonCodes[index] != Reason.DAY_CLOSED.code();
+  }
+
   private boolean mayHaveUnansweredOriginal(int index) {
     return possiblyApplied.get(index)
-        || (possiblyDayClosed.get(index) && reasonCodes[index] == Reason.DAY_CLOSED.code());
+        || (dayClosedIds.containsKey(index)
+            && (possiblyDayClosed.get(index)
+                || possiblyDayClosedLater.get(dayClosedIds.get(index))));
   }
 
   private int addIdentity(GeneratedRequest request, int day) {
@@ -139,27 +190,26 @@ final class RetryChecker {
   private void checkUndatedDecision(GeneratedRequest request, Answer answer) {
     int day = answer.getTradingDay();
     boolean altered = request.isAltered();
-    if (mayBeUnrecorded(request, answer)) {
-      if (sequences[identities.findIdentity(request, day, altered)] != answer.getSequence()
-          && !mayPrecede(request, day, !altered, answer)) {
-        throw createViolation(request, answer, "its ID was already answered as new");
-      }
-    } else if (isDecidedBefore(request, day, !altered, answer)) {
+    if (isDecidedBefore(request, day, !altered, answer)) {
       throw createViolation(request, answer, "its ID was also decided with other fields");
     } else if (!answer.isResubmitted()
         && !answer.isDuplicate()
         && isDecidedBefore(request, day - 1, altered, answer)
         && !hasMissedClose(request, day - 1)) {
       throw createViolation(request, answer, "it is undated, and was executed on the previous day");
+    } else if (MONEY_TYPES.contains(request.getType()) && answer.getReason() != Reason.DAY_CLOSED) {
+      checkEarlierDays(request, answer);
     }
   }
 
-  /** An undated request's DAY_CLOSED is not recorded if that day has its ID with other fields. */
-  private static boolean mayBeUnrecorded(GeneratedRequest request, Answer answer) {
-    return answer.getReason() == Reason.DAY_CLOSED
-        && request.isUndated()
-        && !answer.isResubmitted()
-        && !answer.isDuplicate();
+  private void checkEarlierDays(GeneratedRequest request, Answer answer) {
+    for (int day = 1; day < answer.getTradingDay() - 1; day++) {
+      if (identities
+          .findIdentities(request, day)
+          .anyMatch(index -> sequences[index] != 0 && mayBeExecuted(index))) {
+        throw createViolation(request, answer, "it is undated, and was executed on day " + day);
+      }
+    }
   }
 
   private boolean hasMissedClose(GeneratedRequest request, int day) {
@@ -169,6 +219,12 @@ final class RetryChecker {
 
   private boolean mayPrecede(GeneratedRequest request, int day, boolean altered, Answer answer) {
     int index = identities.findIdentity(request, day, altered);
+    if (answer.getReason() == Reason.ID_CONFLICT
+        && request.getRepeatableIndex() >= 0
+        && possiblyDayClosedLater.get(request.getRepeatableIndex())
+        && (index < 0 || sequences[index] == 0)) {
+      return true;
+    }
     return (index >= 0 && sequences[index] == 0)
         ? possiblyApplied.get(index)
             || (possiblyDayClosed.get(index) && answer.getReason() != Reason.AMBIGUOUS_DAY)

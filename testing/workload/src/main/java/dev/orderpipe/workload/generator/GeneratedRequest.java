@@ -58,6 +58,10 @@ public final class GeneratedRequest {
     return this;
   }
 
+  public long getNumber() {
+    return number;
+  }
+
   public long getKey() {
     return key;
   }

@@ -7,7 +7,8 @@ import java.util.Objects;
 public final class Answer {
   private static final long DUPLICATE_BIT = 1 << 8;
   private static final long RESUBMITTED_BIT = 1 << 9;
-  private static final int SEQUENCE_SHIFT = 10;
+  private static final long NEXT_DAY_BIT = 1 << 10;
+  private static final int SEQUENCE_SHIFT = 11;
   private static final int TRADING_DAY_BITS = 20;
   private static final int TRADING_DAY_MASK = (1 << TRADING_DAY_BITS) - 1;
 
@@ -27,6 +28,12 @@ public final class Answer {
             | (resubmitted ? RESUBMITTED_BIT : 0)
             | (duplicate ? DUPLICATE_BIT : 0)
             | Byte.toUnsignedLong(reason.code());
+    return this;
+  }
+
+  /** Notes that a resubmission got the answer of the day after its assumed day. */
+  public Answer markAsOfNextDay() {
+    resultWord |= NEXT_DAY_BIT;
     return this;
   }
 
@@ -54,6 +61,10 @@ public final class Answer {
 
   public boolean isResubmitted() {
     return (resultWord & RESUBMITTED_BIT) != 0;
+  }
+
+  public boolean isOfNextDay() {
+    return (resultWord & NEXT_DAY_BIT) != 0;
   }
 
   public int getTradingDay() {

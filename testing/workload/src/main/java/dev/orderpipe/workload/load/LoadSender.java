@@ -12,6 +12,7 @@ import dev.orderpipe.workload.send.RequestSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -36,6 +37,9 @@ final class LoadSender implements RequestSource {
 
   /** Pairs of request number and trading day. The history's window bounds their count. */
   private final LongArrayQueue unknownRequests = new LongArrayQueue();
+
+  /** The trading day of each unresolved resubmission, by request number. */
+  private final Long2LongHashMap resubmittedDays = new Long2LongHashMap(Long.MIN_VALUE);
 
   private long nextNumber;
   private long reconnectNumber;
@@ -85,6 +89,9 @@ final class LoadSender implements RequestSource {
         };
     if (isFinal) {
       answer.setResult(result.getReason(), result.getSequence(), result.isDuplicate(), resubmitted);
+      if (resubmitted && -resubmittedDays.remove(number) == result.getTradingDay() - 1) {
+        answer.markAsOfNextDay();
+      }
       recordAnswer(number, Math.abs(result.getTradingDay()), nowNs);
     } else {
       addUnknownRequest(number, result.getTradingDay());
@@ -177,6 +184,7 @@ final class LoadSender implements RequestSource {
   private void addUnknownRequest(long number, int tradingDay) {
     unknownRequests.addLong(number);
     unknownRequests.addLong(tradingDay);
+    resubmittedDays.put(number, tradingDay);
   }
 
   private void recordAnswer(long number, int tradingDay, long nowNs) {

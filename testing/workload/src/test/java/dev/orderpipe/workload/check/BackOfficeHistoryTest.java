@@ -22,6 +22,8 @@ class BackOfficeHistoryTest {
       Traffic.STANDARD.withMix(
           new RequestMix(42, 36, 2, 8, 100, 2000, new BackOfficeMix(8, 2, 2, 3)));
 
+  private static final int SHORT_DAY_REQUESTS = 100;
+
   private final RecordedRun run = new RecordedRun(1, 2, Long.MAX_VALUE, TRAFFIC);
 
   @Test
@@ -32,15 +34,48 @@ class BackOfficeHistoryTest {
   }
 
   @Test
-  void acceptsDayClosedForAnUndatedIdThatTheClosedDayHasWithOtherFields() {
-    recordAnswers(run.cluster::submitConflictAcrossClose);
+  void acceptsAConflictWithTheClosedDay() {
+    recordAnswers(request -> run.cluster.submitConflictAcrossClose(request, Reason.ID_CONFLICT));
+
+    assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
+  }
+
+  @Test
+  void findsDayClosedForAnUndatedIdThatTheClosedDayHasWithOtherFields() {
+    recordAnswers(request -> run.cluster.submitConflictAcrossClose(request, Reason.DAY_CLOSED));
+
+    assertThatThrownBy(run::checkHistory)
+        .hasMessageContainingAll("INCONSISTENT_RETRY", "day_closed");
+  }
+
+  @Test
+  void acceptsDayExpiredForAnUndatedRequestOfAnEarlierDay() {
+    recordAnswers(SHORT_DAY_REQUESTS, run.cluster::submitUndated);
 
     assertThat(IntStream.range(0, RecordedRun.REQUEST_COUNT))
         .anyMatch(
             number ->
                 run.getRequest(number).isUndated()
-                    && run.answers[number].getReason() == Reason.DAY_CLOSED);
-    assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
+                    && run.answers[number].getReason() == Reason.DAY_EXPIRED);
+    assertThat(run.checkHistory().uncheckedCount()).isZero();
+  }
+
+  @Test
+  void findsMoneyThatMovesAgainAfterTwoCloses() {
+    recordAnswers(SHORT_DAY_REQUESTS, run.cluster::submitWithinTwoDays);
+
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("and was executed on day");
+  }
+
+  @Test
+  void findsDayExpiredForANewUndatedRequest() {
+    recordAnswers(
+        request ->
+            run.cluster.getTradingDay() == 4 && request.getRepeatableIndex() >= 0
+                ? new Answer().setTimes(1, 0).setResult(Reason.DAY_EXPIRED, 0, false, false)
+                : run.cluster.submitUndated(request));
+
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("not executed on trading day 1");
   }
 
   @ParameterizedTest
@@ -104,9 +139,14 @@ class BackOfficeHistoryTest {
   }
 
   private void recordAnswers(Function<GeneratedRequest, Answer> undatedGateway) {
+    recordAnswers(2500, undatedGateway);
+  }
+
+  private void recordAnswers(
+      int requestsPerDay, Function<GeneratedRequest, Answer> undatedGateway) {
     run.recordAnswers(
         number -> {
-          if (number % 2500 == 2499) {
+          if (number % requestsPerDay == requestsPerDay - 1) {
             run.cluster.closeDay();
           }
           GeneratedRequest request = run.getRequest(number);

@@ -70,6 +70,12 @@ final class ReferenceCluster {
   }
 
   Answer submitUndated(GeneratedRequest request) {
+    Answer expiry = findExpiry(request);
+    return expiry == null ? submitWithinTwoDays(request) : expiry;
+  }
+
+  /** Forgets the days before the previous one. */
+  Answer submitWithinTwoDays(GeneratedRequest request) {
     Decision previous = findDecision(request, tradingDay - 1);
     if (findDecision(request, tradingDay) != null
         || previous == null
@@ -85,7 +91,7 @@ final class ReferenceCluster {
   /**
    * Lets an undated request cross the close if only the closed day has its ID, with other fields.
    */
-  Answer submitConflictAcrossClose(GeneratedRequest request) {
+  Answer submitConflictAcrossClose(GeneratedRequest request, Reason reason) {
     Decision previous = findDecision(request, tradingDay - 1);
     if (findDecision(request, tradingDay) != null
         || previous == null
@@ -94,7 +100,7 @@ final class ReferenceCluster {
     }
     return new Answer()
         .setTimes(tradingDay - 1, 0)
-        .setResult(Reason.DAY_CLOSED, takeSequence(request), false, false);
+        .setResult(reason, takeSequence(request), false, false);
   }
 
   Answer submit(GeneratedRequest request, int day, boolean resubmitted) {
@@ -114,6 +120,21 @@ final class ReferenceCluster {
     return decision.matches(request)
         ? answer.setResult(decision.reason(), decision.sequence(), duplicate, resubmitted)
         : answer.setResult(Reason.ID_CONFLICT, sequence, false, resubmitted);
+  }
+
+  private Answer findExpiry(GeneratedRequest request) {
+    Decision previous = findDecision(request, tradingDay - 1);
+    if (findDecision(request, tradingDay) != null
+        || (previous != null && previous.matches(request))) {
+      return null;
+    }
+    for (int day = tradingDay - 2; day > 0; day--) {
+      Decision earlier = findDecision(request, day);
+      if (earlier != null && earlier.fields().equals(getFields(request))) {
+        return new Answer().setTimes(day, 0).setResult(Reason.DAY_EXPIRED, 0, false, false);
+      }
+    }
+    return null;
   }
 
   /** Every second sequence number stands for a control record. */

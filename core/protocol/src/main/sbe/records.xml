@@ -190,7 +190,8 @@
     <field name="hashKeyLow" id="6" type="int64"/>
   </sbe:message>
 
-  <!-- Replaces any earlier session with this ID. Replies go to address and port. -->
+  <!-- Replaces any earlier session with this ID. Replies go to address and port. One byte
+       follows; see RulesVersion. -->
   <sbe:message name="SessionOpened" id="21">
     <field name="sessionId" id="1" type="uint16"/>
     <field name="sessionNumber" id="2" type="int64"/>

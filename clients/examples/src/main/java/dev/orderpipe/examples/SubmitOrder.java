@@ -26,7 +26,8 @@ public final class SubmitOrder {
       Result result = client.submit(order).join();
       System.out.println("order:   " + result);
 
-      // After an unknown outcome, repeat the request unchanged. It runs at most once.
+      // After an unknown outcome, retry with the result's trading day. The order runs at most once.
+      order.setTradingDay(result.getTradingDay());
       System.out.println("retry:   " + client.submit(order).join());
 
       Request cancel = new Request().setCancel(ACCOUNT, "A-2", "A-1");

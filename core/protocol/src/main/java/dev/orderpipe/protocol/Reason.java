@@ -44,8 +44,10 @@ public enum Reason {
   EXCESS_SETTLEMENT(18, REJECTED),
   /** The partition stores its maximum number of accounts or controls. */
   TOO_MANY_ACCOUNTS(19, REJECTED),
+  /** The archive of undated requests that move money is full. Date it; the ID stays unused. */
+  DAY_REQUIRED(20, REJECTED),
 
-  /** The decisions of the request's trading day are no longer kept. */
+  /** The request is of a day whose decisions are no longer kept. Nothing was executed now. */
   DAY_EXPIRED(32, UNKNOWN),
   /** No decision arrived within the caller's timeout. */
   TIMEOUT(33, UNKNOWN),

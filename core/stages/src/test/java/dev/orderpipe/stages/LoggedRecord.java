@@ -20,12 +20,15 @@ import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RulesVersion;
+import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
 import java.util.function.ToIntFunction;
 
 /** One input record of the order stage. */
 public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
   public static final int GATEWAY = 1;
+  private static final int UNUSED_GATEWAY = 99;
 
   /** {@code encoder} writes the body at offset 0, and returns its length. */
   public static LoggedRecord encode(int sessionId, int type, ToIntFunction<Buffer> encoder) {
@@ -46,6 +49,18 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
                 .hashKeyHigh(hashKey)
                 .hashKeyLow(~hashKey)
                 .limit());
+  }
+
+  /** Starts the rules of {@code rulesVersion}. Until then a log has {@link RulesVersion#FIRST}. */
+  public static LoggedRecord createSessionOpened(int rulesVersion) {
+    return encode(
+        Sessions.SEQUENCER,
+        SessionOpenedEncoder.TEMPLATE_ID,
+        body -> {
+          int length = new SessionOpenedEncoder().wrap(body, 0).sessionId(UNUSED_GATEWAY).limit();
+          body.putByte(length, (byte) rulesVersion);
+          return rulesVersion == RulesVersion.FIRST ? length : length + 1;
+        });
   }
 
   public static LoggedRecord createOrder(

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
+import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
@@ -34,10 +35,13 @@ public final class StageChain implements AutoCloseable {
   private BatchReader riskOutput = new BatchReader();
 
   public StageChain(StorageSettings settings) throws IOException {
-    order =
-        new StageHost(
-            (environment, store, files) ->
-                OrderStateMachine.load(environment, store, settings, files));
+    this(
+        settings,
+        (environment, store, files) -> OrderStateMachine.load(environment, store, settings, files));
+  }
+
+  public StageChain(StorageSettings settings, StageHost.Loader orderLoader) throws IOException {
+    order = new StageHost(orderLoader);
     risk =
         new StageHost(
             (environment, store, files) ->
@@ -70,6 +74,14 @@ public final class StageChain implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the trading day of the last record's decision, which must name one. */
+  public int getDecisionDay() {
+    assertThat(riskOutput.getRecordType()).isEqualTo(RecordType.DATED_DECISION);
+    return new DatedDecisionDecoder()
+        .wrap(riskOutput.getBuffer(), riskOutput.getBodyOffset(), riskOutput.getBodyLength(), 0)
+        .tradingDay();
   }
 
   /** Returns balance, exposure, filled exposure and open order count. */

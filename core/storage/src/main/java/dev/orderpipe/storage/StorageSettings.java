@@ -16,6 +16,12 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   private static final int MAX_RUN_BITS = 20;
   private static final int MAX_DECISION_PAGE_BITS = 22;
 
+  /** The archive's runs are smaller, because its recent entries take memory in proportion. */
+  private static final int ARCHIVE_RUN_SHIFT = 3;
+
+  /** Holds the locators of the dated requests that the archive takes. */
+  private static final long PREFERRED_ARCHIVE_BYTES = 16 << 20;
+
   public StorageSettings {
     checkRange("runBits", runBits, MIN_BITS, MAX_RUN_BITS);
     checkRange("decisionPageBits", decisionPageBits, MIN_BITS, MAX_DECISION_PAGE_BITS);
@@ -24,5 +30,14 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
 
   public static StorageSettings createDefault(long indexMemoryCapBytes) {
     return new StorageSettings(MAX_RUN_BITS, MAX_DECISION_PAGE_BITS, indexMemoryCapBytes);
+  }
+
+  public int getArchiveRunBits() {
+    return Math.max(MIN_BITS, runBits - ARCHIVE_RUN_SHIFT);
+  }
+
+  /** Returns the archive's part of {@code indexMemoryCapBytes}: from a sixteenth to a quarter. */
+  public long getArchiveMemoryCapBytes() {
+    return Math.clamp(PREFERRED_ARCHIVE_BYTES, indexMemoryCapBytes / 16, indexMemoryCapBytes / 4);
   }
 }

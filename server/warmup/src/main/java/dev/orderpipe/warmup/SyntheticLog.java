@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -50,6 +51,7 @@ final class SyntheticLog {
         .accountCount(ACCOUNT_COUNT)
         .partitionCount(1);
     batch.endRecord(RecordType.CONFIGURE);
+    RulesVersion.endSessionOpened(batch);
   }
 
   /** Most even numbers are orders. */

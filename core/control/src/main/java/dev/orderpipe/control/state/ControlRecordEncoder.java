@@ -24,6 +24,7 @@ import dev.orderpipe.protocol.record.MembershipChangedEncoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
 import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.RewindEncoder;
+import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.SessionClosedEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.SlotReplacedEncoder;
@@ -108,7 +109,7 @@ public final class ControlRecordEncoder {
         .nonce(record.nonce())
         .putAddress(Addresses.encode(record.address()), 0, Addresses.LENGTH)
         .port(record.address().getPort());
-    batch.endRecord(SessionOpenedEncoder.TEMPLATE_ID, SessionOpenedEncoder.BLOCK_LENGTH);
+    RulesVersion.endSessionOpened(batch);
   }
 
   private static void appendSessionClosed(SessionClosed record, BatchWriter batch) {

@@ -9,13 +9,17 @@ import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.storage.block.ReadMode;
 import dev.orderpipe.storage.index.LookupBatch;
+import dev.orderpipe.storage.index.RequestIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -28,15 +32,21 @@ final class BatchPlan {
     void onReadStarted(int sessionId, int lookupIndex, ReadMode mode);
   }
 
+  private static final Set<RecordType> MONEY_TYPES =
+      EnumSet.of(RecordType.DEPOSIT, RecordType.WITHDRAWAL, RecordType.FILL, RecordType.SETTLEMENT);
+
   private final RecordValidator validator = new RecordValidator();
   private final OrderOutput encoder = new OrderOutput();
   private final LookupBatch lookups;
   private final IntArrayList lookupSessionIds = new IntArrayList();
 
-  // These three grow to the size of the largest batch.
+  // These grow to the size of the largest batch.
   private final BatchWriter output = new BatchWriter(2 * BatchLayout.MAX_RECORD_BYTES);
   private final List<PlannedRecord> records = new ArrayList<>();
   private final List<PlannedRecord> undatedRequests = new ArrayList<>();
+  private final List<PlannedRecord> earlierDayRequests = new ArrayList<>();
+  private final List<PlannedRecord> fillsWithoutOrderDay = new ArrayList<>();
+  private final List<PlannedRecord> archivedRequests = new ArrayList<>();
 
   /** Each plan has its own, because a hasher is not thread-safe. */
   private RequestHasher hasher = new RequestHasher(0, 0);
@@ -59,6 +69,9 @@ final class BatchPlan {
     lookups.clear();
     lookupSessionIds.clear();
     undatedRequests.clear();
+    earlierDayRequests.clear();
+    fillsWithoutOrderDay.clear();
+    archivedRequests.clear();
     OrderStageState state = initialState;
     hasher = hasher.withKeyOf(state.hasher());
     output.beginBatch(firstSequence, 0);
@@ -84,6 +97,8 @@ final class BatchPlan {
       encodeOutput(batch, record);
     }
     addPreviousDayLookups();
+    addClosedDayLookups(state.closedDays().size());
+    addArchiveLookups();
     batch.reset();
   }
 
@@ -106,6 +121,7 @@ final class BatchPlan {
     record.tradingDay = request.getTradingDay();
     hasher.hashRequest(input, request, record);
     addLookups(request, state, record);
+    selectEarlierLookups(request, state, record);
   }
 
   private void encodeOutput(BatchReader input, PlannedRecord record) {
@@ -115,7 +131,13 @@ final class BatchPlan {
     }
     record.outputOffset = output.getLength();
     encoder.appendForwardedRecord(
-        input, validator.getRequest(), record, null, hasher.getKeyHash(), output);
+        input,
+        validator.getRequest(),
+        record,
+        null,
+        record.currentDay,
+        hasher.getKeyHash(),
+        output);
     record.outputLength = output.getLength() - record.outputOffset;
   }
 
@@ -137,7 +159,63 @@ final class BatchPlan {
     }
   }
 
-  /** They come last, because the index resolves consecutive lookups of one day together. */
+  private void selectEarlierLookups(
+      RequestReader request, OrderStageState state, PlannedRecord record) {
+    record.archiveLookupIndex = NO_LOOKUP;
+    record.earlierLookupIndexes.clear();
+    record.closedOrderLookupIndexes.clear();
+    record.searchesEarlierDays = false;
+    if (!state.keepsEarlierDays()) {
+      return;
+    }
+    record.closedDays = state.closedDays();
+    record.searchesEarlierDays = request.isUndated() || request.assumesDay(record.tradingDay);
+    if (record.searchesEarlierDays && record.closedDays.size() > 1) {
+      earlierDayRequests.add(record);
+    }
+    if (record.type == RecordType.FILL && record.orderDay == 0) {
+      fillsWithoutOrderDay.add(record);
+    }
+    if (MONEY_TYPES.contains(record.type)
+        && (record.searchesEarlierDays || state.archivesDatedRequests())) {
+      archivedRequests.add(record);
+    }
+  }
+
+  /** Each pass adds the lookups of one day, unless the batch has a close. */
+  private void addClosedDayLookups(int dayCount) {
+    for (int dayIndex = 0; dayIndex < dayCount; dayIndex++) {
+      for (int i = 0; dayIndex > 0 && i < earlierDayRequests.size(); i++) {
+        PlannedRecord record = earlierDayRequests.get(i);
+        addClosedDayLookup(
+            record, dayIndex, record.keyHigh, record.keyLow, record.earlierLookupIndexes);
+      }
+      for (int i = 0; i < fillsWithoutOrderDay.size(); i++) {
+        PlannedRecord fill = fillsWithoutOrderDay.get(i);
+        addClosedDayLookup(
+            fill, dayIndex, fill.orderKeyHigh, fill.orderKeyLow, fill.closedOrderLookupIndexes);
+      }
+    }
+  }
+
+  private void addClosedDayLookup(
+      PlannedRecord record, int dayIndex, long keyHigh, int keyLow, IntArrayList lookupIndexes) {
+    if (dayIndex < record.closedDays.size()) {
+      int day = record.closedDays.get(dayIndex).number();
+      lookupIndexes.addInt(addLookup(record, day, keyHigh, keyLow));
+    }
+  }
+
+  private void addArchiveLookups() {
+    for (int i = 0; i < archivedRequests.size(); i++) {
+      PlannedRecord record = archivedRequests.get(i);
+      record.archiveLookupIndex =
+          addLookup(
+              record, RequestIndex.ARCHIVE_DAY, record.keyHigh ^ record.valueHash, record.keyLow);
+    }
+  }
+
+  /** They follow the others, because the index resolves consecutive lookups of one day together. */
   private void addPreviousDayLookups() {
     for (int i = 0; i < undatedRequests.size(); i++) {
       PlannedRecord record = undatedRequests.get(i);

@@ -30,19 +30,21 @@ final class OrderOutput {
    *
    * @param request the view of {@code input}'s record, if that has an ID
    * @param order the index entry of the order that it names, if that order may be migrated
+   * @param defaultOrderDay the day of the order of a fill that names none
    */
   void appendForwardedRecord(
       BatchReader input,
       RequestReader request,
       PlannedRecord plan,
       @Nullable Lookup order,
+      int defaultOrderDay,
       long fingerprintKey,
       BatchWriter output) {
     // With a case for null the compiler requires one for every type.
     switch (plan.type) {
       case ORDER -> appendNewOrder(request, plan, output);
       case CANCEL -> appendNewCancel(request, plan, order, fingerprintKey, output);
-      case FILL -> appendNewFill(request, plan, order, output);
+      case FILL -> appendNewFill(request, plan, order, defaultOrderDay, output);
       case DEPOSIT -> appendAccountRequest(RecordType.NEW_DEPOSIT, request, plan, output);
       case WITHDRAWAL -> appendAccountRequest(RecordType.NEW_WITHDRAWAL, request, plan, output);
       case SETTLEMENT -> appendAccountRequest(RecordType.NEW_SETTLEMENT, request, plan, output);
@@ -112,11 +114,15 @@ final class OrderOutput {
   }
 
   private void appendNewFill(
-      RequestReader request, PlannedRecord plan, @Nullable Lookup order, BatchWriter output) {
+      RequestReader request,
+      PlannedRecord plan,
+      @Nullable Lookup order,
+      int defaultOrderDay,
+      BatchWriter output) {
     putOrderKey(plan, output);
     fill.wrap(output.getBuffer(), output.getBodyOffset())
         .orderSequence(order == null ? 0 : order.getSequence())
-        .orderDay(request.getOrderDay() == 0 ? plan.currentDay : request.getOrderDay())
+        .orderDay(request.getOrderDay() == 0 ? defaultOrderDay : request.getOrderDay())
         .quantity(request.getQuantity())
         .price(request.getPrice());
     output.endRecord(RecordType.NEW_FILL);
@@ -151,10 +157,27 @@ final class OrderOutput {
     output.endRecord(RecordType.RETRY);
   }
 
+  /** {@code day} is later than the request's if its gateway has missed several closes. */
+  void appendDayClosed(PlannedRecord request, int day, BatchWriter output) {
+    boolean isOrder = request.type == RecordType.ORDER;
+    if (day != request.tradingDay) {
+      int flag = isOrder ? BatchWriter.ORDER_DECISION_FLAG : 0;
+      appendDatedDecision((byte) (Reason.DAY_CLOSED.code() | flag), day, output);
+    } else if (isOrder) {
+      output.appendOrderDecision(Reason.DAY_CLOSED);
+    } else {
+      output.appendDecision(Reason.DAY_CLOSED);
+    }
+  }
+
   void appendDatedDecision(Reason reason, int tradingDay, BatchWriter output) {
+    appendDatedDecision(reason.code(), tradingDay, output);
+  }
+
+  private void appendDatedDecision(byte reasonField, int tradingDay, BatchWriter output) {
     datedDecision
         .wrap(output.getBuffer(), output.getBodyOffset())
-        .reason(reason.code())
+        .reason(reasonField)
         .tradingDay(tradingDay);
     output.endRecord(RecordType.DATED_DECISION);
   }

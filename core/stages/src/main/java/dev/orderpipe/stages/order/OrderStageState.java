@@ -1,15 +1,18 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,15 +20,25 @@ import java.util.List;
  *
  * @param dayStartSequence the sequence number at which {@code tradingDay} began, or 0 if that day
  *     was loaded from a snapshot of format 2
+ * @param closedDays the previous day and the earlier ones that the index keeps, newest first. It is
+ *     empty until the state {@link #keepsEarlierDays}
+ * @param archivesDatedRequests false once the archive is known to take no further dated request
  */
-record OrderStageState(int tradingDay, long dayStartSequence, RequestHasher hasher) {
+record OrderStageState(
+    int tradingDay,
+    long dayStartSequence,
+    RequestHasher hasher,
+    int rulesVersion,
+    List<ClosedDay> closedDays,
+    boolean archivesDatedRequests) {
   private static final String FILE_NAME = "order";
   private static final long UNKNOWN_SEQUENCE = 0;
 
   /** Returns the initial state if {@code snapshot} is empty. Blocking. */
   static OrderStageState read(FileStore store, List<StoredFile> snapshot) throws IOException {
     if (snapshot.isEmpty()) {
-      return new OrderStageState(1, 1, new RequestHasher(0, 0));
+      return new OrderStageState(
+          1, 1, new RequestHasher(0, 0), RulesVersion.FIRST, List.of(), true);
     }
     StoredFile file =
         snapshot.stream()
@@ -36,8 +49,14 @@ record OrderStageState(int tradingDay, long dayStartSequence, RequestHasher hash
     try (StoredFileReader input = store.openReader(file)) {
       int tradingDay = (int) input.readLong();
       RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
+      long dayStartSequence = input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE;
+      int rulesVersion = input.hasRemaining() ? (int) input.readLong() : RulesVersion.FIRST;
+      List<ClosedDay> closedDays = new ArrayList<>();
+      while (input.hasRemaining()) {
+        closedDays.add(new ClosedDay((int) input.readLong(), input.readLong()));
+      }
       return new OrderStageState(
-          tradingDay, input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE, hasher);
+          tradingDay, dayStartSequence, hasher, rulesVersion, closedDays, true);
     }
   }
 
@@ -47,19 +66,52 @@ record OrderStageState(int tradingDay, long dayStartSequence, RequestHasher hash
       output.writeLong(hasher.getKeyHigh());
       output.writeLong(hasher.getKeyLow());
       output.writeLong(dayStartSequence);
+      output.writeLong(rulesVersion);
+      for (ClosedDay day : closedDays) {
+        output.writeLong(day.number());
+        output.writeLong(day.closeSequence());
+      }
       return output.finish();
     }
   }
 
-  /** Returns the state after the valid record that {@code input} is on. */
+  /** Returns the state after the valid record that {@code input} is on. A close drops no day. */
   OrderStageState applyRecord(BatchReader input) {
     if (input.getRecordType() == RecordType.CONFIGURE) {
-      return new OrderStageState(tradingDay, dayStartSequence, hasher.configure(input));
+      return new OrderStageState(
+          tradingDay,
+          dayStartSequence,
+          hasher.configure(input),
+          rulesVersion,
+          closedDays,
+          archivesDatedRequests);
+    }
+    if (input.getRecordType() == RecordType.SESSION_OPENED) {
+      return withRulesVersion(RulesVersion.readVersion(input));
     }
     if (input.getRecordType() == RecordType.END_OF_DAY && checkEndOfDay(input) == Reason.OK) {
-      return new OrderStageState(tradingDay + 1, input.getSequence(), hasher);
+      List<ClosedDay> days = new ArrayList<>(closedDays);
+      if (keepsEarlierDays()) {
+        days.addFirst(new ClosedDay(tradingDay, input.getSequence()));
+      }
+      return new OrderStageState(
+          tradingDay + 1, input.getSequence(), hasher, rulesVersion, days, archivesDatedRequests);
     }
     return this;
+  }
+
+  OrderStageState withClosedDays(List<ClosedDay> days) {
+    return new OrderStageState(
+        tradingDay, dayStartSequence, hasher, rulesVersion, days, archivesDatedRequests);
+  }
+
+  OrderStageState withoutDatedArchiving() {
+    return new OrderStageState(
+        tradingDay, dayStartSequence, hasher, rulesVersion, closedDays, false);
+  }
+
+  boolean keepsEarlierDays() {
+    return rulesVersion >= RulesVersion.EARLIER_DAYS;
   }
 
   /** Returns {@code OK} if the {@code EndOfDay} that {@code input} is on names the current day. */
@@ -85,6 +137,27 @@ record OrderStageState(int tradingDay, long dayStartSequence, RequestHasher hash
   }
 
   long getStateHash() {
-    return hasher.getKeyHash() + tradingDay + dayStartSequence;
+    long hash = hasher.getKeyHash() + tradingDay + dayStartSequence;
+    for (int i = 0; i < closedDays.size(); i++) {
+      hash += closedDays.get(i).number() + closedDays.get(i).closeSequence();
+    }
+    return hash + rulesVersion - RulesVersion.FIRST;
+  }
+
+  private OrderStageState withRulesVersion(int version) {
+    Invariants.check(
+        version <= RulesVersion.CURRENT,
+        "this build has the log's rules",
+        version,
+        RulesVersion.CURRENT);
+    if (version <= rulesVersion) {
+      return this;
+    }
+    List<ClosedDay> days =
+        closedDays.isEmpty() && tradingDay > 1
+            ? List.of(new ClosedDay(tradingDay - 1, dayStartSequence))
+            : closedDays;
+    return new OrderStageState(
+        tradingDay, dayStartSequence, hasher, version, days, archivesDatedRequests);
   }
 }

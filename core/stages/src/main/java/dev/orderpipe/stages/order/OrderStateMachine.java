@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
+  private final EarlierRequests earlierRequests;
   private final BatchPlanner planner;
   private final ReadBudgets budgets;
   private final Metrics metrics;
@@ -36,10 +37,15 @@ public final class OrderStateMachine implements StateMachine {
   private BatchPlan plan;
 
   private OrderStateMachine(
-      Environment environment, FileStore store, RequestIndex index, OrderStageState state) {
+      Environment environment,
+      FileStore store,
+      RequestIndex index,
+      OrderStageState state,
+      RetentionLimits limits) {
     this.store = store;
     this.index = index;
     this.state = state;
+    earlierRequests = new EarlierRequests(index, limits);
     budgets = new ReadBudgets(environment.getClock());
     metrics = environment.getMetrics();
     BatchPlan.SessionReadListener listener =
@@ -66,8 +72,18 @@ public final class OrderStateMachine implements StateMachine {
       RequestIndex.Loader indexLoader,
       List<StoredFile> snapshot)
       throws IOException {
+    return load(environment, store, indexLoader, snapshot, RetentionLimits.DEFAULT);
+  }
+
+  static OrderStateMachine load(
+      Environment environment,
+      FileStore store,
+      RequestIndex.Loader indexLoader,
+      List<StoredFile> snapshot,
+      RetentionLimits limits)
+      throws IOException {
     OrderStageState state = OrderStageState.read(store, snapshot);
-    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), state);
+    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), state, limits);
   }
 
   /** Returns this machine with the prefetcher of the replica in {@code slot}. */
@@ -78,6 +94,9 @@ public final class OrderStateMachine implements StateMachine {
 
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
+    if (state.archivesDatedRequests() && !earlierRequests.archivesDatedRequests()) {
+      state = state.withoutDatedArchiving();
+    }
     plan = planner.getPlan(batch, state);
     return index.resolve(plan.getLookups());
   }
@@ -148,7 +167,7 @@ public final class OrderStateMachine implements StateMachine {
       appendRetryOrConflict(lookup, record, output);
     } else if (record.previousDayLookupIndex != PlannedRecord.NO_LOOKUP) {
       return classifyUndatedRequest(input, record, output);
-    } else {
+    } else if (!answerEarlierRequest(record, output)) {
       return insertRequest(lookup, input, record, output);
     }
     return false;
@@ -187,24 +206,39 @@ public final class OrderStateMachine implements StateMachine {
     boolean isRepeated = isInPreviousDay && Fingerprints.matches(previous, record);
     if (isRepeated && !state.isAfterClose(previous.getSequence())) {
       encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, previous.getDay(), output);
+    } else if (answerEarlierRequest(record, output)) {
+      return false;
     } else if (record.tradingDay == state.tradingDay()) {
       return insertRequest(plan.getLookups().get(record.lookupIndex), input, record, output);
-    } else if (record.tradingDay < previous.getDay()) {
+    } else if (!state.keepsEarlierDays() && record.tradingDay < previous.getDay()) {
       output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (isRepeated) {
-      encoder.appendRetry(previous, output);
-    } else if (isInPreviousDay) {
-      // ID_CONFLICT would hide from the caller that its ID is unused in the current day.
+    } else if (!state.keepsEarlierDays() && isInPreviousDay && !isRepeated) {
       output.appendDecision(Reason.DAY_CLOSED);
+    } else if (isInPreviousDay) {
+      appendRetryOrConflict(previous, record, output);
     } else {
       return insertRequest(previous, input, record, output);
     }
     return false;
   }
 
-  /** Adds the absent key of {@code lookup}. Returns false, after rejecting it, for a closed day. */
+  /** Returns true, after appending the output, if a day before the previous one executed it. */
+  private boolean answerEarlierRequest(PlannedRecord record, BatchWriter output) {
+    int day = earlierRequests.findExecutionDay(record, plan.getLookups());
+    if (day != EarlierRequests.NO_DAY) {
+      encoder.appendDatedDecision(Reason.DAY_EXPIRED, day, output);
+    }
+    return day != EarlierRequests.NO_DAY;
+  }
+
+  /** Adds the absent key of {@code lookup}. Returns false after rejecting the request. */
   private boolean insertRequest(
       Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
+    if (lookup.getDay() == state.tradingDay()
+        && !earlierRequests.tryArchive(record, plan.getLookups(), input.getSequence())) {
+      output.appendDecision(Reason.DAY_REQUIRED);
+      return false;
+    }
     index.insert(
         lookup,
         input.getSequence(),
@@ -213,11 +247,10 @@ public final class OrderStateMachine implements StateMachine {
     if (lookup.getDay() == state.tradingDay()) {
       return true;
     }
-    if (record.type == RecordType.ORDER) {
-      output.appendOrderDecision(Reason.DAY_CLOSED);
-    } else {
-      output.appendDecision(Reason.DAY_CLOSED);
+    if (state.closedDays().size() > 1) {
+      dropSurplusDays();
     }
+    encoder.appendDayClosed(record, lookup.getDay(), output);
     return false;
   }
 
@@ -232,36 +265,59 @@ public final class OrderStateMachine implements StateMachine {
   }
 
   private void answerQuery(Lookup lookup, PlannedRecord record, BatchWriter output) {
-    Lookup entry = index.find(lookup) ? lookup : findEntry(record.previousDayLookupIndex);
+    Lookup entry = index.find(lookup) ? lookup : findPreviousDayEntry(record);
     if (entry == null) {
       encoder.appendDatedDecision(Reason.NOT_FOUND, lookup.getDay(), output);
     } else if (record.type == RecordType.DECISION_QUERY) {
       encoder.appendRetry(entry, output);
     } else {
-      Lookup earlier = index.find(lookup) ? findEntry(record.previousDayLookupIndex) : null;
+      Lookup earlier = index.find(lookup) ? findPreviousDayEntry(record) : null;
       encoder.appendOrderLookup(record, entry, earlier == null ? 0 : earlier.getSequence(), output);
     }
   }
 
-  /** The planned output assumes that no migrated order is named. */
+  /** Skips a request that missed the close, which an undated retry would execute. */
+  private @Nullable Lookup findPreviousDayEntry(PlannedRecord query) {
+    Lookup entry = findEntry(query.previousDayLookupIndex);
+    return entry != null && state.keepsEarlierDays() && state.isAfterClose(entry.getSequence())
+        ? null
+        : entry;
+  }
+
+  /** The planned output assumes that no migrated order is named, and that no fill is ambiguous. */
   private void forwardRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
     Lookup order = findEntry(record.orderLookupIndex);
-    if (order == null) {
+    int closedOrderDay = earlierRequests.findOrderDay(record, plan.getLookups());
+    if (order == null && closedOrderDay == EarlierRequests.NO_DAY) {
       plan.copyOutput(record, output);
     } else {
+      int orderDay = closedOrderDay == EarlierRequests.NO_DAY ? record.currentDay : closedOrderDay;
       encoder.appendForwardedRecord(
-          input, request.wrap(input), record, order, state.hasher().getKeyHash(), output);
+          input, request.wrap(input), record, order, orderDay, state.hasher().getKeyHash(), output);
     }
   }
 
   private void applyEndOfDay(BatchReader input, BatchWriter output) {
     Reason result = state.checkEndOfDay(input);
     if (result == Reason.OK) {
-      index.dropDaysBefore(state.tradingDay());
       state = state.applyRecord(input);
+      if (state.keepsEarlierDays()) {
+        dropSurplusDays();
+      } else {
+        index.dropDaysBefore(state.tradingDay() - 1);
+      }
+      index.prepareNextDay();
       output.copyRecord(input);
     } else {
       output.appendDecision(result);
+    }
+  }
+
+  private void dropSurplusDays() {
+    List<ClosedDay> keptDays = earlierRequests.selectKeptDays(state.closedDays());
+    if (keptDays.size() < state.closedDays().size()) {
+      state = state.withClosedDays(keptDays);
+      index.dropDaysBefore(keptDays.getLast().number());
     }
   }
 

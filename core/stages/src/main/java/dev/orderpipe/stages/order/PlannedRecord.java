@@ -2,6 +2,8 @@ package dev.orderpipe.stages.order;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /** What a {@link BatchPlan} has computed for one record. It is reused. */
 final class PlannedRecord {
@@ -53,4 +55,19 @@ final class PlannedRecord {
 
   /** Finds the order ID, if the risk stage may know that order only by its sequence number. */
   int orderLookupIndex;
+
+  /** Whether the caller did not choose the day, so that it may repeat an earlier day's request. */
+  boolean searchesEarlierDays;
+
+  /** Finds the ID and values of a request that moves money in the archive. */
+  int archiveLookupIndex;
+
+  /** The closed days at this record, newest first. The index may have dropped some meanwhile. */
+  List<ClosedDay> closedDays = List.of();
+
+  /** Find the request ID in each of {@link #closedDays} but the first. */
+  final IntArrayList earlierLookupIndexes = new IntArrayList();
+
+  /** Find the order ID of a fill without order day in each of {@link #closedDays}. */
+  final IntArrayList closedOrderLookupIndexes = new IntArrayList();
 }

@@ -7,6 +7,7 @@ import static dev.orderpipe.stages.LoggedRecord.createDeposit;
 import static dev.orderpipe.stages.LoggedRecord.createEndOfDay;
 import static dev.orderpipe.stages.LoggedRecord.createFill;
 import static dev.orderpipe.stages.LoggedRecord.createOrder;
+import static dev.orderpipe.stages.LoggedRecord.createSessionOpened;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -15,6 +16,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageChain;
@@ -31,6 +33,7 @@ class RequestIdentityTest {
 
   RequestIdentityTest() throws IOException {
     assertDecision(createConfigure(1), "ok");
+    assertDecision(createSessionOpened(RulesVersion.CURRENT), "ok");
     assertDecision(createDeposit(1, 1, "D", 100).withoutDate(), "ok");
   }
 
@@ -207,7 +210,25 @@ class RequestIdentityTest {
     assertDecision(createDeposit(1, 1, "E", 1), "day_closed, duplicate");
     assertDecision(createDeposit(2, 1, "E", 1).withoutDate(), "ok");
     assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "ok, duplicate");
-    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "day_closed");
+  }
+
+  @Test
+  void undatedQuerySkipsARequestThatMissedTheCloseAsItsRetryDoes() {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createOrder(1, 1, "A", 1, 1).withoutDate(), "day_closed");
+
+    LoggedRecord query = createDecisionQuery(2, 1, "A").withoutDate();
+    assertDecision(query, "not_found");
+    assertDecision(query.withType(RecordType.ORDER_STATUS_QUERY), "not_found");
+    assertDecision(createDecisionQuery(1, 1, "A"), "day_closed, duplicate");
+    assertDecision(createOrder(2, 1, "A", 1, 1).withoutDate(), "ok");
+  }
+
+  @Test
+  void conflictThatMissedTheCloseGetsTheSameAnswerAsItsRetries() {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
+    assertDecision(createDeposit(-1, 1, "D", 7), "id_conflict");
     assertDecision(createDeposit(1, 1, "D", 7), "id_conflict");
     assertDecision(createDeposit(1, 1, "D", 100), "ok, duplicate");
     assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
@@ -220,7 +241,20 @@ class RequestIdentityTest {
     assertDecision(createDeposit(-2, 1, "D", 100), "ambiguous_day");
     assertDecision(createDeposit(-1, 1, "D", 100), "ok, duplicate");
     assertDecision(createEndOfDay(2), "ok");
-    assertDecision(createDeposit(-2, 1, "D", 100), "day_closed");
+    assertDecision(createDeposit(-2, 1, "D", 100), "day_expired");
+    assertDecision(createDeposit(-2, 1, "E", 100), "day_closed");
+  }
+
+  @Test
+  void newRequestThroughAGatewayThatMissedTwoClosesCanBeSentAgain() {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createEndOfDay(2), "ok");
+
+    assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "day_closed");
+    assertThat(chain.getDecisionDay()).isEqualTo(2);
+    assertDecision(createDeposit(2, 1, "E", 1), "day_closed, duplicate");
+    assertDecision(createDeposit(1, 1, "D", 100).withoutDate(), "day_expired");
+    assertDecision(createDeposit(3, 1, "E", 1).withoutDate(), "ok");
   }
 
   @Test

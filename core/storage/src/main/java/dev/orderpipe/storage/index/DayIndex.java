@@ -80,6 +80,14 @@ final class DayIndex {
     return day;
   }
 
+  IndexContext getContext() {
+    return context;
+  }
+
+  long getEntryCount() {
+    return recent.getNextPosition();
+  }
+
   LocatorSet getLocators() {
     return locators;
   }

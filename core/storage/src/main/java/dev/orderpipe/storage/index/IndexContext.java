@@ -1,9 +1,10 @@
 package dev.orderpipe.storage.index;
 
 import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.storage.block.ReadPool;
 import dev.orderpipe.storage.block.StoreRuntime;
 
-/** What the days of one {@link RequestIndex} share. */
+/** What the days of one {@link RequestIndex} share. Its archive has a context of its own. */
 record IndexContext(
     StoreRuntime runtime,
     IndexLayout layout,
@@ -11,11 +12,28 @@ record IndexContext(
     RunWriter runWriter,
     SegmentPool segmentPool,
     SegmentLoader segmentLoader,
-    LocatorMaintenance maintenance) {
+    LocatorMaintenance maintenance,
+    LookupResolver stampedResolver,
+    LookupResolver unstampedResolver) {
 
-  static IndexContext create(StoreRuntime runtime, StorageSettings settings) {
-    IndexLayout layout = new IndexLayout(settings.runBits());
-    SegmentPool segmentPool = new SegmentPool(runtime, layout, settings.indexMemoryCapBytes());
+  static IndexContext createForDays(StoreRuntime runtime, StorageSettings settings) {
+    long memoryCapBytes = settings.indexMemoryCapBytes() - settings.getArchiveMemoryCapBytes();
+    return create(runtime, settings.runBits(), memoryCapBytes, "");
+  }
+
+  static IndexContext createForArchive(StoreRuntime runtime, StorageSettings settings) {
+    return create(
+        runtime, settings.getArchiveRunBits(), settings.getArchiveMemoryCapBytes(), "archive_");
+  }
+
+  LookupResolver getResolver(ReadPool.Purpose purpose) {
+    return purpose == ReadPool.Purpose.STAMPED ? stampedResolver : unstampedResolver;
+  }
+
+  private static IndexContext create(
+      StoreRuntime runtime, int runBits, long memoryCapBytes, String metricPrefix) {
+    IndexLayout layout = new IndexLayout(runBits);
+    SegmentPool segmentPool = new SegmentPool(runtime, layout, memoryCapBytes, metricPrefix);
 
     return new IndexContext(
         runtime,
@@ -24,6 +42,8 @@ record IndexContext(
         new RunWriter(runtime, layout),
         segmentPool,
         new SegmentLoader(runtime.getFiles(), layout, segmentPool),
-        new LocatorMaintenance(runtime, layout, segmentPool));
+        new LocatorMaintenance(runtime, layout, segmentPool),
+        new LookupResolver(runtime, layout, ReadPool.Purpose.STAMPED),
+        new LookupResolver(runtime, layout, ReadPool.Purpose.UNSTAMPED));
   }
 }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 record IndexFileNames(int day) {
   private static final Pattern DAY_PATTERN = Pattern.compile("index/([0-9]{1,9})/");
 
-  /** Returns the days that have files in {@code snapshot}, in ascending order. */
+  /** Returns the trading days that have files in {@code snapshot}, in ascending order. */
   static List<Integer> listDays(List<StoredFile> snapshot) {
     return snapshot.stream()
         .map(file -> DAY_PATTERN.matcher(file.name()))
@@ -18,6 +18,10 @@ record IndexFileNames(int day) {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  boolean hasFiles(List<StoredFile> snapshot) {
+    return snapshot.stream().anyMatch(file -> file.name().startsWith(getTailPrefix()));
   }
 
   String getRunPrefix() {
@@ -38,6 +42,6 @@ record IndexFileNames(int day) {
   }
 
   private String getPrefix(String kind) {
-    return "index/" + day + "/" + kind + "/";
+    return "index/" + (day == RequestIndex.ARCHIVE_DAY ? "archive" : day) + "/" + kind + "/";
   }
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.storage.index;
 
 import dev.orderpipe.storage.block.ReadPool;
+import dev.orderpipe.storage.block.StoreRuntime;
 
 /**
  * Searches a day's recent entries and locators for a group of keys, and starts the reads that
@@ -11,9 +12,9 @@ final class LookupResolver {
   private final RecentSearch recentSearch = new RecentSearch();
   private final LocatorSearch search;
 
-  LookupResolver(IndexContext context, ReadPool.Purpose purpose) {
-    reads = new ReadPool<>(context.runtime(), purpose, () -> new IndexRead(context.layout()));
-    search = new LocatorSearch(context.layout());
+  LookupResolver(StoreRuntime runtime, IndexLayout layout, ReadPool.Purpose purpose) {
+    reads = new ReadPool<>(runtime, purpose, () -> new IndexRead(layout));
+    search = new LocatorSearch(layout);
   }
 
   boolean hasPendingResults() {

@@ -52,7 +52,14 @@ final class RecentMemoryPool {
 
   /** Ensures a resident table for the next day. A node without load does not spend that memory. */
   void prepareNextDay() {
-    if (tableCount < STEADY_TABLE_COUNT && freeTables.isEmpty()) {
+    if (tableCount < STEADY_TABLE_COUNT) {
+      prepareFreeTable();
+    }
+  }
+
+  /** Ensures a resident table for a day that is about to begin. */
+  void prepareFreeTable() {
+    if (freeTables.isEmpty()) {
       ByteBuffer table = addTable();
       runInBackground(() -> MemoryPages.populatePages(table));
     }

@@ -6,7 +6,7 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.block.ReadPool;
+import dev.orderpipe.storage.block.ReadPool.Purpose;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,16 +20,17 @@ import org.jspecify.annotations.Nullable;
  * Maps a trading day and a 96-bit key to a sequence number, a fingerprint and 64 bits of tags,
  * which take no space in a run file if they are 0. Entries are never changed, and are removed a day
  * at a time. After the load, only the polling thread uses the index, and no method waits for the
- * disk.
+ * disk. The day {@link #ARCHIVE_DAY} is never removed, and has smaller runs.
  *
  * <p>For each batch of records, fill a {@link LookupBatch} and call {@link #resolve} until it
  * returns true. Then apply the records with {@link #find}, {@link #insert} and {@link
  * #dropDaysBefore}. Results and the state hash depend only on the sequence of those calls.
  */
 public final class RequestIndex implements AutoCloseable {
+  public static final int ARCHIVE_DAY = Integer.MAX_VALUE;
+
   private final IndexContext context;
-  private final LookupResolver resolver;
-  private final LookupResolver unstampedResolver;
+  private final IndexContext archiveContext;
   private final List<DayIndex> days = new ArrayList<>();
   private final AtomicLong writeStallCount;
 
@@ -38,19 +39,23 @@ public final class RequestIndex implements AutoCloseable {
 
   private long stateHash;
   private long lastSequence;
+  private long lastArchiveSequence;
   private int batchInsertCount;
   private boolean hasStartedMaintenance;
 
-  private RequestIndex(IndexContext context, List<StoredFile> snapshot) throws IOException {
+  private RequestIndex(IndexContext context, IndexContext archiveContext, List<StoredFile> snapshot)
+      throws IOException {
     this.context = context;
-    resolver = new LookupResolver(context, ReadPool.Purpose.STAMPED);
-    unstampedResolver = new LookupResolver(context, ReadPool.Purpose.UNSTAMPED);
+    this.archiveContext = archiveContext;
     writeStallCount = context.runtime().registerMetric("write_stalls_total");
     // The newest day gets memory first.
     for (int day : IndexFileNames.listDays(snapshot).reversed()) {
       days.add(DayIndex.load(context, day, snapshot));
-      stateHash += days.getLast().getStateHash();
     }
+    if (new IndexFileNames(ARCHIVE_DAY).hasFiles(snapshot)) {
+      days.add(DayIndex.load(archiveContext, ARCHIVE_DAY, snapshot));
+    }
+    stateHash = days.stream().mapToLong(DayIndex::getStateHash).sum();
   }
 
   /** Loads the files of {@code snapshot} whose names start with "index/". Blocking. */
@@ -74,11 +79,12 @@ public final class RequestIndex implements AutoCloseable {
       throws IOException {
     IndexContext context =
         StoreRuntime.load(
-            "index", environment, store, runtime -> IndexContext.create(runtime, settings));
+            "index", environment, store, runtime -> IndexContext.createForDays(runtime, settings));
+    IndexContext archiveContext = IndexContext.createForArchive(context.runtime(), settings);
     context.segmentLoader().preloadSegments(localSnapshot);
     return snapshot -> {
       context.segmentLoader().releaseSegmentsNotIn(snapshot);
-      return context.runtime().runLoader(_ -> new RequestIndex(context, snapshot));
+      return context.runtime().runLoader(_ -> new RequestIndex(context, archiveContext, snapshot));
     };
   }
 
@@ -93,6 +99,7 @@ public final class RequestIndex implements AutoCloseable {
       // A load leaves merges to repeat, but cannot submit jobs from its worker.
       hasStartedMaintenance = true;
       context.maintenance().startNextStep();
+      archiveContext.maintenance().startNextStep();
     }
 
     context.runtime().checkFailure();
@@ -101,19 +108,20 @@ public final class RequestIndex implements AutoCloseable {
       return false;
     }
     // Only without a stall are all entries that have no file among the cached ones.
-    startLookups(resolver, batch, /* isPrefetch= */ false);
+    startLookups(Purpose.STAMPED, batch, /* isPrefetch= */ false);
     context.runtime().checkFailure();
     batchInsertCount = 0;
     for (int i = 0; i < days.size(); i++) {
       days.get(i).populateRing();
       days.get(i).prioritizeLateFlush();
     }
-    return batch.getStartedCount() == batch.size() && !resolver.hasPendingResults();
+    return isResolved(Purpose.STAMPED, batch);
   }
 
   /** Returns whether {@link #resolve} waits for a read that is still in progress. */
   public boolean hasRunningReads() {
-    return resolver.hasRunningReads();
+    return context.stampedResolver().hasRunningReads()
+        || archiveContext.stampedResolver().hasRunningReads();
   }
 
   /**
@@ -121,7 +129,7 @@ public final class RequestIndex implements AutoCloseable {
    * #resolve} in its turn, which then repeats few probes of the locators.
    */
   public void prefetch(LookupBatch batch) {
-    startLookups(resolver, batch, /* isPrefetch= */ true);
+    startLookups(Purpose.STAMPED, batch, /* isPrefetch= */ true);
     batch.endPrefetch();
   }
 
@@ -130,8 +138,8 @@ public final class RequestIndex implements AutoCloseable {
    * whether all their reads have ended.
    */
   public boolean resolveUnstamped(LookupBatch batch) {
-    startLookups(unstampedResolver, batch, /* isPrefetch= */ false);
-    return batch.getStartedCount() == batch.size() && !unstampedResolver.hasPendingResults();
+    startLookups(Purpose.UNSTAMPED, batch, /* isPrefetch= */ false);
+    return isResolved(Purpose.UNSTAMPED, batch);
   }
 
   /** Returns whether the key of a resolved {@code lookup} is present now, and sets its entry. */
@@ -146,14 +154,20 @@ public final class RequestIndex implements AutoCloseable {
 
   /** Adds the key that {@link #find} has just reported absent. Its day must not be dropped. */
   public void insert(Lookup lookup, long sequence, long fingerprint, long tags) {
+    boolean isArchive = lookup.getDay() == ARCHIVE_DAY;
     Invariants.check(
-        !lookup.isFound() && sequence > lastSequence, "new keys get ascending sequence numbers");
-    lastSequence = sequence;
+        !lookup.isFound() && sequence > (isArchive ? lastArchiveSequence : lastSequence),
+        "new keys get ascending sequence numbers");
+    if (isArchive) {
+      lastArchiveSequence = sequence;
+    } else {
+      lastSequence = sequence;
+    }
     Invariants.check(
         ++batchInsertCount <= IndexLayout.MAX_BATCH_INSERTS, "a batch fits in the ring");
     DayIndex day = getDay(lookup.getDay());
     if (day == null) {
-      day = DayIndex.createEmpty(context, lookup.getDay());
+      day = DayIndex.createEmpty(isArchive ? archiveContext : context, lookup.getDay());
       days.addFirst(day);
     }
     stateHash -= day.getStateHash();
@@ -161,7 +175,7 @@ public final class RequestIndex implements AutoCloseable {
     stateHash += day.getStateHash();
   }
 
-  /** Removes whole days, and prepares a table for the new day that usually follows. */
+  /** Removes whole days. */
   public void dropDaysBefore(int firstKeptDay) {
     for (int i = days.size() - 1; i >= 0; i--) {
       if (days.get(i).getDay() < firstKeptDay) {
@@ -170,7 +184,16 @@ public final class RequestIndex implements AutoCloseable {
       }
     }
     Arrays.fill(lastUsedDays, null);
-    context.recentPool().prepareNextDay();
+  }
+
+  /** Prepares a table for the day that is about to get its first entry. */
+  public void prepareNextDay() {
+    context.recentPool().prepareFreeTable();
+  }
+
+  public long getEntryCount(int day) {
+    DayIndex index = getDay(day);
+    return index == null ? 0 : index.getEntryCount();
   }
 
   /** Returns a hash of all entries and their days, independent of the insertion order. */
@@ -196,11 +219,21 @@ public final class RequestIndex implements AutoCloseable {
     context.runtime().close();
   }
 
-  private void startLookups(LookupResolver resolver, LookupBatch batch, boolean isPrefetch) {
-    while (batch.getStartedCount() < batch.size() && resolver.hasIdleRead()) {
+  private boolean isResolved(Purpose purpose, LookupBatch batch) {
+    return batch.getStartedCount() == batch.size()
+        && !context.getResolver(purpose).hasPendingResults()
+        && !archiveContext.getResolver(purpose).hasPendingResults();
+  }
+
+  private void startLookups(Purpose purpose, LookupBatch batch, boolean isPrefetch) {
+    while (batch.getStartedCount() < batch.size()) {
       int first = batch.getStartedCount();
       int end = batch.findGroupEnd(first, LookupBatch.MAX_GROUP_SIZE);
       DayIndex day = getDay(batch.get(first).getDay());
+      LookupResolver resolver = (day == null ? context : day.getContext()).getResolver(purpose);
+      if (!resolver.hasIdleRead()) {
+        return;
+      }
       batch.setStartedCount(
           day == null ? end : resolver.startGroup(day, batch, first, end, isPrefetch));
     }
@@ -212,7 +245,7 @@ public final class RequestIndex implements AutoCloseable {
         return true;
       }
     }
-    return context.segmentPool().isExhausted();
+    return context.segmentPool().isExhausted() || archiveContext.segmentPool().isExhausted();
   }
 
   private @Nullable DayIndex getDay(int day) {

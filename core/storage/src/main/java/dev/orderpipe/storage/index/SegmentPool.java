@@ -28,13 +28,13 @@ final class SegmentPool {
 
   private int usedBufferCount;
 
-  SegmentPool(StoreRuntime runtime, IndexLayout layout, long memoryCapBytes) {
+  SegmentPool(StoreRuntime runtime, IndexLayout layout, long memoryCapBytes, String metricPrefix) {
     this.runtime = runtime;
     bufferBytes = layout.getSegmentCapacityBytes();
     maxBufferCount = Math.max(MIN_BUFFERS, memoryCapBytes / bufferBytes);
-    usedBytes = runtime.registerMetric("locator_memory_bytes");
+    usedBytes = runtime.registerMetric(metricPrefix + "locator_memory_bytes");
     usedBytes.set(0);
-    peakUsedBytes = runtime.registerMetric("locator_resident_bytes");
+    peakUsedBytes = runtime.registerMetric(metricPrefix + "locator_resident_bytes");
     peakUsedBytes.set(0);
   }
 

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BudgetMonitor {
   static final String INDEX_MEMORY_METRIC = "index_locator_resident_bytes";
+  private static final String ARCHIVE_MEMORY_METRIC = "index_archive_locator_resident_bytes";
 
   private static final Logger LOG = LoggerFactory.getLogger(BudgetMonitor.class);
 
@@ -108,8 +109,11 @@ public final class BudgetMonitor {
     long usedBytes =
         environment
             .getMetrics()
-            .getValues(List.of(INDEX_MEMORY_METRIC))
-            .getOrDefault(INDEX_MEMORY_METRIC, 0L);
+            .getValues(List.of(INDEX_MEMORY_METRIC, ARCHIVE_MEMORY_METRIC))
+            .values()
+            .stream()
+            .mapToLong(Long::longValue)
+            .sum();
     if (usedBytes > indexBytes && hasTwoActivePeers(status.get())) {
       throw new IllegalStateException(
           "%s must restart: its request index has %d bytes, but the slots that this machine has taken leave it %d"

@@ -31,12 +31,18 @@ public final class MemoryBudget {
   /** A gateway's queued requests, or its recent replies. */
   private static final long SESSION_HEAP_BYTES = MIB;
 
-  /** An order replica's recent entries of two days, and their filters. */
-  private static final long FIXED_INDEX_BYTES = 340 * MIB;
+  /**
+   * An order replica's recent entries and filters: 340 MiB for two large days, 44 for two small
+   * ones, and 24 for the archive.
+   */
+  private static final long FIXED_INDEX_BYTES = 408 * MIB;
+
+  /** The least that a request index gets for its locators. */
+  private static final long MIN_INDEX_SHARE_BYTES = 32 * MIB;
 
   private static final long MIN_RING_BYTES = 16 * MIB;
 
-  /** The least that a request index, or a risk replica's tables, get. */
+  /** The least that a risk replica's tables get. */
   private static final long MIN_SHARE_BYTES = 64 * MIB;
 
   /** The rest is for the kernel and the page cache. */
@@ -119,14 +125,14 @@ public final class MemoryBudget {
     long totalBytes = current.riskReplicas() == 0 ? getFreeBytes() : getFreeBytes() / 2;
 
     return Math.min(
-        MIN_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
+        MIN_INDEX_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
         cluster.limits().indexMemoryMib() * MIB);
   }
 
   /** Returns how many open orders each risk replica can hold if it holds no account. */
   public long getOpenOrderCapacity() {
     long totalBytes =
-        getFreeBytes() - current.orderReplicas() * (getIndexMemoryBytes() - MIN_SHARE_BYTES);
+        getFreeBytes() - current.orderReplicas() * (getIndexMemoryBytes() - MIN_INDEX_SHARE_BYTES);
     long shareBytes = MIN_SHARE_BYTES + totalBytes / Math.max(1, current.riskReplicas());
     long heapBytes = getHeapSurplusBytes(computeFixedHeapBytes(getRingBytes()));
 
@@ -176,7 +182,7 @@ public final class MemoryBudget {
   private static long computeMinBytes(NodeCounts counts, long ringBytes) {
     return counts.nodes() * PROCESS_BYTES
         + countRings(counts) * ringBytes
-        + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_SHARE_BYTES)
+        + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
         + counts.riskReplicas() * MIN_SHARE_BYTES;
   }
 

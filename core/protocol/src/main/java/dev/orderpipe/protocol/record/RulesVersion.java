@@ -1,0 +1,33 @@
+package dev.orderpipe.protocol.record;
+
+/**
+ * The version of the decision rules, which is the byte after the fixed fields of a {@code
+ * SessionOpened} record. The highest version in the log so far applies, so an older log replays to
+ * its acknowledged decisions. A release with new rules needs a new wire version: then none of its
+ * requests can precede such a record.
+ */
+public final class RulesVersion {
+  /** The version of a record without that byte. */
+  public static final int FIRST = 1;
+
+  /** Searches the days before the previous one, and releases nothing for an ambiguous fill. */
+  public static final int EARLIER_DAYS = 2;
+
+  public static final int CURRENT = EARLIER_DAYS;
+
+  private RulesVersion() {}
+
+  /** Returns the version of the {@code SessionOpened} record that {@code input} is on. */
+  public static int readVersion(BatchReader input) {
+    return input.getBodyLength() > SessionOpenedDecoder.BLOCK_LENGTH
+        ? input.getBuffer().getByte(input.getBodyOffset() + SessionOpenedDecoder.BLOCK_LENGTH)
+        : FIRST;
+  }
+
+  /** Ends the {@code SessionOpened} record whose fixed fields are in {@code batch}. */
+  public static void endSessionOpened(BatchWriter batch) {
+    int length = SessionOpenedEncoder.BLOCK_LENGTH;
+    batch.getBuffer().putByte(batch.getBodyOffset() + length, (byte) CURRENT);
+    batch.endRecord(SessionOpenedEncoder.TEMPLATE_ID, length + 1);
+  }
+}

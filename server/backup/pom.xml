@@ -19,5 +19,10 @@
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-audit</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -79,7 +79,11 @@ public final class AccountExport {
       SnapshotStore snapshots = new SnapshotStore(disk);
       RestorePoint point =
           source.copyCheckpoint(
-              requiredSequence, newest -> source.fetchSnapshot(Role.RISK, newest, snapshots));
+              requiredSequence,
+              newest -> {
+                source.fetchSnapshot(Role.RISK, newest, snapshots);
+                return newest;
+              });
       AccountStates states = new AccountStates();
       try (OfflineStage risk =
           new OfflineStage(Role.RISK, disk, StorageSettings.createDefault(0))) {

@@ -7,55 +7,88 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Brings a backup directory up to date from a running cluster. */
 public final class Backup {
-  private final LivePartition source;
-  private final PartitionBackup target;
-  private final int partition;
+  private final ClusterSizes sizes = new ClusterSizes();
 
-  private Backup(LivePartition source, PartitionBackup target, int partition) {
-    this.source = source;
-    this.target = target;
-    this.partition = partition;
+  /** What the audit record lacks although the state is saved. */
+  private final List<String> omissions = new ArrayList<>();
+
+  private final Cluster cluster;
+  private final ClusterDirectory directory;
+  private final Consumer<String> report;
+
+  private record Copy(RestorePoint point, RecordUpdater.Result record) {}
+
+  private Backup(Cluster cluster, ClusterDirectory directory, Consumer<String> report) {
+    this.cluster = cluster;
+    this.directory = directory;
+    this.report = report;
   }
 
   /** Saves every decision that precedes the call. A failure leaves the previous backup usable. */
   public static void updateBackup(Cluster cluster, Path directory, Consumer<String> report)
       throws IOException {
-    ConfigurationCopy.checkOwner(directory, cluster);
-    ConfigurationCopy.copyConfiguration(cluster.directory().path(), directory, report);
-    PreUpgradeCopy.copyFiles(
-        cluster.config().getNodes(), cluster.directory(), new ClusterDirectory(directory));
-    List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
-    for (int partition = 0; partition < requiredSequences.size(); partition++) {
-      try (LivePartition source = new LivePartition(cluster, partition);
-          PartitionBackup target = new PartitionBackup(directory, partition)) {
-        report.accept(
-            new Backup(source, target, partition)
-                .copyPartition(requiredSequences.get(partition))
-                .formatText());
-      }
+    ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
+    try (Closeable _ = ConfigurationCopy.lockBackup(directory)) {
+      // Another cluster's first backup may have ended just before the lock was taken.
+      ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
+      new Backup(cluster, new ClusterDirectory(directory), report).copyCluster();
     }
   }
 
-  private BackupSummary copyPartition(long requiredSequence) throws IOException {
-    RecordStore record = target.openRecord();
-    RestorePoint point =
-        source.copyCheckpoint(requiredSequence, newest -> copyCheckpoint(newest, record));
-    return BackupSummary.create(partition, point, record);
+  private void copyCluster() throws IOException {
+    List<Long> requiredSequences = new ArrayList<>(LivePartition.fetchRequiredSequences(cluster));
+    for (int partition = 0; partition < requiredSequences.size(); partition++) {
+      try (LivePartition source = new LivePartition(cluster, partition);
+          PartitionBackup target = new PartitionBackup(directory.path(), partition)) {
+        long savedSequence = target.checkHistory(source.getRecord());
+        requiredSequences.set(partition, Math.max(savedSequence, requiredSequences.get(partition)));
+      }
+    }
+    ConfigurationCopy.saveConfiguration(cluster.directory().path(), directory.path(), report);
+    PreUpgradeCopy.copyFiles(cluster.config().getNodes(), cluster.directory(), directory);
+    for (int partition = 0; partition < requiredSequences.size(); partition++) {
+      copyPartition(partition, requiredSequences.get(partition));
+    }
+    sizes.raiseSizes(directory, report);
+    if (!omissions.isEmpty()) {
+      throw CommandException.forFailure(
+          "the backup has the current state, but " + String.join("; and ", omissions));
+    }
   }
 
-  private void copyCheckpoint(RestorePoint point, RecordStore record) throws IOException {
+  private void copyPartition(int partition, long requiredSequence) throws IOException {
+    try (LivePartition source = new LivePartition(cluster, partition);
+        PartitionBackup target = new PartitionBackup(directory.path(), partition)) {
+      RecordUpdater updater = new RecordUpdater(target.getDisk(Role.SEQUENCER), source.getRecord());
+      Copy copy =
+          source.copyCheckpoint(
+              requiredSequence, point -> copyCheckpoint(point, source, target, updater));
+      sizes.addPartition(copy.point(), copy.record().chain());
+      report.accept(
+          BackupSummary.create(partition, copy.point(), copy.record().chain()).formatText());
+      recordOmissions(partition, copy, updater.getRecord());
+    }
+  }
+
+  private static Copy copyCheckpoint(
+      RestorePoint point, LivePartition source, PartitionBackup target, RecordUpdater updater)
+      throws IOException {
     for (Role role : Role.STAGES) {
       source.fetchSnapshot(role, point, target.openSnapshots(role));
     }
-    source.fetchRecord(record, /* firstSequence= */ 1, point.getSequence());
-    boolean isIntact = RecentRecord.verifyFiles(record, point);
+    RecordUpdater.Result record =
+        updater.updateRecord(point.getSequence(), point.getCheckpoint().logDigest());
+    boolean isIntact = true;
     for (Role role : Role.STAGES) {
       isIntact &=
           SnapshotCopies.verifySnapshot(
@@ -63,16 +96,34 @@ public final class Backup {
               OfflineStage.getCheckpointId(point.getCheckpoint(), role));
     }
     if (!isIntact) {
-      throw new IOException(
-          "files of partition " + partition + " are corrupt when read back from the backup");
-    }
-    if (record.findFile(point.getSequence()) == null) {
-      throw new IOException(
-          "no sequencer of partition "
-              + partition
-              + " has the audit record of sequence number "
-              + point.getSequence());
+      throw new IOException("snapshot files are corrupt when read back from the backup");
     }
     target.commitRestorePoint(point);
+    return new Copy(point, record);
+  }
+
+  private void recordOmissions(int partition, Copy copy, RecordStore record) throws IOException {
+    for (RecordStore.Gap gap : copy.record().gaps()) {
+      if (gap.firstSequence() > 1) {
+        report.accept(
+            "Partition %d: neither the backup nor the sequencers have sequence numbers %d to %d."
+                .formatted(partition, gap.firstSequence(), gap.lastSequence()));
+      }
+    }
+    RequiredDays.describeGap(
+            RequiredDays.getFirstDay(copy.point()),
+            copy.record().chain(),
+            record.listFiles(),
+            PreUpgradeCopy.hasLog(cluster.config(), partition, directory))
+        .ifPresent(
+            gap ->
+                omissions.add(
+                    "in partition %d %s (after an upgrade, back up on a sequencer's machine)"
+                        .formatted(partition, gap)));
+    for (String name : copy.record().corruptFiles()) {
+      omissions.add(
+          "its file %s of partition %d is corrupt, and no sequencer has those rows any more"
+              .formatted(name, partition));
+    }
   }
 }

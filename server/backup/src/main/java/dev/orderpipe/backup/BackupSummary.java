@@ -1,8 +1,6 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordStore;
 
 /**
  * What a backup holds of one partition.
@@ -11,14 +9,9 @@ import dev.orderpipe.recorder.store.RecordStore;
  */
 public record BackupSummary(
     int partition, int tradingDay, long firstAuditSequence, long lastSequence) {
-  static BackupSummary create(int partition, RestorePoint point, RecordStore record) {
-    long first = point.getSequence() + 1;
-    for (RecordFile file = record.findFile(first - 1);
-        file != null;
-        file = record.findFile(first - 1)) {
-      first = file.firstSequence();
-    }
-    return new BackupSummary(partition, point.getTradingDay(), first, point.getSequence());
+  static BackupSummary create(int partition, RestorePoint point, RecordChain chain) {
+    return new BackupSummary(
+        partition, point.getTradingDay(), chain.getFirstSequence(), point.getSequence());
   }
 
   public String formatText() {

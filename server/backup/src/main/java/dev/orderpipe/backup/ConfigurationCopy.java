@@ -1,75 +1,72 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The configuration in a backup directory: {@code cluster.toml} and the clients, but no key. */
 final class ConfigurationCopy {
-  private static final String CLIENTS = "clients";
-  private static final String CLIENT_GLOB = "*.json";
+  private static final String TEMPORARY_NAME = "copy.tmp";
+
+  /** What a new file system has, and what a first backup leaves if it is killed at its start. */
+  private static final Set<String> IGNORED_NAMES = Set.of("lost+found", ".lock", TEMPORARY_NAME);
 
   private ConfigurationCopy() {}
 
-  /** Fails unless {@code backup} is empty or a backup of {@code cluster}. */
-  static void checkOwner(Path backup, Cluster cluster) throws IOException {
+  /** Fails unless {@code backup} is empty or a backup of the cluster with {@code clusterId}. */
+  static void checkOwner(Path backup, long clusterId) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(backup);
-    if (!FileTrees.listFiles(backup, "*").stream().allMatch(file -> file.endsWith("lost+found"))
+    Path firstPartition = PartitionBackup.getPartitionDirectory(backup, 0);
+    boolean isEmpty =
+        FileTrees.listFiles(firstPartition, "*").isEmpty()
+            && FileTrees.listFiles(backup, "*").stream()
+                .allMatch(
+                    file ->
+                        file.equals(firstPartition)
+                            || IGNORED_NAMES.contains(file.getFileName().toString()));
+    // The directory of a node or a gateway has keys, and no partition.
+    if (!isEmpty
         && (!Files.exists(directory.getConfigFile())
-            || Files.exists(directory.getKeyFiles().getNodeKeyFile())
-            || directory.readConfig().clusterId() != cluster.config().clusterId())) {
+            || !Files.isDirectory(firstPartition)
+            || Files.exists(backup.resolve("keys"))
+            || directory.readConfig().clusterId() != clusterId)) {
       throw CommandException.forBadInput(backup + " is neither empty nor a backup of this cluster");
     }
   }
 
-  /**
-   * Replaces each file atomically. A {@code source} without a client directory knows nothing about
-   * the clients, so it leaves those of {@code target} unchanged.
-   */
-  static void copyConfiguration(Path source, Path target, Consumer<String> report)
-      throws IOException {
-    Directories.createDurably(target);
-    replaceFile(new ClusterDirectory(source).getConfigFile(), target);
-    if (Files.isDirectory(source.resolve(CLIENTS))) {
-      copyClients(source.resolve(CLIENTS), target.resolve(CLIENTS), report);
-    } else if (Files.exists(target.resolve(CLIENTS))) {
-      report.accept(
-          source.resolve(CLIENTS) + " does not exist, so the backup keeps its earlier clients.");
-    }
-    Directories.syncPath(target);
+  /** Excludes other commands from {@code backup}, which it creates if necessary. */
+  static Closeable lockBackup(Path backup) throws IOException {
+    return new FileDisk(backup);
   }
 
-  /** Deleting its file revokes a client. Its copy gets a name that a restore ignores. */
-  private static void copyClients(Path source, Path target, Consumer<String> report)
+  /** Replaces each file of {@code backup} atomically. */
+  static void saveConfiguration(Path cluster, Path backup, Consumer<String> report)
       throws IOException {
-    for (Path file : FileTrees.listFiles(source, CLIENT_GLOB)) {
-      // Only with a file: in a restored cluster, an empty directory would revoke all later clients.
-      Directories.createDurably(target);
-      replaceFile(file, target);
-    }
-    for (Path file : FileTrees.listFiles(target, CLIENT_GLOB)) {
-      if (Files.notExists(source.resolve(file.getFileName()))) {
-        Path revokedFile = target.resolve(file.getFileName() + ".revoked");
-        Files.move(file, revokedFile, StandardCopyOption.ATOMIC_MOVE);
-        report.accept(
-            source + " lacks " + file.getFileName() + ", so a restore omits that client.");
-      }
-    }
-    if (Files.exists(target)) {
-      Directories.syncPath(target);
-    }
+    Directories.createDurably(PartitionBackup.getPartitionDirectory(backup, 0));
+    replaceFile(new ClusterDirectory(cluster).getConfigFile(), backup);
+    ClientCopy.saveClients(cluster, backup, report);
   }
 
-  private static void replaceFile(Path file, Path directory) throws IOException {
-    Path temporary = directory.resolve("copy.tmp");
+  static void restoreConfiguration(Path backup, Path cluster, Consumer<String> report)
+      throws IOException {
+    replaceFile(new ClusterDirectory(backup).getConfigFile(), cluster);
+    ClientCopy.restoreClients(backup, cluster, report);
+  }
+
+  /** Copies {@code file} into {@code directory}, atomically and durably. */
+  static void replaceFile(Path file, Path directory) throws IOException {
+    Path temporary = directory.resolve(TEMPORARY_NAME);
     Directories.syncPath(Files.write(temporary, Files.readAllBytes(file)));
     Files.move(temporary, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    Directories.syncPath(directory);
   }
 }

@@ -11,11 +11,10 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.slot.Assignment;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
-import dev.orderpipe.recorder.GapFiller;
-import dev.orderpipe.recorder.store.RecordLimits;
-import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
@@ -42,13 +41,14 @@ final class LivePartition implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** Copies what belongs to a checkpoint. It is repeated, with the newest one, after a failure. */
-  interface CheckpointCopier {
-    void copyCheckpoint(RestorePoint point) throws IOException;
+  interface CheckpointCopier<T> {
+    T copyCheckpoint(RestorePoint point) throws IOException;
   }
 
   private final SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE);
   private final Transport transport;
-  private final FeedClient feed;
+  private final RecordSource record;
+  private final Cluster cluster;
   private final int partition;
 
   /** The leader's slot is last, because every request waits for its machine. */
@@ -56,8 +56,14 @@ final class LivePartition implements AutoCloseable {
 
   LivePartition(Cluster cluster, int partition) throws IOException {
     this.partition = partition;
+    this.cluster = cluster;
+    ClusterStatus status = queryStatus();
     KeyFiles keys = cluster.directory().getKeyFiles();
-    TransportSettings settings = cluster.config().getTransportSettings(partition);
+    TransportSettings settings =
+        cluster
+            .config()
+            .withSlotTable(partition, getSlotTable(status))
+            .getTransportSettings(partition);
     // Bulk exchanges keep no state per sender, and this transport sends no datagram.
     transport =
         Transport.forNode(
@@ -66,16 +72,41 @@ final class LivePartition implements AutoCloseable {
             settings,
             SEQUENCERS.getFirst(),
             keys.readNodeKey());
-    feed = new FeedClient(environment, settings, keys.readFeedKey());
-    sequencers = listLeaderLast(cluster, partition);
+    sequencers = listLeaderLast(status);
+    record =
+        new LiveRecord(
+            sequencers,
+            new FeedClient(environment, settings, keys.readFeedKey()),
+            transport.getSlotChannel(),
+            environment.getClock());
   }
 
-  private static List<NodeId> listLeaderLast(Cluster cluster, int partition) throws IOException {
-    List<NodeConfig> nodes =
-        SEQUENCERS.stream().map(id -> cluster.config().getNode(partition, id)).toList();
-    ClusterStatus status = cluster.queryStatus(nodes, /* includeMetrics= */ false);
+  private ClusterStatus queryStatus() throws IOException {
+    return cluster.queryStatus(listNodes(NodeId.ALL), /* includeMetrics= */ false);
+  }
+
+  private List<NodeConfig> listNodes(List<NodeId> ids) {
+    return ids.stream().map(id -> cluster.config().getNode(partition, id)).toList();
+  }
+
+  /** Only a status query learns of moved slots, because a machine without nodes stores no table. */
+  private SlotTable getSlotTable(ClusterStatus status) {
+    return new SlotTable(
+        listNodes(NodeId.ALL).stream()
+            .map(node -> status.getSummary(node).node())
+            .filter(node -> node.generation() > 0)
+            .sorted(Comparator.comparingInt(NodeConfig::generation))
+            .map(node -> new Assignment(node.id(), node.generation(), node.address()))
+            .toList());
+  }
+
+  private void updateAddresses() throws IOException {
+    transport.getSlotChannel().adoptTable(getSlotTable(queryStatus()));
+  }
+
+  private List<NodeId> listLeaderLast(ClusterStatus status) {
     List<NodeId> sorted = new ArrayList<>();
-    for (NodeConfig node : nodes) {
+    for (NodeConfig node : listNodes(SEQUENCERS)) {
       NodeReport report = status.getSummary(node).report();
       sorted.add(report == null || report.status().leader() ? sorted.size() : 0, node.id());
     }
@@ -110,7 +141,11 @@ final class LivePartition implements AutoCloseable {
               failures.add(sequencer + ": " + e.getMessage());
             }
           }
-          return answers.size() > failures.size();
+          if (answers.size() > failures.size()) {
+            return true;
+          }
+          updateAddresses();
+          return false;
         };
     if (!Polling.waitUntil(MAJORITY_TIMEOUT, hasMajority)) {
       throw new IOException(
@@ -145,18 +180,17 @@ final class LivePartition implements AutoCloseable {
   }
 
   /**
-   * Returns the checkpoint for which {@code copier} succeeded. A large copy outlasts its
-   * checkpoint. The next one shares most files, so copying it is faster.
+   * Returns the first result of {@code copier}. A large copy outlasts its checkpoint. The next one
+   * shares most files, so copying it is faster.
    */
-  RestorePoint copyCheckpoint(long requiredSequence, CheckpointCopier copier) throws IOException {
+  <T> T copyCheckpoint(long requiredSequence, CheckpointCopier<T> copier) throws IOException {
     long shortestAttemptNs = Long.MAX_VALUE;
     int failureCount = 0;
     while (true) {
       RestorePoint point = awaitCheckpoint(requiredSequence);
       long startNs = System.nanoTime();
       try {
-        copier.copyCheckpoint(point);
-        return point;
+        return copier.copyCheckpoint(point);
       } catch (IOException e) {
         long durationNs = System.nanoTime() - startNs;
         failureCount = durationNs < shortestAttemptNs / 2 ? 0 : failureCount + 1;
@@ -165,6 +199,7 @@ final class LivePartition implements AutoCloseable {
           throw e;
         }
         Polling.sleep(RETRY_DELAY);
+        updateAddresses();
       }
     }
   }
@@ -191,28 +226,8 @@ final class LivePartition implements AutoCloseable {
     }
   }
 
-  /** Copies what {@code record} lacks of the given range, as far as a sequencer has it. */
-  void fetchRecord(RecordStore record, long firstSequence, long lastSequence) throws IOException {
-    GapFiller filler =
-        new GapFiller(
-            sequencers,
-            record,
-            new RecordLimits(Long.MAX_VALUE, Long.MAX_VALUE),
-            feed,
-            transport.getSlotChannel());
-    List<RecordStore.Gap> gaps;
-    do {
-      gaps = record.listGaps();
-      if (record.getLastSequence() < lastSequence) {
-        gaps.addFirst(new RecordStore.Gap(record.getLastSequence() + 1, lastSequence));
-      }
-      gaps.removeIf(gap -> gap.lastSequence() < firstSequence);
-      gaps.replaceAll(
-          gap ->
-              new RecordStore.Gap(
-                  Math.max(firstSequence, gap.firstSequence()), gap.lastSequence()));
-    } while (filler.fillGaps(gaps, environment.getClock().getMonotonicNs()));
-    filler.completeFile();
+  RecordSource getRecord() {
+    return record;
   }
 
   @Override

@@ -1,18 +1,23 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.audit.OfflineStage;
+import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -27,7 +32,11 @@ final class PartitionBackup implements Closeable {
   private final Path directory;
 
   PartitionBackup(Path backupDirectory, int partition) {
-    directory = backupDirectory.resolve("partition-" + partition);
+    directory = getPartitionDirectory(backupDirectory, partition);
+  }
+
+  static Path getPartitionDirectory(Path backupDirectory, int partition) {
+    return backupDirectory.resolve("partition-" + partition);
   }
 
   Path getDirectory(Role role) {
@@ -47,15 +56,42 @@ final class PartitionBackup implements Closeable {
     return new SnapshotStore(getDisk(role));
   }
 
-  RecordStore openRecord() throws IOException {
-    return RecordStore.open(getDisk(Role.SEQUENCER), Long.MAX_VALUE);
+  /** Returns a disk whose deletions leave the backup unchanged. Takes no lock. */
+  Disk linkFiles(Role role, WorkDirectory work) throws IOException {
+    return work.createDisk(FileTrees.listFiles(getDirectory(role), "*.{manifest,data,record}"));
   }
 
+  /**
+   * Fails if the saved state is not part of the history of {@code source}. Returns its sequence
+   * number, or 0 if there is none that a restore could read.
+   */
+  long checkHistory(RecordSource source) throws IOException {
+    RestorePoint point;
+    try {
+      point = readRestorePoint();
+    } catch (IOException _) {
+      return 0;
+    }
+    if (source.contradictsEntry(point.getSequence(), point.getCheckpoint().logDigest())) {
+      throw CommandException.forBadInput(
+          directory
+              + " ends at sequence number "
+              + point.getSequence()
+              + " of a history that the cluster has abandoned in a data loss. Keep it as the record"
+              + " of the lost requests, and use another backup directory");
+    }
+    return point.getSequence();
+  }
+
+  /** Takes no lock. */
   RestorePoint readRestorePoint() throws IOException {
-    byte[] bytes =
-        getDisk(Role.SEQUENCER)
-            .readFileIfExists(POINT_NAME, MAX_POINT_BYTES)
-            .orElseThrow(() -> new IOException(directory + " holds no completed backup"));
+    byte[] bytes;
+    try (InputStream file =
+        Files.newInputStream(getDirectory(Role.SEQUENCER).resolve(POINT_NAME))) {
+      bytes = file.readNBytes(MAX_POINT_BYTES);
+    } catch (NoSuchFileException e) {
+      throw new IOException(directory + " holds no completed backup", e);
+    }
     int length = bytes.length - Integer.BYTES;
     if (length <= 0
         || ByteBuffer.wrap(bytes).getInt(length) != Checksums.computeCrc32c(bytes, length)) {

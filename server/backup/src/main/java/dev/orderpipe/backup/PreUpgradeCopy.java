@@ -1,6 +1,9 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.PreUpgradeFiles;
@@ -20,15 +23,30 @@ final class PreUpgradeCopy {
       throws IOException {
     for (NodeConfig node : nodes) {
       Path sourceDirectory = PreUpgradeFiles.getDirectory(source.getDataDirectory(node));
-      // A restored node has generation 0, so its directory has the node's name.
-      Path targetDirectory =
-          PreUpgradeFiles.getDirectory(target.getDataRoot().resolve(node.name()));
+      Path targetDirectory = getCopyDirectory(target, node);
       for (Path file : FileTrees.listFiles(sourceDirectory, "*")) {
         if (!Files.exists(targetDirectory.resolve(file.getFileName()))) {
           copyFile(file, targetDirectory);
         }
       }
     }
+  }
+
+  /** Returns whether {@code backup} has the pre-upgrade log of a sequencer of {@code partition}. */
+  static boolean hasLog(ClusterConfig config, int partition, ClusterDirectory backup)
+      throws IOException {
+    for (NodeId id : NodeId.getGroup(Role.SEQUENCER)) {
+      Path directory = getCopyDirectory(backup, config.getNode(partition, id));
+      if (!FileTrees.listFiles(directory, "*.segment").isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A restored node has generation 0, so its directory has the node's name. */
+  private static Path getCopyDirectory(ClusterDirectory target, NodeConfig node) {
+    return PreUpgradeFiles.getDirectory(target.getDataRoot().resolve(node.name()));
   }
 
   private static void copyFile(Path file, Path directory) throws IOException {

@@ -7,23 +7,24 @@ import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.NodeState;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.supervisor.BackgroundStopper;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.Ports;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Recomputes a stage's stable checkpoint from older snapshots and the sequencers' audit record. It
@@ -47,55 +48,89 @@ public final class Rebuild {
 
   /** Also advances the backup to the stable checkpoint. Returns that one's sequence number. */
   public long rebuildFromBackup(Path directory) throws IOException {
-    ConfigurationCopy.checkOwner(directory, cluster);
+    ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
     try (PartitionBackup backup = new PartitionBackup(directory, replica.partition())) {
-      StableCheckpoint start = backup.readRestorePoint().getCheckpoint();
-      RestorePoint end;
-      try (OfflinePipeline stages = new OfflinePipeline(cluster.config());
-          LivePartition live = new LivePartition(cluster, replica.partition())) {
-        for (Role role : Role.STAGES) {
-          stages.addStage(role, backup.getDisk(role), OfflineStage.getCheckpointId(start, role));
-        }
-        end = live.awaitCheckpoint(stages.getPosition().sequence());
-        writeCheckpoint(stages, live, backup.openRecord(), end);
+      backup.readRestorePoint(); // Taking the lock would create a mistyped directory.
+      checkStageIsLost();
+      try (Closeable _ = ConfigurationCopy.lockBackup(directory)) {
+        RestorePoint end = advanceBackup(backup);
+        return installSnapshot(backup.getDisk(replica.id().role()), end);
       }
-      backup.commitRestorePoint(end);
-      return installSnapshot(backup.getDisk(replica.id().role()), end);
     }
   }
 
+  private RestorePoint advanceBackup(PartitionBackup backup) throws IOException {
+    StableCheckpoint start = backup.readRestorePoint().getCheckpoint();
+    RestorePoint end;
+    try (OfflinePipeline stages = new OfflinePipeline(cluster.config());
+        LivePartition live = new LivePartition(cluster, replica.partition())) {
+      long startSequence = backup.checkHistory(live.getRecord());
+      for (Role role : Role.STAGES) {
+        stages.addStage(role, backup.getDisk(role), OfflineStage.getCheckpointId(start, role));
+      }
+      RecordUpdater updater = new RecordUpdater(backup.getDisk(Role.SEQUENCER), live.getRecord());
+      end =
+          live.copyCheckpoint(
+              startSequence,
+              point -> {
+                updater.updateRecord(point.getSequence(), point.getCheckpoint().logDigest());
+                return point;
+              });
+      writeCheckpoint(stages, live, updater.getRecord(), end);
+    }
+    backup.commitRestorePoint(end);
+    return end;
+  }
+
   /**
-   * Starts from the newest snapshots in {@code copy}, an old copy of a cluster directory, which
-   * stays unchanged. Returns the stable checkpoint's sequence number.
+   * Starts from the newest intact snapshots in {@code copy}, an old copy of a cluster directory,
+   * which stays unchanged. Returns the stable checkpoint's sequence number.
    */
   public long rebuildFromCopy(ClusterDirectory copy) throws IOException {
     LocalFiles files =
         new LocalFiles(new Cluster(copy, cluster.config()), replica.partition(), List.of());
     List<Role> roles = Role.STAGES.subList(0, Role.STAGES.indexOf(replica.id().role()) + 1);
     try (WorkDirectory work = new WorkDirectory()) {
-      List<Disk> disks = new ArrayList<>();
+      List<CopiedSnapshots> snapshots = new ArrayList<>();
+      for (Role role : roles) {
+        snapshots.add(new CopiedSnapshots(files.listSnapshotFiles(role), work));
+      }
+      List<CopiedSnapshots.Selection> start;
       RestorePoint end;
       try (OfflinePipeline stages = new OfflinePipeline(cluster.config());
           LivePartition live = new LivePartition(cluster, replica.partition())) {
-        for (Role role : roles) {
-          disks.add(work.createDisk(files.listSnapshotFiles(role)));
-          stages.addStage(role, disks.getLast(), CheckpointId.INITIAL);
-        }
         end = live.awaitCheckpoint(/* requiredSequence= */ 0);
-        Optional<StableCheckpoint> start =
-            stages.listSnapshots().stream()
-                .filter(checkpoint -> checkpoint.index() <= end.getCheckpoint().index())
-                .max(Comparator.comparingLong(StableCheckpoint::index));
-        if (start.isEmpty() || !stages.tryLoadSnapshots(start.get())) {
+        start = CopiedSnapshots.selectCheckpoint(snapshots, end.getCheckpoint().index());
+        if (start.isEmpty()) {
           throw CommandException.forBadInput(
               copy.getDataRoot()
-                  + " has no checkpoint with a snapshot of each of the stages "
+                  + " has no checkpoint with an intact snapshot of each of the stages "
                   + roles);
+        }
+        checkStageIsLost();
+        for (int i = 0; i < roles.size(); i++) {
+          stages.addStage(roles.get(i), start.get(i).disk(), start.get(i).checkpoint());
         }
         writeCheckpoint(
             stages, live, RecordStore.open(work.createDisk(List.of()), Long.MAX_VALUE), end);
       }
-      return installSnapshot(disks.getLast(), end);
+      return installSnapshot(start.getLast().disk(), end);
+    }
+  }
+
+  /** Installing a snapshot stops this machine's nodes, which a working partition may need. */
+  private void checkStageIsLost() throws IOException {
+    List<NodeConfig> nodes =
+        NodeId.getGroup(replica.id().role()).stream()
+            .map(id -> cluster.config().getNode(replica.partition(), id))
+            .toList();
+    ClusterStatus status = cluster.queryStatus(nodes, /* includeMetrics= */ false);
+    for (NodeConfig node : nodes) {
+      if (status.getSummary(node).getState() == NodeState.ACTIVE) {
+        throw CommandException.forBadInput(
+            node.name()
+                + " is active, so its stage needs no rebuild: the other replicas copy its state");
+      }
     }
   }
 
@@ -109,7 +144,8 @@ public final class Rebuild {
     Polling.waitUntil(
         RECORD_TIMEOUT,
         () -> {
-          live.fetchRecord(record, stages.getPosition().sequence() + 1, end.getSequence());
+          live.getRecord()
+              .fetchRecord(record, stages.getPosition().sequence() + 1, end.getSequence());
           return record.getLastSequence() >= end.getSequence();
         });
     RecordReplay.advanceStages(stages, record, end);
@@ -117,6 +153,7 @@ public final class Rebuild {
   }
 
   private long installSnapshot(Disk source, RestorePoint point) throws IOException {
+    checkStageIsLost();
     BackgroundStopper.stopCluster(cluster.directory());
     PartitionBackup.installSnapshot(
         source, point, replica.id().role(), cluster.directory().getDataDirectory(replica));

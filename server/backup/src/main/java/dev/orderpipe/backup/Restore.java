@@ -1,9 +1,11 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.consensus.store.Snapshot;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.control.state.StableCheckpoint;
+import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.system.Directories;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.NodeId;
@@ -11,11 +13,12 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,40 +27,65 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Builds a new cluster, with a new ID and new keys, from a backup. */
+/** Builds a new cluster, with a new ID and new keys, from a backup, which stays unchanged. */
 public final class Restore {
+  private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final Pattern CLUSTER_ID = Pattern.compile("(?m)^\\h*cluster_id\\h*=.*");
 
-  private Restore() {}
+  private final ClusterSizes sizes = new ClusterSizes();
+  private final List<String> messages = new ArrayList<>();
+  private final ClusterDirectory backup;
+  private final boolean acceptsAuditGap;
 
-  /** Creates {@code directory}, which appears only once it is complete. */
-  public static List<BackupSummary> restoreCluster(Path backup, Path directory) throws IOException {
-    ClusterConfig original = new ClusterDirectory(backup).readConfig();
+  private Restore(ClusterDirectory backup, boolean acceptsAuditGap) {
+    this.backup = backup;
+    this.acceptsAuditGap = acceptsAuditGap;
+  }
+
+  /**
+   * Creates {@code directory}, which appears only once it is complete. Returns a report's lines.
+   */
+  public static List<String> restoreCluster(Path backup, Path directory) throws IOException {
+    return restoreCluster(backup, directory, /* acceptsAuditGap= */ false);
+  }
+
+  /** With {@code acceptsAuditGap}, the audit record may lack rows of the last two trading days. */
+  public static List<String> restoreCluster(Path backup, Path directory, boolean acceptsAuditGap)
+      throws IOException {
+    Restore restore = new Restore(new ClusterDirectory(backup), acceptsAuditGap);
+    ClusterConfig original = restore.backup.readConfig();
     if (!FileTrees.listFiles(directory, "*").isEmpty()) {
       throw CommandException.forBadInput(directory + " is not empty");
     }
     Path parent = Objects.requireNonNull(directory.getParent());
     Directories.createDurably(parent);
     Path staging = Files.createTempDirectory(parent, directory.getFileName() + ".incomplete-");
-    try {
-      ConfigurationCopy.copyConfiguration(backup, staging, _ -> {});
-      Cluster cluster = createIdentity(new ClusterDirectory(staging), original);
-      List<BackupSummary> summaries = new ArrayList<>();
-      for (int partition = 0; partition < original.getPartitionCount(); partition++) {
-        try (PartitionBackup source = new PartitionBackup(backup, partition)) {
-          summaries.add(restorePartition(source, cluster, partition));
-        }
-      }
-      PreUpgradeCopy.copyFiles(
-          cluster.config().getNodes(), new ClusterDirectory(backup), cluster.directory());
+    try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null) {
+      restore.createCluster(original, new ClusterDirectory(staging));
       Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
       Directories.syncPath(parent);
-      return summaries;
     } finally {
       FileTrees.deleteTree(staging);
     }
+    return restore.messages;
+  }
+
+  private void createCluster(ClusterConfig original, ClusterDirectory directory)
+      throws IOException {
+    ConfigurationCopy.restoreConfiguration(backup.path(), directory.path(), messages::add);
+    Cluster cluster = createIdentity(directory, original);
+    for (int partition = 0; partition < original.getPartitionCount(); partition++) {
+      try (WorkDirectory work = new WorkDirectory()) {
+        restorePartition(work, cluster, partition);
+      }
+    }
+    PreUpgradeCopy.copyFiles(cluster.config().getNodes(), backup, directory);
+    sizes.raiseSizes(directory, messages::add);
   }
 
   private static Cluster createIdentity(ClusterDirectory directory, ClusterConfig original)
@@ -74,38 +102,69 @@ public final class Restore {
     return cluster;
   }
 
-  private static BackupSummary restorePartition(
-      PartitionBackup source, Cluster cluster, int partition) throws IOException {
-    RestorePoint point = source.readRestorePoint();
-    RecordStore record = source.openRecord();
-    RecentRecord.verifyFiles(record, point);
-    for (NodeId id : NodeId.ALL) {
-      Path dataDirectory =
-          cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
-      if (id.role() == Role.SEQUENCER) {
-        restoreSequencer(source, point, record, dataDirectory);
-      } else {
-        PartitionBackup.installSnapshot(source.getDisk(id.role()), point, id.role(), dataDirectory);
+  private void restorePartition(WorkDirectory work, Cluster cluster, int partition)
+      throws IOException {
+    try (PartitionBackup source = new PartitionBackup(backup.path(), partition)) {
+      RestorePoint point = source.readRestorePoint();
+      Disk record = source.linkFiles(Role.SEQUENCER, work);
+      RecordChain chain = verifyRecord(record, point, cluster.config(), partition);
+      for (NodeId id : NodeId.ALL) {
+        Path dataDirectory =
+            cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
+        if (id.role() == Role.SEQUENCER) {
+          restoreSequencer(point, record, chain, dataDirectory);
+        } else {
+          PartitionBackup.installSnapshot(
+              source.linkFiles(id.role(), work), point, id.role(), dataDirectory);
+        }
+      }
+      sizes.addPartition(point, chain);
+      messages.add(BackupSummary.create(partition, point, chain).formatText());
+    }
+  }
+
+  /** Rows before a gap may be those of another history, so the result ends there. */
+  private RecordChain verifyRecord(
+      Disk record, RestorePoint point, ClusterConfig config, int partition) throws IOException {
+    List<RecordFile> files = describeFiles(record);
+    int firstDay = RequiredDays.getFirstDay(point);
+    RecordChain chain =
+        new ChainVerifier(record)
+            .verifyChain(files, point.getSequence(), point.getCheckpoint().logDigest(), firstDay);
+    Optional<String> gap =
+        RequiredDays.describeGap(
+            firstDay, chain, files, PreUpgradeCopy.hasLog(config, partition, backup));
+    if (gap.isPresent() && !acceptsAuditGap) {
+      throw CommandException.forFailure(
+          "in partition %d %s. To restore the state with only the later rows, add --accept-audit-gap"
+              .formatted(partition, gap.get()));
+    }
+    return chain;
+  }
+
+  /** An unreadable file is a gap, which matters only within the required days. */
+  private static List<RecordFile> describeFiles(Disk record) throws IOException {
+    List<RecordFile> files = new ArrayList<>();
+    for (String name : record.listFiles().stream().filter(RecordFile::isRecordFile).toList()) {
+      try (RecordFileReader reader = new RecordFileReader(record, name)) {
+        Optional.ofNullable(reader.describeFile()).ifPresent(files::add);
+      } catch (IOException e) {
+        LOG.warn("Cannot read the backup's file {}: {}", name, e.getMessage());
       }
     }
-    return BackupSummary.create(partition, point, record);
+    return files;
   }
 
   private static void restoreSequencer(
-      PartitionBackup source, RestorePoint point, RecordStore record, Path dataDirectory)
-      throws IOException {
+      RestorePoint point, Disk record, RecordChain chain, Path dataDirectory) throws IOException {
     StableCheckpoint checkpoint = point.getCheckpoint();
     try (FileDisk disk = new FileDisk(dataDirectory)) {
       PreUpgradeFiles.markUpgraded(dataDirectory);
       LogDisks.formatAfter(
           disk, new Snapshot(checkpoint.index(), checkpoint.logDigest(), point.getEncodedState()));
-      for (RecordFile file : RecentRecord.listFiles(record, point)) {
-        Directories.syncPath(
-            Files.copy(
-                source.getDirectory(Role.SEQUENCER).resolve(file.name()),
-                dataDirectory.resolve(file.name())));
+      for (RecordPart part : chain.parts()) {
+        part.copyFile(record, disk);
       }
-      RecordStore.open(disk, checkpoint.index()); // Cuts what an interrupted backup has added.
       disk.syncDirectory();
     }
   }

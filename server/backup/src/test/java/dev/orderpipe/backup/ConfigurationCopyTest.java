@@ -1,6 +1,7 @@
 package dev.orderpipe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
@@ -24,15 +25,31 @@ class ConfigurationCopyTest {
     Files.createDirectory(cluster.resolve("clients"));
     Files.writeString(cluster.resolve("clients/a.json"), "first");
     Files.writeString(cluster.resolve("clients/b.json"), "second");
-    ConfigurationCopy.copyConfiguration(cluster, backup, messages::add);
+    saveConfiguration();
   }
 
   @Test
-  void keepsTheClientsIfTheMachineHasNoClientDirectory() throws IOException {
+  void keepsTheClientsWithoutRestoringThemIfTheMachineHasNoClientDirectory() throws IOException {
     FileTrees.deleteTree(cluster.resolve("clients"));
 
-    assertThat(backUpAndRestoreClients()).map(Files::readString).containsExactly("first", "second");
-    assertThat(messages).singleElement().asString().contains("keeps its earlier clients");
+    assertThat(backUpAndRestoreClients()).isEmpty();
+    assertThat(backup.resolve("clients/a.json.unconfirmed")).hasContent("first");
+    assertThat(backup.resolve("clients/b.json.unconfirmed")).hasContent("second");
+    assertThat(String.join("\n", messages))
+        .containsSubsequence("a restore omits the earlier clients", "a.json", "b.json");
+  }
+
+  @Test
+  void confirmsOrRevokesClientsAtTheNextBackupThatSeesThem() throws IOException {
+    Path hidden = Files.move(cluster.resolve("clients"), cluster.resolve("hidden"));
+    saveConfiguration();
+    Files.delete(hidden.resolve("a.json"));
+    Files.move(hidden, cluster.resolve("clients"));
+
+    assertThat(backUpAndRestoreClients()).map(Files::readString).containsExactly("second");
+    assertThat(FileTrees.listFiles(backup.resolve("clients"), "*"))
+        .map(file -> file.getFileName().toString())
+        .containsExactly("a.json.revoked", "b.json");
   }
 
   @Test
@@ -45,6 +62,23 @@ class ConfigurationCopyTest {
   }
 
   @Test
+  void doesNotReviveAClientFromAMachineThatMissedItsRevocation() throws IOException {
+    revokeClientWithPassword("old");
+    writeClient("old", "1-9");
+
+    assertThat(backUpAndRestoreClients()).map(Files::readString).containsExactly("second");
+    assertThat(messages.getLast()).contains("a.json.revoked");
+  }
+
+  @Test
+  void savesARevokedNameWithANewPassword() throws IOException {
+    revokeClientWithPassword("old");
+    writeClient("new", "1");
+
+    assertThat(backUpAndRestoreClients()).hasSize(2);
+  }
+
+  @Test
   void restoresNoClientDirectoryAfterTheLastRevocation() throws IOException {
     Files.delete(cluster.resolve("clients/a.json"));
     Files.delete(cluster.resolve("clients/b.json"));
@@ -53,9 +87,38 @@ class ConfigurationCopyTest {
     assertThat(restored.resolve("clients")).doesNotExist();
   }
 
+  @Test
+  void acceptsWhatAKilledFirstBackupLeft(@TempDir Path target) throws IOException {
+    ConfigurationCopy.lockBackup(target).close();
+    Files.createDirectory(target.resolve("partition-0"));
+    Files.createFile(target.resolve("copy.tmp"));
+    ConfigurationCopy.checkOwner(target, 1);
+
+    Files.createFile(target.resolve("notes.txt"));
+    assertThatThrownBy(() -> ConfigurationCopy.checkOwner(target, 1))
+        .hasMessageContaining("neither empty nor a backup");
+  }
+
+  private void revokeClientWithPassword(String passwordHash) throws IOException {
+    writeClient(passwordHash, "1");
+    saveConfiguration();
+    Files.delete(cluster.resolve("clients/a.json"));
+    saveConfiguration();
+  }
+
+  private void writeClient(String passwordHash, String accounts) throws IOException {
+    Files.writeString(
+        cluster.resolve("clients/a.json"),
+        "{\"password_sha256\" : \"%s\", \"accounts\" : \"%s\"}".formatted(passwordHash, accounts));
+  }
+
+  private void saveConfiguration() throws IOException {
+    ConfigurationCopy.saveConfiguration(cluster, backup, messages::add);
+  }
+
   private List<Path> backUpAndRestoreClients() throws IOException {
-    ConfigurationCopy.copyConfiguration(cluster, backup, messages::add);
-    ConfigurationCopy.copyConfiguration(backup, restored, messages::add);
+    saveConfiguration();
+    ConfigurationCopy.restoreConfiguration(backup, restored, messages::add);
     return FileTrees.listFiles(restored.resolve("clients"), "*");
   }
 }

@@ -33,6 +33,12 @@ class BackupTest {
     fixture.runCommand("backup", directory.toString()).assertExitCode(2);
     submitDeposit("D-1");
     updateBackup(0);
+    assertThat(
+            fixture
+                .runCommand("rebuild", "risk-1", backup.toString())
+                .assertExitCode(2)
+                .errorOutput())
+        .contains("needs no rebuild");
     Path data = fixture.openCluster().directory().getDataRoot();
     Path copy = directory.resolve("copy");
     fixture.runCommand("down").assertExitCode(0);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,10 +23,11 @@ class ReplacementTest {
   private static final String SPARE = "127.0.0.2";
   private static final String UNLISTED_HOST = "127.0.0.3";
 
+  @TempDir private Path directory;
   private ClusterFixture fixture;
 
   @BeforeEach
-  void createFixture(@TempDir Path directory) {
+  void createFixture() {
     fixture = new ClusterFixture(directory);
   }
 
@@ -60,5 +63,18 @@ class ReplacementTest {
         status -> status.isHealthy() && status.getSummary(replica).node().getHost().equals(SPARE));
     assertThat(fixture.readJson("account", "17", "--json").get("balance").asText())
         .isEqualTo("100.0000");
+
+    fixture.runCommand("replace", peer, "--host", SPARE).assertExitCode(0);
+    assertBackupWorksWithoutSlotTables(cluster.directory());
+  }
+
+  private void assertBackupWorksWithoutSlotTables(ClusterDirectory source) throws Exception {
+    Path operator = Files.createDirectory(directory.resolve("operator"));
+    Files.copy(source.getConfigFile(), operator.resolve("cluster.toml"));
+    FileTrees.copyTree(source.path().resolve("keys"), operator.resolve("keys"));
+
+    new ClusterFixture(directory, new ClusterDirectory(operator))
+        .runCommand("backup", directory.resolve("backup").toString())
+        .assertExitCode(0);
   }
 }

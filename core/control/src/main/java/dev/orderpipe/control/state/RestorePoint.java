@@ -1,6 +1,8 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.protocol.Sessions;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** A stable checkpoint as the start of a new log. Immutable. */
 public final class RestorePoint {
@@ -35,6 +37,14 @@ public final class RestorePoint {
 
   public long getAccountCount() {
     return Objects.requireNonNull(state.getSettings()).accountCount();
+  }
+
+  /** Returns the highest ID with which a gateway has ever opened a session, or 0. */
+  public int getHighestGatewayId() {
+    return IntStream.range(0, Sessions.COUNT)
+        .filter(id -> Sessions.isGateway(id) && state.getSessions().getSession(id).number() != 0)
+        .max()
+        .orElse(0);
   }
 
   public int getTradingDay() {

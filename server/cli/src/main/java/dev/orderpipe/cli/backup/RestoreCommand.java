@@ -1,6 +1,5 @@
 package dev.orderpipe.cli.backup;
 
-import dev.orderpipe.backup.BackupSummary;
 import dev.orderpipe.backup.Restore;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
@@ -31,6 +30,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Confirm that decisions after the backup are lost.")
   private boolean acceptDataLoss;
 
+  @Option(
+      names = "--accept-audit-gap",
+      description =
+          "Confirm that the audit record starts after a gap in the last two trading days.")
+  private boolean acceptAuditGap;
+
   @Override
   public Integer call() throws IOException {
     if (!acceptDataLoss) {
@@ -39,10 +44,8 @@ public final class RestoreCommand implements Callable<Integer> {
               + " --accept-data-loss");
     }
     PrintWriter output = spec.commandLine().getOut();
-    for (BackupSummary summary :
-        Restore.restoreCluster(backup, directory.toAbsolutePath().normalize())) {
-      output.println(summary.formatText());
-    }
+    Restore.restoreCluster(backup, directory.toAbsolutePath().normalize(), acceptAuditGap)
+        .forEach(output::println);
     output.println(
         "Give each machine and gateway the new cluster.toml and keys, then run: orderpipe up "
             + directory);

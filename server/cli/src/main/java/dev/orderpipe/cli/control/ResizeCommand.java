@@ -60,8 +60,8 @@ public final class ResizeCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "The cluster has %d accounts and %d gateways, and at most %d open orders per"
-                + " partition.%n",
+            "The cluster has applied the resize. This machine's cluster.toml has %d accounts and %d"
+                + " gateways, and at most %d open orders per partition.%n",
             config.accountCount(), config.gatewayCount(), config.limits().maxOpenOrders());
     return 0;
   }

@@ -1,0 +1,22 @@
+package dev.orderpipe.backup;
+
+import dev.orderpipe.recorder.store.RecordStore;
+import java.io.IOException;
+
+/** The audit records of a partition's sequencers. Blocking. */
+interface RecordSource {
+  /** Copies what {@code record} lacks of the given range, as far as a sequencer supplies it. */
+  void fetchRecord(RecordStore record, long firstSequence, long lastSequence) throws IOException;
+
+  /** Makes the next fetch start with another sequencer. */
+  void rotateDonors();
+
+  /**
+   * Returns whether the partition's history has no entry that ends at {@code sequence} with {@code
+   * digest}. Returns false too if the sequencers have discarded that part of their records.
+   */
+  boolean contradictsEntry(long sequence, long digest) throws IOException;
+
+  /** Fails unless a majority answers that it lacks all of {@code gap}, and none offers a part. */
+  void checkAbsence(RecordStore.Gap gap) throws IOException;
+}

@@ -1,0 +1,132 @@
+package dev.orderpipe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.RecordStore.Gap;
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordUpdaterTest {
+  private final SimulatedDisk disk = new Simulation(1).createDisk();
+  private final FakeRecordSource source = new FakeRecordSource(/* forkSequence= */ 14);
+  private final FakeRecordSource abandoned = new FakeRecordSource(/* forkSequence= */ 13);
+
+  @Test
+  void fetchesOnlyWhatIsMissing() throws IOException {
+    updateRecord(source, 20);
+
+    assertIsComplete(updateRecord(source, 50));
+    assertThat(source.getFetchedEntryCount()).isEqualTo(50);
+  }
+
+  /** The new history is shorter than the abandoned one, as long, or longer. */
+  @ParameterizedTest
+  @ValueSource(ints = {15, 20, 30})
+  void replacesAndKeepsTheFilesOfAnAbandonedHistory(int lastSequence) throws IOException {
+    updateRecord(source, 10);
+    updateRecord(abandoned, 20);
+
+    assertIsComplete(updateRecord(source, lastSequence));
+    assertThat(disk.listFiles()).filteredOn(name -> name.contains(".abandoned-")).hasSize(1);
+  }
+
+  @Test
+  void failsIfEveryDonorServesAnotherHistory() throws IOException {
+    RecordUpdater updater = new RecordUpdater(disk, abandoned);
+
+    assertThatThrownBy(() -> updater.updateRecord(20, source.getDigest(20)))
+        .hasMessageContaining("belongs to another history");
+  }
+
+  @Test
+  void failsIfAFetchLeavesAGap() throws IOException {
+    source.setFailingSequence(5);
+    assertThatThrownBy(() -> updateRecord(source, 50)).hasMessageContaining("cannot copy");
+
+    source.setFailingSequence(0);
+    assertIsComplete(updateRecord(source, 50));
+  }
+
+  @Test
+  void repairsACorruptFileOfAnOldDay() throws IOException {
+    updateRecord(source, 10);
+    updateRecord(source, 50);
+    corruptFirstFile();
+
+    assertIsComplete(updateRecord(source, 60));
+    assertIsComplete(updateRecord(source, 60));
+  }
+
+  @Test
+  void reportsACorruptFileThatNoSequencerCanReplace() throws IOException {
+    updateRecord(source, 10);
+    updateRecord(source, 50);
+    String name = corruptFirstFile();
+    source.setFirstRetainedSequence(30);
+
+    assertThat(updateRecord(source, 60).corruptFiles()).containsExactly(name);
+  }
+
+  @Test
+  void endsTheChainAtWhatTheSequencersHaveDiscarded() throws IOException {
+    updateRecord(source, 10);
+    source.setFirstRetainedSequence(35);
+
+    RecordUpdater.Result result = updateRecord(source, 60);
+
+    assertThat(result.gaps()).containsExactly(new Gap(11, 34));
+    assertThat(describeGap(5, result, /* hasPreUpgradeLog= */ false)).isEmpty();
+    assertThat(describeGap(4, result, /* hasPreUpgradeLog= */ true).orElseThrow())
+        .contains("sequence number 34 is missing");
+  }
+
+  @Test
+  void acceptsALateStartOnlyWithThePreUpgradeLog() throws IOException {
+    source.setFirstRetainedSequence(5);
+
+    RecordUpdater.Result result = updateRecord(source, 10);
+
+    assertThat(describeGap(0, result, /* hasPreUpgradeLog= */ true)).isEmpty();
+    assertThat(describeGap(0, result, /* hasPreUpgradeLog= */ false)).isPresent();
+  }
+
+  private RecordUpdater.Result updateRecord(FakeRecordSource history, int lastSequence)
+      throws IOException {
+    return new RecordUpdater(disk, history)
+        .updateRecord(lastSequence, history.getDigest(lastSequence));
+  }
+
+  private void assertIsComplete(RecordUpdater.Result result) {
+    assertThat(result.gaps()).isEmpty();
+    assertThat(result.corruptFiles()).isEmpty();
+    assertThat(result.chain().getFirstSequence()).isEqualTo(1);
+    for (RecordPart part : result.chain().parts()) {
+      assertThat(part.file().lastDigest())
+          .isEqualTo(source.getDigest((int) part.file().lastSequence()));
+    }
+  }
+
+  private Optional<String> describeGap(
+      int firstDay, RecordUpdater.Result result, boolean hasPreUpgradeLog) throws IOException {
+    return RequiredDays.describeGap(firstDay, result.chain(), listFiles(), hasPreUpgradeLog);
+  }
+
+  private String corruptFirstFile() throws IOException {
+    RecordFile file = listFiles().getFirst();
+    disk.flipBit(file.name(), file.length() / 2);
+    return file.name();
+  }
+
+  private List<RecordFile> listFiles() throws IOException {
+    return RecordStore.open(disk, Long.MAX_VALUE).listFiles();
+  }
+}

@@ -267,6 +267,7 @@ final class Recovery implements Agent {
     }
     targetUnobtainable = true;
     failedAttempts.incrementAndGet();
+    loader.retryUnreadableFiles();
     nextAttemptNs = clock.getMonotonicNs() + RETRY_DELAY_NS;
   }
 

@@ -10,6 +10,7 @@ import dev.orderpipe.replica.snapshot.TransferSettings;
 import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StreamPosition;
+import dev.orderpipe.simulatedio.ReadFailingDisk;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
@@ -32,6 +33,7 @@ final class TestReplica implements ApplyObserver {
 
   final NodeId id;
   final SimulatedDisk disk;
+  final ReadFailingDisk device;
 
   /** The indexes of the checkpoints that the current process has loaded. */
   final List<Long> loadedIndexes = new ArrayList<>();
@@ -51,6 +53,7 @@ final class TestReplica implements ApplyObserver {
     this.id = id;
     this.partition = partition;
     disk = simulation.createDisk();
+    device = new ReadFailingDisk(disk);
   }
 
   void start() {
@@ -58,7 +61,7 @@ final class TestReplica implements ApplyObserver {
     process = node.process();
     loadedIndexes.clear();
     try {
-      SnapshotStore snapshots = new SnapshotStore(disk);
+      SnapshotStore snapshots = new SnapshotStore(device);
       ReplicaSettings settings =
           new ReplicaSettings(
               TestPipeline.LINK,
@@ -120,13 +123,21 @@ final class TestReplica implements ApplyObserver {
   }
 
   void corruptSegments() throws IOException {
+    for (String name : listSegments()) {
+      disk.flipBit(name, FileHeader.LENGTH);
+    }
+  }
+
+  List<String> listSegments() throws IOException {
+    List<String> names = new ArrayList<>();
     for (String name : listFiles(".data")) {
       try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
         if (file.getLength() == FileHeader.LENGTH + SummingMachine.SEGMENT_BYTES) {
-          disk.flipBit(name, FileHeader.LENGTH);
+          names.add(name);
         }
       }
     }
+    return names;
   }
 
   @Override

@@ -3,9 +3,13 @@ package dev.orderpipe.storage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.Worker;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +24,7 @@ import java.util.stream.Collectors;
  *
  * <p>The monitor is held across renames and deletions. Pinning does not take it, so the polling
  * thread never waits for the disk. A file that exists after it was pinned stays until it is
- * unpinned or found corrupt.
+ * unpinned, or found corrupt, unreadable or missing.
  */
 final class ContentDirectory {
   private static final String COMPLETE_SUFFIX = ".data";
@@ -36,8 +40,11 @@ final class ContentDirectory {
   private final AtomicLong partialFileCount = new AtomicLong();
   private final AtomicLong corruptFileCount = new AtomicLong();
 
-  /** The files of earlier processes that this one has neither rewritten nor read in full. */
+  /** The lost files, and those of earlier processes that this one has not read in full. */
   private final Set<ContentHash> unverifiedHashes = ConcurrentHashMap.newKeySet();
+
+  /** These files stay on the disk until they are replaced or unreferenced, but count as missing. */
+  private final Set<ContentHash> unreadableHashes = new HashSet<>();
 
   ContentDirectory(Disk disk) throws IOException {
     this.disk = disk;
@@ -72,6 +79,7 @@ final class ContentDirectory {
     synchronized (this) {
       disk.rename(partialName, getDiskName(file));
       completeHashes.add(file.hash());
+      unreadableHashes.remove(file.hash());
       recordVerification(file);
       pin(file);
     }
@@ -84,7 +92,68 @@ final class ContentDirectory {
   }
 
   DiskFile open(StoredFile file) throws IOException {
-    return disk.open(getDiskName(file), Disk.Mode.READ);
+    try {
+      return disk.open(getDiskName(file), Disk.Mode.READ);
+    } catch (NoSuchFileException e) {
+      if (contains(file)) {
+        discardMissingFiles();
+      }
+      throw e;
+    } catch (IOException e) {
+      return retryRead(file, e, () -> disk.open(getDiskName(file), Disk.Mode.READ));
+    }
+  }
+
+  /** Like {@link UnreadableFileException#retryRead}. An unreadable file then counts as missing. */
+  <T> T retryRead(StoredFile file, IOException failure, Worker.Task<T> read) throws IOException {
+    try {
+      return UnreadableFileException.retryRead(disk, getDiskName(file), failure, read);
+    } catch (UnreadableFileException e) {
+      recordUnreadable(file.hash());
+      throw e;
+    }
+  }
+
+  private synchronized void recordUnreadable(ContentHash hash) {
+    if (completeHashes.contains(hash)) {
+      unreadableHashes.add(hash);
+      recordLoss(hash);
+    }
+  }
+
+  synchronized void retryUnreadableFiles() {
+    completeHashes.addAll(unreadableHashes);
+    unreadableHashes.clear();
+  }
+
+  synchronized void deleteUnreadableFiles() throws IOException {
+    for (ContentHash hash : List.copyOf(unreadableHashes)) {
+      disk.delete(hash + COMPLETE_SUFFIX);
+      unreadableHashes.remove(hash);
+    }
+  }
+
+  /**
+   * Finds the files that another program has deleted. It takes the monitor only if there are any.
+   */
+  void discardMissingFiles() throws IOException {
+    if (!listMissingHashes().isEmpty()) {
+      synchronized (this) {
+        listMissingHashes().forEach(this::recordLoss);
+      }
+    }
+  }
+
+  private List<ContentHash> listMissingHashes() throws IOException {
+    List<ContentHash> hashes = copyHashes(completeHashes);
+    Set<String> names = new HashSet<>(disk.listFiles());
+    return hashes.stream().filter(hash -> !names.contains(hash + COMPLETE_SUFFIX)).toList();
+  }
+
+  private void recordLoss(ContentHash hash) {
+    completeHashes.remove(hash);
+    unverifiedHashes.add(hash);
+    corruptFileCount.incrementAndGet();
   }
 
   synchronized boolean contains(StoredFile file) {
@@ -115,8 +184,7 @@ final class ContentDirectory {
   /** Deletes {@code file} whatever refers to it, so that recovery fetches an intact copy. */
   synchronized CorruptFileException discardCorrupt(StoredFile file, String cause)
       throws IOException {
-    completeHashes.remove(file.hash());
-    corruptFileCount.incrementAndGet();
+    recordLoss(file.hash());
     disk.delete(getDiskName(file));
     return new CorruptFileException(file.toString(), cause);
   }
@@ -124,21 +192,24 @@ final class ContentDirectory {
   void deleteUnreferenced(Collection<StoredFile> referenced) throws IOException {
     Set<ContentHash> referencedHashes =
         referenced.stream().map(StoredFile::hash).collect(Collectors.toSet());
-    for (ContentHash hash : copyCompleteHashes()) {
+    List<ContentHash> hashes = copyHashes(completeHashes);
+    hashes.addAll(copyHashes(unreadableHashes));
+    for (ContentHash hash : hashes) {
       if (!referencedHashes.contains(hash)) {
         deleteIfUnpinned(hash);
       }
     }
   }
 
-  private synchronized List<ContentHash> copyCompleteHashes() {
-    return List.copyOf(completeHashes);
+  private synchronized List<ContentHash> copyHashes(Set<ContentHash> hashes) {
+    return new ArrayList<>(hashes);
   }
 
   private synchronized void deleteIfUnpinned(ContentHash hash) throws IOException {
     if (!pinCounts.containsKey(hash)) {
       disk.delete(hash + COMPLETE_SUFFIX);
       completeHashes.remove(hash);
+      unreadableHashes.remove(hash);
     }
   }
 }

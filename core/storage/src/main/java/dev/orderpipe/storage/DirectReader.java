@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * the page cache, so it tests the device, evicts nothing, and touches no new memory.
  */
 final class DirectReader implements Closeable {
-  private static final long RETRY_DELAY_NS = 1_000_000_000;
-
   private final HashStream128 hash = ContentHash.createStream();
   private final Disk disk;
   private final RandomFileReader reader;
@@ -42,7 +40,8 @@ final class DirectReader implements Closeable {
    * Reads the next bytes into {@code bytes}, whose length is whole blocks, and returns a view of
    * them.
    *
-   * @throws CorruptFileException if the file is unreadable or has another hash; it is deleted then
+   * @throws CorruptFileException if the file is unreadable or has another hash; the store lacks it
+   *     then
    */
   ByteBuffer readChunk(byte[] bytes) throws IOException {
     long remainingBytes = FileHeader.LENGTH + getFile().length() - position;
@@ -70,23 +69,14 @@ final class DirectReader implements Closeable {
   }
 
   private void readAlignedBytes(byte[] bytes, int headerBytes, int length) throws IOException {
-    if (directSource == null) {
-      directSource = disk.open(ContentDirectory.getDiskName(getFile()), Disk.Mode.READ_DIRECT);
-    }
     try {
+      if (directSource == null) {
+        directSource = disk.open(ContentDirectory.getDiskName(getFile()), Disk.Mode.READ_DIRECT);
+      }
       directSource.read(position, bytes, 0, length);
     } catch (IOException _) {
-      retryRead(bytes, headerBytes, length);
-    }
-  }
-
-  /** An error that is transient, or specific to direct reads, must not delete an intact file. */
-  private void retryRead(byte[] bytes, int headerBytes, int length) throws IOException {
-    disk.pause(RETRY_DELAY_NS);
-    try {
+      // The error may be specific to direct reads.
       readThroughCache(bytes, headerBytes, length);
-    } catch (IOException e) {
-      throw reader.discardCorrupt("unreadable at position " + position + ": " + e);
     }
   }
 

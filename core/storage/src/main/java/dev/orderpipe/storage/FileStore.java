@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * call them.
  *
  * <p>The store owns the names on its disk that end in {@code .data} or {@code .partial}, and
- * ignores all others. A reader that finds a file corrupt deletes it.
+ * ignores all others. A reader that finds a file corrupt deletes it. An unreadable file counts as
+ * missing.
  */
 public final class FileStore {
   private final BufferPool writeBuffers = new BufferPool(PartialFile.CHUNK_BYTES);
@@ -84,12 +85,12 @@ public final class FileStore {
     }
   }
 
-  /** Returns whether only an earlier process has checked the hash of {@code file}. Never blocks. */
+  /** Returns whether {@code file} is lost, or only an earlier process checked it. Never blocks. */
   public boolean isUnverified(StoredFile file) {
     return directory.isUnverified(file);
   }
 
-  /** Returns how often a reader has deleted a corrupt file. Never blocks. */
+  /** Returns how often a file was found corrupt, unreadable or missing. Never blocks. */
   public long getCorruptFileCount() {
     return directory.getCorruptFileCount();
   }
@@ -97,6 +98,20 @@ public final class FileStore {
   /** Returns whether {@code file} exists, without verifying it. Pin it first to keep it so. */
   public boolean contains(StoredFile file) {
     return directory.contains(file);
+  }
+
+  /** Lists the directory, so that {@link #contains} omits what another program has deleted. */
+  public void discardMissingFiles() throws IOException {
+    directory.discardMissingFiles();
+  }
+
+  /** Makes the unreadable files exist again, for a caller that cannot obtain another copy. */
+  public void retryUnreadableFiles() {
+    directory.retryUnreadableFiles();
+  }
+
+  public void deleteUnreadableFiles() throws IOException {
+    directory.deleteUnreadableFiles();
   }
 
   /** Protects {@code file}, which need not exist yet, until a matching {@link #unpin}. */

@@ -27,7 +27,8 @@ public final class FileVerifier implements Closeable {
   /**
    * Reads the next chunk into {@code buffer}, and returns whether the whole file is verified.
    *
-   * @throws CorruptFileException if the file is unreadable or has another hash; it is deleted then
+   * @throws CorruptFileException if the file is unreadable or has another hash; the store lacks it
+   *     then
    */
   public boolean verifyNextChunk(byte[] buffer) throws IOException {
     disk.pause(PAUSE_NS);

@@ -32,11 +32,7 @@ public final class RandomFileReader implements Closeable {
     if (position < 0 || length > file.length() - position) {
       throw new EOFException(length + " bytes at position " + position + " are outside " + file);
     }
-    try {
-      source.read(FileHeader.LENGTH + position, target, offset, length);
-    } catch (EOFException _) {
-      throw discardCorrupt("truncated while open");
-    }
+    readBytes(FileHeader.LENGTH + position, target, offset, length);
   }
 
   /** Reads like {@link DiskFile#readIfCached}. This is the only read that never blocks. */
@@ -65,7 +61,7 @@ public final class RandomFileReader implements Closeable {
   private void checkHeaderAndLength() throws IOException {
     long diskLength = source.getLength();
     byte[] header = new byte[(int) Math.min(diskLength, FileHeader.LENGTH)];
-    source.read(0, header, 0, header.length);
+    readBytes(0, header, 0, header.length);
     try {
       FileHeader.check(file.toString(), header);
     } catch (CorruptFileException _) {
@@ -74,6 +70,23 @@ public final class RandomFileReader implements Closeable {
     long length = diskLength - FileHeader.LENGTH;
     if (length != file.length()) {
       throw discardCorrupt("length is " + length + ", expected " + file.length());
+    }
+  }
+
+  private void readBytes(long diskPosition, byte[] target, int offset, int length)
+      throws IOException {
+    try {
+      source.read(diskPosition, target, offset, length);
+    } catch (EOFException _) {
+      throw discardCorrupt("truncated while open");
+    } catch (IOException e) {
+      directory.retryRead(
+          file,
+          e,
+          () -> {
+            source.read(diskPosition, target, offset, length);
+            return length;
+          });
     }
   }
 }

@@ -8,13 +8,14 @@ import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 
 /**
  * Records which node uses a data directory, and the settings that its data depends on. It guards
- * against operator errors only, so a missing or corrupt file is replaced.
+ * against operator errors only, so a missing, unreadable or corrupt file is replaced.
  */
 final class OwnerFile {
   static final String NAME = "owner-info";
@@ -66,9 +67,16 @@ final class OwnerFile {
     }
   }
 
-  /** Returns the recorded settings, or none if the file is missing or corrupt. */
+  /** Returns the recorded settings, or none if the file is missing, unreadable or corrupt. */
   private List<String> readLines() throws IOException {
-    byte[] content = disk.readFileIfExists(NAME, MAX_LENGTH).orElse(new byte[0]);
+    byte[] content;
+    try {
+      content = disk.readFileIfExists(NAME, MAX_LENGTH).orElse(new byte[0]);
+    } catch (AccessDeniedException e) {
+      throw e; // The directory may belong to another user's node.
+    } catch (IOException _) {
+      return List.of();
+    }
     List<String> lines = new String(content, US_ASCII).lines().toList();
     if (lines.size() != expectedLines.size() + 1) {
       return List.of();

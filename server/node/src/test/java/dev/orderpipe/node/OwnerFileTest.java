@@ -1,5 +1,6 @@
 package dev.orderpipe.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.io.Disk;
@@ -7,6 +8,7 @@ import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
+import dev.orderpipe.simulatedio.ReadFailingDisk;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
@@ -48,6 +50,16 @@ class OwnerFileTest {
     owner.claimDisk();
     assertThatThrownBy(new OwnerFile(disk, createConfig(2), NODE)::checkOwner)
         .hasMessageContaining("was written with cluster_id = 0000000000000001");
+  }
+
+  @Test
+  void replacesAnUnreadableFile() throws IOException {
+    ReadFailingDisk device = new ReadFailingDisk(disk);
+    device.addBadSector(OwnerFile.NAME, 0);
+
+    new OwnerFile(device, CONFIG, NODE).claimDisk();
+
+    assertThat(device.hasBadSector()).isFalse();
   }
 
   private static ClusterConfig createConfig(long clusterId) {

@@ -12,13 +12,13 @@ public record Retention(long stableIndex, long fallbackIndex, long commitIndex) 
   /**
    * Returns whether the checkpoint at {@code index} is of no further use. Only the newest
    * checkpoint in the log can become stable, so that is certain once {@code commitIndex} covers a
-   * later one.
+   * later one. {@code loggedIndexes} are checkpoints that the current log is known to have.
    */
-  boolean isObsolete(long index, List<Long> storedIndexes) {
+  boolean isObsolete(long index, List<Long> loggedIndexes) {
     if (index == stableIndex || index == fallbackIndex) {
       return false;
     }
     return index < stableIndex
-        || storedIndexes.stream().anyMatch(other -> other > index && other <= commitIndex);
+        || loggedIndexes.stream().anyMatch(other -> other > index && other <= commitIndex);
   }
 }

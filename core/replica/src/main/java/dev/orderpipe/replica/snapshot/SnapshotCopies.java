@@ -61,6 +61,7 @@ public final class SnapshotCopies {
   public static boolean verifySnapshot(SnapshotStore store, CheckpointId checkpoint)
       throws IOException {
     store.deleteCorruptFiles(store.readManifest(checkpoint));
+    store.getFileStore().deleteUnreadableFiles();
     return store.containsSnapshot(checkpoint);
   }
 

@@ -134,13 +134,13 @@ final class SnapshotDownload implements Agent {
         store.deleteCorruptFiles(manifest);
       }
       store.deleteObsolete(retention);
+      store
+          .findMissingFiles(manifest)
+          .forEach(file -> copies.add(new FileCopy(store.getFileStore(), file)));
     } catch (IOException e) {
       store.unpinFiles(manifest);
       throw e;
     }
-    store
-        .findMissingFiles(manifest)
-        .forEach(file -> copies.add(new FileCopy(store.getFileStore(), file)));
     return manifest;
   }
 

@@ -74,6 +74,17 @@ public final class SnapshotLoader {
     }
   }
 
+  /** Lets the next load use the files that were unreadable, in case the error was temporary. */
+  public void retryUnreadableFiles() {
+    worker.submit(
+        () -> {
+          store.getFileStore().retryUnreadableFiles();
+          return store;
+        },
+        _ -> {},
+        _ -> {});
+  }
+
   private void loadManifest(
       Manifest manifest, Consumer<LoadedStage> onSuccess, Consumer<IOException> onFailure) {
     loadWorker.submit(

@@ -6,9 +6,12 @@ import dev.orderpipe.protocol.transport.BulkTransport;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.UnreadableFileException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,8 +30,14 @@ public final class SnapshotStore {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
   private static final String MANIFEST_PREFIX = "checkpoint-";
   private static final Pattern MANIFEST_NAME =
-      Pattern.compile(MANIFEST_PREFIX + "[0-9]+-[0-9a-f]{16}\\.manifest");
+      Pattern.compile(MANIFEST_PREFIX + "[0-9]{1,18}-[0-9a-f]{16}\\.manifest");
   private static final String TEMPORARY_NAME = "checkpoint.tmp";
+
+  /**
+   * The checkpoints that are known to be in the current log. An earlier process may have left
+   * manifests of entries that the cluster has lost since.
+   */
+  private final List<Long> writtenIndexes = new ArrayList<>();
 
   private final Disk disk;
   private final FileStore fileStore;
@@ -68,13 +77,22 @@ public final class SnapshotStore {
   }
 
   private Manifest readManifest(String name) throws IOException {
+    byte[] bytes;
+    try {
+      bytes = readManifestBytes(name);
+    } catch (IOException e) {
+      bytes = UnreadableFileException.retryRead(disk, name, e, () -> readManifestBytes(name));
+    }
+    Manifest manifest = Manifest.decode(name, bytes);
+    if (!name.equals(getManifestName(manifest.getCheckpoint()))) {
+      throw new CorruptFileException(name, "it describes " + manifest.position());
+    }
+    return manifest;
+  }
+
+  private byte[] readManifestBytes(String name) throws IOException {
     try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
-      byte[] bytes = file.readPrefix(BulkTransport.MAX_MESSAGE_BYTES);
-      Manifest manifest = Manifest.decode(name, bytes);
-      if (!name.equals(getManifestName(manifest.getCheckpoint()))) {
-        throw new CorruptFileException(name, "it describes " + manifest.position());
-      }
-      return manifest;
+      return file.readPrefix(BulkTransport.MAX_MESSAGE_BYTES);
     }
   }
 
@@ -108,31 +126,41 @@ public final class SnapshotStore {
               + " bytes");
     }
     disk.replaceFile(getManifestName(manifest.getCheckpoint()), TEMPORARY_NAME, bytes);
+    writtenIndexes.removeIf(index -> index >= manifest.position().index());
+    writtenIndexes.add(manifest.position().index());
   }
 
   /**
    * Deletes obsolete and corrupt manifests, and then every unpinned file that no manifest lists.
+   * While a retained manifest is unreadable, any file may be among those that it lists.
    */
   void deleteObsolete(Retention retention) throws IOException {
-    SortedMap<String, Manifest> retained = readIntactManifests();
-    List<Long> indexes =
-        retained.values().stream().map(manifest -> manifest.position().index()).toList();
-    retained
-        .values()
-        .removeIf(manifest -> retention.isObsolete(manifest.position().index(), indexes));
+    List<Manifest> retained = new ArrayList<>();
+    boolean areAllReadable = true;
     for (String name : listManifestNames()) {
-      if (!retained.containsKey(name)) {
+      if (retention.isObsolete(parseIndex(name), writtenIndexes)) {
+        disk.delete(name);
+        continue;
+      }
+      try {
+        retained.add(readManifest(name));
+      } catch (UnreadableFileException _) {
+        areAllReadable = false;
+      } catch (CorruptFileException e) {
+        LOG.warn("Deleting a snapshot: {}", e.getMessage());
         disk.delete(name);
       }
     }
+    writtenIndexes.removeIf(index -> index < retention.stableIndex());
+    if (!areAllReadable) {
+      return;
+    }
     fileStore.deleteUnreferenced(
-        retained.values().stream()
-            .flatMap(manifest -> manifest.files().stream())
-            .distinct()
-            .toList());
+        retained.stream().flatMap(manifest -> manifest.files().stream()).distinct().toList());
   }
 
-  List<StoredFile> findMissingFiles(Manifest manifest) {
+  List<StoredFile> findMissingFiles(Manifest manifest) throws IOException {
+    fileStore.discardMissingFiles();
     return manifest.files().stream().filter(file -> !fileStore.contains(file)).toList();
   }
 
@@ -148,8 +176,12 @@ public final class SnapshotStore {
   /** Returns whether a manifest is corrupt, or lists a file that a reader deleted as corrupt. */
   boolean hasDamagedSnapshot() throws IOException {
     Collection<Manifest> intact = readIntactManifests().values();
-    return intact.size() < listManifestNames().size()
-        || intact.stream().anyMatch(manifest -> !findMissingFiles(manifest).isEmpty());
+    for (Manifest manifest : intact) {
+      if (!findMissingFiles(manifest).isEmpty()) {
+        return true;
+      }
+    }
+    return intact.size() < listManifestNames().size();
   }
 
   /** A reader stops at the first corrupt file. Finding the others lets one transfer replace all. */
@@ -166,8 +198,8 @@ public final class SnapshotStore {
       if (fileStore.contains(file)) {
         fileStore.verify(file);
       }
-    } catch (CorruptFileException e) {
-      LOG.warn("Deleted a snapshot file: {}", e.getMessage());
+    } catch (CorruptFileException | NoSuchFileException e) {
+      LOG.warn("Discarded a snapshot file: {}", e.getMessage());
     } finally {
       fileStore.unpin(file);
     }
@@ -185,11 +217,21 @@ public final class SnapshotStore {
     return manifests;
   }
 
+  /** Only a new process creates and locks a deleted directory again, so this one must end. */
   private List<String> listManifestNames() throws IOException {
     Matcher matcher = MANIFEST_NAME.matcher("");
-    return disk.listFiles(MANIFEST_PREFIX).stream()
-        .filter(name -> matcher.reset(name).matches())
-        .toList();
+    try {
+      return disk.listFiles(MANIFEST_PREFIX).stream()
+          .filter(name -> matcher.reset(name).matches())
+          .toList();
+    } catch (NoSuchFileException e) {
+      throw new UncheckedIOException("the data directory has been deleted", e);
+    }
+  }
+
+  private static long parseIndex(String manifestName) {
+    return Long.parseLong(
+        manifestName, MANIFEST_PREFIX.length(), manifestName.lastIndexOf('-'), 10);
   }
 
   /** With the digest in the name, a diverged replay cannot replace a correct snapshot. */

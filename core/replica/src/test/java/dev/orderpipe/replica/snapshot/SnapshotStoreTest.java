@@ -7,7 +7,9 @@ import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.replica.stage.StreamPosition;
+import dev.orderpipe.simulatedio.ReadFailingDisk;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.CorruptFileException;
@@ -16,13 +18,17 @@ import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileWriter;
 import dev.orderpipe.storage.UnsupportedFormatException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class SnapshotStoreTest {
   private final SimulatedDisk disk = new Simulation(1).createDisk();
@@ -89,6 +95,43 @@ final class SnapshotStoreTest {
   }
 
   @Test
+  void manifestOfALostHistoryDoesNotSupersedeANewCheckpoint() throws IOException {
+    writeSnapshot(22);
+    openStore();
+    Manifest pending = writeSnapshot(20);
+
+    store.deleteObsolete(new Retention(10, 0, 25));
+
+    assertThat(store.containsSnapshot(pending.getCheckpoint())).isTrue();
+  }
+
+  @Test
+  void unreadableManifestKeepsItsFilesUntilItIsObsolete() throws IOException {
+    Manifest manifest = writeSnapshot(10);
+    ReadFailingDisk device = new ReadFailingDisk(disk);
+    device.addBadSector(disk.listFiles("checkpoint-").getFirst(), 0);
+    store = new SnapshotStore(device);
+
+    store.deleteObsolete(new Retention(10, 0, 15));
+    assertThat(store.findMissingFiles(manifest)).isEmpty();
+
+    store.deleteObsolete(new Retention(30, 20, 35));
+    assertThat(disk.listFiles()).isEmpty();
+  }
+
+  @Test
+  void deletedDirectoryStopsTheProcess(@TempDir Path root) throws IOException {
+    try (FileDisk directory = new FileDisk(root.resolve("data"))) {
+      store = new SnapshotStore(directory);
+      Files.delete(root.resolve("data/.lock"));
+      Files.delete(root.resolve("data"));
+
+      assertThatThrownBy(() -> store.deleteObsolete(new Retention(0, 0, 0)))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
   void serverAnswersAMalformedRequestWithAFailure() {
     SnapshotServer server = new SnapshotServer(store, new Metrics());
     for (byte[] request : new byte[][] {{}, {9}, {SnapshotServer.READ_CHUNK, 0}}) {
@@ -103,7 +146,11 @@ final class SnapshotStoreTest {
       manifests.add(writeSnapshot(index));
     }
     store.deleteObsolete(retention);
-    manifests.removeIf(manifest -> !store.findMissingFiles(manifest).isEmpty());
+    for (Manifest manifest : List.copyOf(manifests)) {
+      if (!store.findMissingFiles(manifest).isEmpty()) {
+        manifests.remove(manifest);
+      }
+    }
     assertThat(disk.listFiles()).hasSize(2 * manifests.size());
     return manifests.stream().map(manifest -> manifest.position().index()).toList();
   }

@@ -1,6 +1,5 @@
 package dev.orderpipe.io.system;
 
-import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,15 +9,6 @@ import java.nio.file.Path;
 
 /** An open file. The two channels differ only if writes bypass the page cache. */
 class ChannelFile implements DiskFile {
-  private static final int TRANSFER_BYTES = 1 << 20;
-
-  /** Aligned for direct I/O. */
-  private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
-      ThreadLocal.withInitial(
-          () ->
-              ByteBuffer.allocateDirect(TRANSFER_BYTES + Disk.BLOCK_SIZE)
-                  .alignedSlice(Disk.BLOCK_SIZE));
-
   private final Path path;
   private final FileChannel readChannel;
   private final FileChannel writeChannel;
@@ -92,6 +82,8 @@ class ChannelFile implements DiskFile {
   }
 
   private static ByteBuffer getTransferBuffer(int remainingBytes) {
-    return TRANSFER_BUFFER.get().clear().limit(Math.min(remainingBytes, TRANSFER_BYTES));
+    return TransferBuffers.getBuffer()
+        .clear()
+        .limit(Math.min(remainingBytes, TransferBuffers.CAPACITY_BYTES));
   }
 }

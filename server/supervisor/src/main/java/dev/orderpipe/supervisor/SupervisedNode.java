@@ -1,6 +1,7 @@
 package dev.orderpipe.supervisor;
 
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -28,6 +29,7 @@ final class SupervisedNode {
     try {
       if (supervisionEnded
           || isRunning()
+          || hasExitedAsFenced()
           || !backoff.tryRestart(System.nanoTime())
           || !isAssigned.getAsBoolean()) {
         return;
@@ -60,5 +62,12 @@ final class SupervisedNode {
 
   private boolean isRunning() throws IOException {
     return (child != null && child.process().isAlive()) || cluster.getPidFile(node).isOwned();
+  }
+
+  /** A fenced node with a full disk leaves no table that names its successor. */
+  private boolean hasExitedAsFenced() {
+    return child != null
+        && !child.process().isAlive()
+        && child.process().exitValue() == CommandException.FENCED;
   }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/** Finds the slots that have been silent for the refill delay, as one leader has observed it. */
+/** Finds the slots that have been silent for the refill delay, as one member has observed it. */
 final class RefillTimers {
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
   private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);

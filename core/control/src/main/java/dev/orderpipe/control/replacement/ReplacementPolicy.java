@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,11 +33,13 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
 
   private final ReplacementContext context;
   private final ReplacementRules rules;
-  private final RefillTimers timers;
-  private final CatchUpTimers catchUpTimers;
+  private final RefillSchedule schedule;
   private final Consumer<String> abdication;
   private @Nullable HostSelection selection;
   private @Nullable Requester requester;
+
+  /** The argument of the last {@link #selectRecord}. */
+  private @Nullable SequencerState latestState;
 
   /** Changes whenever a request has had its effect; see {@link ReplaceRequest}. */
   private long token;
@@ -44,25 +47,30 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   /** The version of the speculative table. Nothing is decided until the transport has it. */
   private int stampedVersion = Integer.MAX_VALUE;
 
-  ReplacementPolicy(ReplacementContext context, ClusterHealth health, Consumer<String> abdication) {
+  ReplacementPolicy(
+      ReplacementContext context,
+      ClusterHealth health,
+      RefillSchedule schedule,
+      Consumer<String> abdication) {
     this.context = context;
     this.abdication = abdication;
     rules = new ReplacementRules(health, context.refill().domains(), context.channel()::getAddress);
-    timers = new RefillTimers(context.refill().delay());
-    catchUpTimers = new CatchUpTimers(context.refill().delay());
+    this.schedule = schedule;
     token = context.random().nextLong();
   }
 
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
+    latestState = state;
     stampedVersion = state.getSlotTable().getVersion();
     if (isCommitPending()) {
       return findLostReplacement();
     }
     if (!context.refill().spares().isEmpty()) {
+      schedule.recordAssessments(state, health, /* isIsolated= */ false, nowNs);
       for (NodeId node : NodeId.ALL) {
-        reviewSlot(node, state, health, nowNs);
+        reviewSlot(node, state, nowNs);
       }
     }
     return selection == null ? null : advanceSelection(selection, state, nowNs);
@@ -91,10 +99,8 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     return null;
   }
 
-  private void reviewSlot(NodeId node, SequencerState state, ClusterHealth health, long nowNs) {
-    timers.recordAssessment(node, rules.isSilent(node), nowNs);
-    catchUpTimers.recordAssessment(node, state.getMembership().isEjected(node), health, nowNs);
-    if (selection == null && isRefillDue(node, nowNs) && rules.isReplaceable(node, state)) {
+  private void reviewSlot(NodeId node, SequencerState state, long nowNs) {
+    if (selection == null && schedule.isDue(node, nowNs) && rules.isReplaceable(node, state)) {
       List<InetAddress> spares = new ArrayList<>(context.refill().spares());
       spares.removeIf(host -> rules.isOnHost(node, host) || !rules.isSeparateFromPeers(node, host));
       Collections.shuffle(spares, context.random());
@@ -106,16 +112,9 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     }
   }
 
-  /** A running node leaves only a spare, because an operator has chosen every other placement. */
-  private boolean isRefillDue(NodeId node, long nowNs) {
-    return timers.isDue(node, nowNs)
-        || (catchUpTimers.isDue(node, nowNs)
-            && timers.mayAttempt(node, nowNs)
-            && context.refill().spares().contains(context.channel().getAddress(node).getAddress()));
-  }
-
+  /** A request cancels the selection for a refill, since failing ones can follow each other. */
   private ReplaceVerdict acceptRequest(ReplaceRequest request, Requester sender) {
-    if (selection != null) {
+    if (requester != null) {
       return sender.equals(requester) ? ReplaceVerdict.PENDING : ReplaceVerdict.BUSY;
     } else if (request.token() != token) {
       return ReplaceVerdict.PENDING;
@@ -127,6 +126,8 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       return ReplaceVerdict.COMMITTED;
     } else if (!rules.isSeparateFromPeers(request.node(), request.host())) {
       return ReplaceVerdict.SHARED_FAILURE_DOMAIN;
+    } else if (!rules.isReplaceable(request.node(), Objects.requireNonNull(latestState))) {
+      return ReplaceVerdict.GROUP_NOT_READY;
     }
     requester = sender;
     startSelection(
@@ -145,16 +146,18 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       HostSelection current, SequencerState state, long nowNs) {
     NodeId node = current.getNode();
     InetAddress host = current.getReservedHost();
-    boolean hasReturned = requester == null && !isRefillDue(node, nowNs);
+    boolean hasReturned = requester == null && !schedule.isDue(node, nowNs);
     if (hasReturned || !rules.isReplaceable(node, state)) {
       endSelection(ReplaceVerdict.GROUP_NOT_READY);
     } else if (host != null) {
       endSelection(ReplaceVerdict.PENDING);
-      return replaceSlot(node, host, nowNs);
+      return replaceSlot(node, host);
     } else if (current.hasFailed()) {
       LOG.warn(
-          "Cannot replace {}: no eligible host answers and has the capacity and the memory", node);
-      timers.recordFailure(node, nowNs);
+          "Cannot replace {}: no eligible host answers and has the capacity, the memory and the"
+              + " disk space",
+          node);
+      schedule.recordFailure(node, nowNs);
       endSelection(ReplaceVerdict.HOST_UNAVAILABLE);
     } else {
       current.sendRequests(
@@ -164,13 +167,11 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   }
 
   /** A leader leaves its own slot to the next one, which gets the operator's repeated request. */
-  private @Nullable SlotReplaced replaceSlot(NodeId node, InetAddress host, long nowNs) {
+  private @Nullable SlotReplaced replaceSlot(NodeId node, InetAddress host) {
     if (node.equals(context.self())) {
       abdication.accept("an operator moves its slot");
       return null;
     }
-    timers.recordReplacement(node, nowNs);
-    catchUpTimers.recordReplacement(node, nowNs);
     stampedVersion++;
     return new SlotReplaced(node, context.refill().getSlotAddress(host, context.partition(), node));
   }

@@ -27,6 +27,10 @@ final class ReplacementRules {
 
   /** Returns whether no sequencer receives the node's reports. */
   boolean isSilent(NodeId node) {
+    return isSilent(node, health);
+  }
+
+  static boolean isSilent(NodeId node, ClusterHealth health) {
     EjectionCause fault = health.getFault(node);
     return health.getCondition(node) == NodeCondition.UNRESPONSIVE
         && (fault == EjectionCause.SILENCE || fault == EjectionCause.DIGEST_MISMATCH);

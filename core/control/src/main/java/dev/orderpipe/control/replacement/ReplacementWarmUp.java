@@ -73,7 +73,8 @@ final class ReplacementWarmUp {
   private static ControlRecord selectReplacement(ReplacementContext scratch) {
     ClusterHealth health = new ScratchHealth();
     SequencerState state = new SequencerState();
-    ReplacementPolicy policy = new ReplacementPolicy(scratch, health, _ -> {});
+    ReplacementPolicy policy =
+        new ReplacementPolicy(scratch, health, new RefillSchedule(scratch), _ -> {});
     scratch
         .channel()
         .setMessageListener(

@@ -14,20 +14,26 @@ import java.util.function.Consumer;
 public final class SlotReplacer {
   private static final long NOTIFICATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Shorter than the time for which one report makes a node responsive. */
+  private static final long ASSESSMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final ReplacementContext context;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
+  private final RefillSchedule schedule;
 
   /** The table whose occupants the monitor's assessment refers to. */
   private SlotTable assessedTable;
 
   private long nextNotificationNs;
+  private long nextAssessmentNs;
 
   public SlotReplacer(
       ReplacementContext context, SequencerState committed, ClusterMonitor monitor) {
     this.context = context;
     this.committed = committed;
     this.monitor = monitor;
+    schedule = new RefillSchedule(context);
     assessedTable = context.channel().getTable();
   }
 
@@ -38,7 +44,7 @@ public final class SlotReplacer {
 
   /** Returns the policy of a new view. {@code abdication} gives that view up, with a cause. */
   public Policy startLeading(Consumer<String> abdication) {
-    ReplacementPolicy policy = new ReplacementPolicy(context, monitor, abdication);
+    ReplacementPolicy policy = new ReplacementPolicy(context, monitor, schedule, abdication);
     context.channel().setMessageListener(policy);
     return policy;
   }
@@ -51,13 +57,20 @@ public final class SlotReplacer {
   public void doWork(long nowNs) {
     SlotTable table = context.channel().getTable();
     if (table.isNewerThan(assessedTable)) {
-      table.assignments().stream()
-          .filter(assignment -> assignment.generation() > assessedTable.getVersion())
-          .forEach(assignment -> monitor.resetNode(assignment.node()));
+      for (Assignment assignment : table.assignments()) {
+        if (assignment.generation() > assessedTable.getVersion()) {
+          monitor.resetNode(assignment.node());
+          schedule.recordReplacement(assignment.node(), nowNs);
+        }
+      }
       assessedTable = table;
       nextNotificationNs = 0;
     }
     offerCommittedTable();
+    if (nowNs >= nextAssessmentNs) {
+      nextAssessmentNs = nowNs + ASSESSMENT_INTERVAL_NS;
+      schedule.recordAssessments(committed, monitor, monitor.isIsolated(), nowNs);
+    }
     if (nowNs >= nextNotificationNs) {
       nextNotificationNs = nowNs + NOTIFICATION_INTERVAL_NS;
       notifySupervisors();

@@ -54,10 +54,9 @@ class ReplacementPolicyTest {
             Key.generate(process.getRandom()));
     transport.getSlotChannel().adoptTable(stored);
 
-    return new ReplacementPolicy(
+    ReplacementContext context =
         new ReplacementContext(
-            0, LEADER, config.refill(), transport.getSlotChannel(), process.getRandom()),
-        health,
-        _ -> {});
+            0, LEADER, config.refill(), transport.getSlotChannel(), process.getRandom());
+    return new ReplacementPolicy(context, health, new RefillSchedule(context), _ -> {});
   }
 }

@@ -9,8 +9,8 @@ public enum ReplaceVerdict {
   SHARED_FAILURE_DOMAIN("another node of its group is on that host or in its failure domain"),
   HOST_UNAVAILABLE(
       "the supervisor of that host does not answer (run 'orderpipe up' with --host there), or the"
-          + " host lacks the memory for the limit of open orders (lower it with 'orderpipe"
-          + " resize')");
+          + " host is low on disk space, or lacks the memory for the limit of open orders (lower it"
+          + " with 'orderpipe resize')");
 
   private final String description;
 

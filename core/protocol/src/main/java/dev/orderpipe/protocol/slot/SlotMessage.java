@@ -8,7 +8,7 @@ public sealed interface SlotMessage {
   /** To a node or a supervisor, which answers if its table is newer than {@code knownVersion}. */
   record TableRequest(int knownVersion) implements SlotMessage {}
 
-  /** A committed table that the sender holds on disk. */
+  /** A committed table. Its sequencer slots are on the disk of some sequencer. */
   record TableUpdate(SlotTable table) implements SlotMessage {}
 
   /**
@@ -25,7 +25,8 @@ public sealed interface SlotMessage {
   record HostResponse(long nonce, int nodeCount, boolean reserved, boolean saturated)
       implements SlotMessage {
     /**
-     * The {@code nodeCount} of a host that lacks the memory for the slot. It exceeds every limit.
+     * The {@code nodeCount} of a host that lacks the memory or the disk space for the slot. It
+     * exceeds every limit.
      */
     public static final int TOO_SMALL = Integer.MAX_VALUE;
 

@@ -19,9 +19,17 @@ public record SlotTableFile(long clusterId, int partition) {
     return NAME_PREFIX + partition;
   }
 
-  /** Returns the initial table if there is no file, and nothing if the file is corrupt. */
-  public Optional<SlotTable> readTable(Disk disk) throws IOException {
-    Optional<byte[]> content = disk.readFileIfExists(getName(), LENGTH);
+  /**
+   * Returns the initial table if there is no file, and nothing if the file is corrupt or
+   * unreadable.
+   */
+  public Optional<SlotTable> readTable(Disk disk) {
+    Optional<byte[]> content;
+    try {
+      content = disk.readFileIfExists(getName(), LENGTH);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
     return content.isPresent() ? decodeTable(content.get()) : Optional.of(SlotTable.INITIAL);
   }
 

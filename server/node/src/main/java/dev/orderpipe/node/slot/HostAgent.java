@@ -4,6 +4,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.node.memory.MemoryBudget;
@@ -60,6 +61,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private final Clock clock;
   private final SlotAuthenticators authenticators = new SlotAuthenticators(this::getKey);
   private final DatagramSocket socket;
+  private final DiskSpaceMonitor diskSpace;
   private ClusterConfig config;
   private List<NodeConfig> nodes;
   private @Nullable ProcessorLoad load;
@@ -87,6 +89,9 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
       adoptTable(partition, file.readTable(disk).orElse(SlotTable.INITIAL));
       writersByPartition.add(new SlotTableWriter(file, disk, worker, clock));
     }
+    diskSpace =
+        new DiskSpaceMonitor(
+            disk, config.limits().minFreeDiskMib() << 20, worker, environment.getMetrics());
     socket = environment.getNetwork().openDatagramSocket(getListenAddress(config, host));
   }
 
@@ -170,7 +175,9 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
       case TableRequest(int version) when version < known.getVersion() -> new TableUpdate(known);
       case HostRequest request when fromNode -> reserveSlot(partition, request);
       case TableUpdate(SlotTable table) when fromNode && table.isNewerThan(known) -> {
-        writersByPartition.get(partition).storeTable(table, _ -> adoptTable(partition, table));
+        writersByPartition
+            .get(partition)
+            .storeTable(table, _ -> adoptTable(partition, table), _ -> {});
         yield null;
       }
       default -> null;
@@ -184,7 +191,11 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     Set<String> names = new HashSet<>(reservationDeadlinesNs.keySet());
     nodes.forEach(node -> names.add(node.name()));
     names.add(name);
-    if (!new MemoryBudget(memory, config, host, names).canRunNodes(request.openOrderCapacity())) {
+    // A query precedes each reservation, so the measurement is recent by then.
+    diskSpace.pollFreeSpace(nowNs);
+    if (diskSpace.isLow()
+        || !new MemoryBudget(memory, config, host, names)
+            .canRunNodes(request.openOrderCapacity())) {
       return new HostResponse(request.nonce(), HostResponse.TOO_SMALL, /* reserved= */ false);
     }
     int otherNodeCount = names.size() - 1;

@@ -20,22 +20,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one node's slot table on disk and current, and stops the node once it has been replaced.
- * The transport adopts a table only when it is durable, so a restart cannot undo a fence.
+ * Keeps one node's slot table on disk and current, and stops the node once it has been replaced. A
+ * sequencer adopts the move of another sequencer only when that is durable, so a restart cannot
+ * undo the fence. Every other table takes effect even if the disk is full.
  */
 public final class SlotOccupancy {
   private static final Logger LOG = LoggerFactory.getLogger(SlotOccupancy.class);
   private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long WRITE_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final NodeConfig node;
   private final Transport transport;
   private final SlotChannel channel;
+  private final SlotTableWriter writer;
+  private final Consumer<SlotTable> onDurable = this::adoptTable;
+  private final Consumer<SlotTable> onWriteFailure = this::adoptUnstoredTable;
   private long nextCheckNs;
+  private long nextWriteRetryNs;
   private long sequencerDatagramCount;
 
-  private SlotOccupancy(NodeConfig node, Transport transport, long nowNs) {
+  private SlotOccupancy(NodeConfig node, Transport transport, SlotTableWriter writer, long nowNs) {
     this.node = node;
     this.transport = transport;
+    this.writer = writer;
     channel = transport.getSlotChannel();
     nextCheckNs = nowNs + SILENCE_TIMEOUT_NS;
   }
@@ -53,15 +60,14 @@ public final class SlotOccupancy {
       Disk dataDisk,
       Disk proofDisk)
       throws IOException {
-    SlotOccupancy occupancy =
-        new SlotOccupancy(node, transport, environment.getClock().getMonotonicNs());
     SlotTableFile file = new SlotTableFile(clusterId, node.partition());
-    occupancy.loadTable(file, dataDisk, proofDisk);
     // Peers repeat a table until it is stored, which would starve a background thread on one core.
     Worker worker = environment.createWorker("slot-table", Environment.Priority.LATENCY_CRITICAL);
     SlotTableWriter writer = new SlotTableWriter(file, dataDisk, worker, environment.getClock());
-    Consumer<SlotTable> onDurable = occupancy::adoptTable;
-    occupancy.channel.setTableListener(table -> writer.storeTable(table, onDurable));
+    SlotOccupancy occupancy =
+        new SlotOccupancy(node, transport, writer, environment.getClock().getMonotonicNs());
+    occupancy.loadTable(file, dataDisk, proofDisk);
+    occupancy.channel.setTableListener(occupancy::storeTable);
     occupancy.warmUpExchange();
     return occupancy;
   }
@@ -78,6 +84,14 @@ public final class SlotOccupancy {
     }
     sequencerDatagramCount = datagramCount;
     nextCheckNs = nowNs + SILENCE_TIMEOUT_NS;
+    if (writer.isFailing() && nowNs >= nextWriteRetryNs) {
+      nextWriteRetryNs = nowNs + WRITE_RETRY_INTERVAL_NS;
+      storeTable(channel.getTable());
+    }
+  }
+
+  private void storeTable(SlotTable table) {
+    writer.storeTable(table, onDurable, onWriteFailure);
   }
 
   /**
@@ -100,17 +114,42 @@ public final class SlotOccupancy {
       }
     }
     if (stored.isEmpty() || channel.getTable().isNewerThan(stored.get())) {
-      file.writeTable(dataDisk, channel.getTable());
+      try {
+        file.writeTable(dataDisk, channel.getTable());
+      } catch (IOException e) {
+        if (needsDurability(channel.getTable(), stored.orElse(SlotTable.INITIAL))) {
+          throw e;
+        }
+        storeTable(channel.getTable());
+      }
     } else if (stored.get().isNewerThan(channel.getTable())) {
       adoptTable(stored.get());
     }
   }
 
+  private void adoptUnstoredTable(SlotTable table) {
+    if (isFencedBy(table) || !needsDurability(table, channel.getTable())) {
+      adoptTable(table);
+    }
+  }
+
+  private boolean needsDurability(SlotTable table, SlotTable previous) {
+    return node.id().role() == Role.SEQUENCER
+        && NodeId.getGroup(Role.SEQUENCER).stream()
+            .anyMatch(member -> table.getGeneration(member) > previous.getGeneration(member));
+  }
+
+  private boolean isFencedBy(SlotTable table) {
+    return table.getGeneration(node.id()) > node.generation();
+  }
+
   private void adoptTable(SlotTable table) {
-    if (table.getGeneration(node.id()) > node.generation()) {
+    if (isFencedBy(table)) {
       throw new FencedException(node, table.findAssignment(node.id()).orElseThrow());
     }
-    channel.adoptTable(table);
-    LOG.info("Adopted version {} of the slot table", table.getVersion());
+    if (table.isNewerThan(channel.getTable())) {
+      channel.adoptTable(table);
+      LOG.info("Adopted version {} of the slot table", table.getVersion());
+    }
   }
 }

@@ -22,6 +22,7 @@ final class SlotTableWriter {
   private final Worker worker;
   private final Clock clock;
   private long nextWriteNs;
+  private boolean isFailing;
 
   SlotTableWriter(SlotTableFile file, Disk disk, Worker worker, Clock clock) {
     this.file = file;
@@ -30,23 +31,30 @@ final class SlotTableWriter {
     this.clock = clock;
   }
 
-  /** Calls {@code onDurable} on the polling thread, unless the table is dropped. */
-  void storeTable(SlotTable table, Consumer<SlotTable> onDurable) {
+  /** Returns whether the last write failed. */
+  boolean isFailing() {
+    return isFailing;
+  }
+
+  /** Calls one of the callbacks on the polling thread, unless the table is dropped. */
+  void storeTable(SlotTable table, Consumer<SlotTable> onDurable, Consumer<SlotTable> onFailure) {
     if (clock.getMonotonicNs() < nextWriteNs) {
       return;
     }
     nextWriteNs = Long.MAX_VALUE;
-    worker.submit(new WriteJob(table, onDurable));
+    worker.submit(new WriteJob(table, onDurable, onFailure));
   }
 
   /** A class, because linking lambdas would stall all nodes of a partition at its first refill. */
   private final class WriteJob implements Worker.Job {
     private final SlotTable table;
     private final Consumer<SlotTable> onDurable;
+    private final Consumer<SlotTable> onFailure;
 
-    WriteJob(SlotTable table, Consumer<SlotTable> onDurable) {
+    WriteJob(SlotTable table, Consumer<SlotTable> onDurable, Consumer<SlotTable> onFailure) {
       this.table = table;
       this.onDurable = onDurable;
+      this.onFailure = onFailure;
     }
 
     @Override
@@ -56,12 +64,14 @@ final class SlotTableWriter {
 
     @Override
     public void complete(@Nullable IOException failure) {
+      isFailing = failure != null;
       if (failure == null) {
         nextWriteNs = 0;
         onDurable.accept(table);
       } else {
         nextWriteNs = clock.getMonotonicNs() + RETRY_DELAY_NS;
         LOG.warn("Cannot write {}: {}", file.getName(), failure.toString());
+        onFailure.accept(table);
       }
     }
   }

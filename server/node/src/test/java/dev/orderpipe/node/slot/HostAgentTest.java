@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
 import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.tuning.HostMemory;
@@ -34,6 +35,7 @@ class HostAgentTest {
   private final Simulation simulation = new Simulation(1);
   private final Key key = Key.generate(simulation.createRandom());
   private final SlotAuthenticators authenticators = new SlotAuthenticators(_ -> key);
+  private final SimulatedDisk disk = simulation.createDisk();
   private final HostAgent agent;
   private final DatagramSocket leader;
 
@@ -41,7 +43,7 @@ class HostAgentTest {
     ClusterConfig config =
         CONFIG.withRefill(CONFIG.refill().withSpares(List.of(SPARE), Duration.ofSeconds(40)));
     SimulatedProcess supervisor = simulation.createProcess("supervisor");
-    agent = new HostAgent(config, SPARE, MEMORY, key, supervisor, simulation.createDisk());
+    agent = new HostAgent(config, SPARE, MEMORY, key, supervisor, disk);
     agent.measureLoad(() -> 0.1, /* coreCount= */ 1);
     supervisor.start(agent);
     leader =
@@ -69,6 +71,15 @@ class HostAgentTest {
   void reservesARiskSlotOnlyIfTheLimitFitsItsMemory() throws IOException {
     assertThat(requestRiskSlot(1_000_000)).isEqualTo(new HostResponse(NONCE, 0, true));
     assertThat(requestRiskSlot(20_000_000))
+        .isEqualTo(new HostResponse(NONCE, HostResponse.TOO_SMALL, false));
+  }
+
+  @Test
+  void reservesNoSlotOnAFullDisk() throws IOException {
+    disk.setCapacityBytes(0);
+    requestRiskSlot(0); // Stands for the leader's query.
+
+    assertThat(requestRiskSlot(0))
         .isEqualTo(new HostResponse(NONCE, HostResponse.TOO_SMALL, false));
   }
 

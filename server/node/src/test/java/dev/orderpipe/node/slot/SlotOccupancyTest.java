@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.slot.SlotTableFile;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.simulatedio.ReadFailingDisk;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
@@ -26,26 +27,36 @@ class SlotOccupancyTest {
   private static final ClusterConfig CONFIG =
       ClusterConfig.createDefault(1, 10, 1, Placement.placeNodes(List.of("127.0.0.1"), 9100, 1));
   private static final NodeConfig NODE = CONFIG.getNodes().getFirst();
+  private static final NodeConfig REPLICA = CONFIG.getNodes().getLast();
   private static final InetSocketAddress NEW_ADDRESS = new InetSocketAddress("127.0.0.2", 9200);
   private static final SlotTable PEER_MOVED =
       SlotTable.INITIAL.withReplacement(NODE.id().getPeer(0), NEW_ADDRESS);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Lets the polling thread complete the worker's jobs. */
-  private record IdleAgent() implements Agent {
+  private static final class ContactAgent implements Agent {
+    private final SlotOccupancy occupancy;
+    private long deadlineNs;
+
+    ContactAgent(SlotOccupancy occupancy) {
+      this.occupancy = occupancy;
+    }
+
     @Override
     public int doWork(long nowNs) {
+      occupancy.checkContact(nowNs);
+      deadlineNs = nowNs + WRITE_TIMEOUT.toNanos() / 10;
       return 0;
     }
 
     @Override
     public long getNextDeadlineNs() {
-      return Long.MAX_VALUE;
+      return deadlineNs;
     }
   }
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedDisk dataDisk = simulation.createDisk();
+  private final ReadFailingDisk device = new ReadFailingDisk(dataDisk);
   private final SimulatedDisk proofDisk = simulation.createDisk();
 
   @Test
@@ -73,6 +84,54 @@ class SlotOccupancyTest {
   }
 
   @Test
+  void replacedNodeStopsAlthoughItsDiskIsFull() throws IOException {
+    dataDisk.setCapacityBytes(0);
+    startNode().offerTable(SlotTable.INITIAL.withReplacement(NODE.id(), NEW_ADDRESS));
+
+    assertThatThrownBy(() -> simulation.runFor(WRITE_TIMEOUT)).isInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void sequencerWithAFullDiskAdoptsTheMoveOfAReplicaButNotOfAPeer() throws IOException {
+    SlotTable replicaMoved = SlotTable.INITIAL.withReplacement(REPLICA.id(), NEW_ADDRESS);
+    dataDisk.setCapacityBytes(0);
+    SlotChannel channel = startNode();
+
+    channel.offerTable(replicaMoved);
+    simulation.runFor(WRITE_TIMEOUT.multipliedBy(2));
+    channel.offerTable(replicaMoved.withReplacement(NODE.id().getPeer(0), NEW_ADDRESS));
+    simulation.runFor(WRITE_TIMEOUT);
+
+    assertThat(channel.getTable()).isEqualTo(replicaMoved);
+  }
+
+  @Test
+  void replicaWithAFullDiskAdoptsATableAndStoresItLater() throws IOException {
+    dataDisk.setCapacityBytes(0);
+    SlotChannel channel = startNode(REPLICA);
+    channel.offerTable(PEER_MOVED);
+    simulation.runFor(WRITE_TIMEOUT);
+    assertThat(channel.getTable()).isEqualTo(PEER_MOVED);
+
+    dataDisk.setCapacityBytes(Long.MAX_VALUE);
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThat(startNode(REPLICA).getTable()).isEqualTo(PEER_MOVED);
+  }
+
+  @Test
+  void unreadableTableRevokesTheProof() throws IOException {
+    SlotTableFile file = new SlotTableFile(CONFIG.clusterId(), 0);
+    file.writeTable(dataDisk, PEER_MOVED);
+    proofDisk.replaceFile("proof", "partial", new byte[1]);
+    device.addBadSector(file.getName(), 0);
+
+    startNode();
+
+    assertThat(proofDisk.listFiles()).isEmpty();
+    assertThat(device.hasBadSector()).isFalse();
+  }
+
+  @Test
   void corruptTableRevokesTheProof() throws IOException {
     proofDisk.replaceFile("proof", "partial", new byte[1]);
     startNode();
@@ -85,13 +144,18 @@ class SlotOccupancyTest {
   }
 
   private SlotChannel startNode() throws IOException {
-    SimulatedProcess process = simulation.createProcess(NODE.name());
+    return startNode(NODE);
+  }
+
+  private SlotChannel startNode(NodeConfig node) throws IOException {
+    SimulatedProcess process = simulation.createProcess(node.name());
     DatagramSocket socket = process.getNetwork().openDatagramSocket(CONFIG.getClientAddress());
     Key key = Key.generate(process.getRandom());
     Transport transport =
-        Transport.forNode(process, socket, CONFIG.getTransportSettings(0), NODE.id(), key);
-    SlotOccupancy.open(CONFIG.clusterId(), NODE, process, transport, dataDisk, proofDisk);
-    process.start(new IdleAgent());
+        Transport.forNode(process, socket, CONFIG.getTransportSettings(0), node.id(), key);
+    SlotOccupancy occupancy =
+        SlotOccupancy.open(CONFIG.clusterId(), node, process, transport, device, proofDisk);
+    process.start(new ContactAgent(occupancy));
     return transport.getSlotChannel();
   }
 }

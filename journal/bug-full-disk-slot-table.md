@@ -1,0 +1,19 @@
+# A full disk blocked moves and fences
+
+**Found by** an independent tester (a model). A review of the journal and the code (a model) added the full target.
+
+**How it showed.** With a full disk on the leader, `replace` timed out and no later slot moved. A node that was replaced because of its
+full disk never exited.
+
+**Cause.** A node acted on a slot table only after storing it, and a failed write had no callback.
+
+**Fix.** Only a sequencer's fence of another sequencer needs the disk: it keeps the old and the new occupant from both forming a
+majority. Every other table is in the log, and now takes effect after a failed write too, which is repeated every 10 s. A fenced node
+exits in any case, and its supervisor does not restart a child that exited with 3. A machine below `min_free_disk_mib` accepts no slot,
+because its supervisor might not store the table that starts the node.
+
+Making the leader give up its view would have moved the problem only: a replica with a full disk still could not reach a moved sequencer.
+
+**Cost.** A node that restarts before its write succeeds learns the table from its peers again.
+
+**Tests.** `SlotOccupancyTest`, `HostAgentTest.reservesNoSlotOnAFullDisk`, `SlotMoveTest.leaderWithAFullDiskMovesSeveralSlots`.

@@ -1,0 +1,13 @@
+# Changes of leader prevented refills
+
+**Found by** a review of the journal and the code (a model).
+
+**Cause.** The timers belonged to one view's policy. With a change of leader more often than `refill_delay_seconds`, a dead slot was
+never refilled.
+
+**Fix.** Every member keeps a `RefillSchedule` and updates it every 100 ms. A member that reaches neither peer counts no silence.
+Logging the start of the silence would survive restarts of all sequencers too, but needs a new record, and such restarts are rare.
+
+**Cost.** Twelve health lookups per follower every 100 ms.
+
+**Test.** `SlotMoveTest.changesOfLeaderDoNotRestartTheRefillDelay`.

@@ -1,0 +1,98 @@
+package dev.orderpipe.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.slot.ReplaceVerdict;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
+import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedHost;
+import dev.orderpipe.simulator.cluster.SimulatedNode;
+import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Moves of slots beside full disks, changes of leader and failing refills. */
+class SlotMoveTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration NO_REFILL = Duration.ofHours(1);
+
+  private final Simulation simulation = new Simulation(1);
+  private SimulatedCluster cluster;
+  private ProgressChecker progress;
+
+  @Test
+  void leaderWithAFullDiskMovesSeveralSlots() throws IOException {
+    startCluster(NO_REFILL);
+    getLeader().getDataDisk().setCapacityBytes(0);
+
+    assertSlotMoves(cluster.getGroup(0, Role.RISK).getFirst());
+    assertSlotMoves(cluster.getGroup(0, Role.REPLY).getFirst());
+  }
+
+  @Test
+  void changesOfLeaderDoNotRestartTheRefillDelay() throws IOException {
+    startCluster(Duration.ofSeconds(10));
+    cluster.getGroup(0, Role.RISK).getFirst().getProcess().pause();
+
+    for (int round = 0; round < 4; round++) {
+      SimulatedNode leader = getLeader();
+      leader.getProcess().pause();
+      simulation.runFor(Duration.ofSeconds(1));
+      leader.getProcess().resume();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(cluster.getGroup(0, Role.RISK).getFirst().getConfig().generation()).isEqualTo(1);
+  }
+
+  @Test
+  void operatorMovesASlotWhileFourRefillsFail() throws IOException {
+    startCluster(ClusterSpec.createDefault(1, NodeId.COUNT).withSpares(1, Duration.ofSeconds(1)));
+    cluster.getSpares().getFirst().crashSupervisor();
+    int slot = getLeader().getConfig().id().getPeer(0).slot();
+    cluster.getMachine(slot).forEach(node -> node.getProcess().pause());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(requestMove(cluster.getGroup(0, Role.RISK).get(slot), cluster.getHost(getLeader())))
+        .isEqualTo(ReplaceVerdict.COMMITTED);
+  }
+
+  private void startCluster(Duration refillDelay) throws IOException {
+    startCluster(ClusterSpec.createDefault().withSpares(1, refillDelay));
+  }
+
+  private void startCluster(ClusterSpec spec) throws IOException {
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            spec,
+            GatewaySettings.DEFAULT,
+            Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 50));
+    progress = new ProgressChecker(cluster);
+    progress.awaitLoadStart();
+    progress.awaitFullMembership();
+  }
+
+  private SimulatedNode getLeader() {
+    return cluster.findLeader(0).orElseThrow();
+  }
+
+  private void assertSlotMoves(SimulatedNode node) {
+    assertThat(requestMove(node, cluster.getSpares().getFirst()))
+        .isEqualTo(ReplaceVerdict.COMMITTED);
+  }
+
+  /** Returns the command's last verdict. */
+  private ReplaceVerdict requestMove(SimulatedNode node, SimulatedHost host) {
+    var command = SimulatedReplaceCommand.start(cluster, node, host);
+    simulation.runUntil(command.client()::isFinished, TIMEOUT);
+    command.process().crash();
+    return command.client().getVerdict().orElseThrow();
+  }
+}

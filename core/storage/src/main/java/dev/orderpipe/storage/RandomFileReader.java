@@ -10,6 +10,7 @@ public final class RandomFileReader implements Closeable {
   private final ContentDirectory directory;
   private final StoredFile file;
   private final DiskFile source;
+  private volatile boolean closed;
 
   RandomFileReader(ContentDirectory directory, StoredFile file) throws IOException {
     this.directory = directory;
@@ -55,6 +56,7 @@ public final class RandomFileReader implements Closeable {
 
   @Override
   public void close() throws IOException {
+    closed = true;
     source.close();
   }
 
@@ -80,13 +82,21 @@ public final class RandomFileReader implements Closeable {
     } catch (EOFException _) {
       throw discardCorrupt("truncated while open");
     } catch (IOException e) {
-      directory.retryRead(
-          file,
-          e,
-          () -> {
-            source.read(diskPosition, target, offset, length);
-            return length;
-          });
+      if (closed) {
+        throw e;
+      }
+      directory.retryRead(file, e, () -> repeatRead(diskPosition, target, offset, length));
+    }
+  }
+
+  /** A failure after another thread has closed this reader says nothing about the file. */
+  private int repeatRead(long diskPosition, byte[] target, int offset, int length)
+      throws IOException {
+    try {
+      source.read(diskPosition, target, offset, length);
+      return length;
+    } catch (IOException e) {
+      throw closed ? new EOFException("the reader of " + file + " is closed") : e;
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Worker;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.TimeUnit;
 
@@ -45,8 +44,6 @@ public final class UnreadableFileException extends CorruptFileException {
   }
 
   private static boolean isReadError(IOException failure) {
-    return !(failure instanceof EOFException
-        || failure instanceof NoSuchFileException
-        || failure instanceof ClosedChannelException);
+    return !(failure instanceof EOFException || failure instanceof NoSuchFileException);
   }
 }

@@ -119,6 +119,16 @@ class FileStoreTest {
   }
 
   @Test
+  void readAfterACloseDoesNotDiscardTheFile() throws IOException {
+    StoredFile file = host.writeFile("a", createContent(10));
+    RandomFileReader reader = host.getStore().openRandomReader(file);
+    reader.close();
+
+    assertThatThrownBy(() -> reader.read(0, new byte[1], 0, 1)).isInstanceOf(IOException.class);
+    assertThat(host.getStore().contains(file)).isTrue();
+  }
+
+  @Test
   void unknownFormatVersionIsRefusedAndKept() throws IOException {
     StoredFile file = host.writeFile("a", createContent(10));
     try (DiskFile raw = host.getDisk().open(ContentDirectory.getDiskName(file), Disk.Mode.WRITE)) {

@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -72,8 +71,6 @@ final class OwnerFile {
     byte[] content;
     try {
       content = disk.readFileIfExists(NAME, MAX_LENGTH).orElse(new byte[0]);
-    } catch (AccessDeniedException e) {
-      throw e; // The directory may belong to another user's node.
     } catch (IOException _) {
       return List.of();
     }

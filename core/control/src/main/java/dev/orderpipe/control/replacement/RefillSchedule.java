@@ -6,7 +6,7 @@ import dev.orderpipe.protocol.NodeId;
 
 /**
  * Decides when a slot is due for a refill. Every member keeps one across views, so a change of
- * leader restarts no delay.
+ * leader restarts no delay. All times are the monitor's observed time, as for the policies.
  */
 final class RefillSchedule {
   private final ReplacementContext context;

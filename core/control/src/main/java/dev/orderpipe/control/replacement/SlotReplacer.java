@@ -60,7 +60,7 @@ public final class SlotReplacer {
       for (Assignment assignment : table.assignments()) {
         if (assignment.generation() > assessedTable.getVersion()) {
           monitor.resetNode(assignment.node());
-          schedule.recordReplacement(assignment.node(), nowNs);
+          schedule.recordReplacement(assignment.node(), monitor.getObservedNs());
         }
       }
       assessedTable = table;
@@ -69,7 +69,7 @@ public final class SlotReplacer {
     offerCommittedTable();
     if (nowNs >= nextAssessmentNs) {
       nextAssessmentNs = nowNs + ASSESSMENT_INTERVAL_NS;
-      schedule.recordAssessments(committed, monitor, monitor.isIsolated(), nowNs);
+      schedule.recordAssessments(committed, monitor, monitor.isIsolated(), monitor.getObservedNs());
     }
     if (nowNs >= nextNotificationNs) {
       nextNotificationNs = nowNs + NOTIFICATION_INTERVAL_NS;

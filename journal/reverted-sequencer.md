@@ -42,20 +42,7 @@ A short log needs a timeout, which must follow one fixed sequence number: under 
 
 ## Reference
 
-### Witnesses
-
-The snapshot of a virtual machine reverts the proof together with the disk. So a new leader, and a restarted
-follower that does not see the other follower active, first ask the nine replicas for the index and digest of the
-newest entry that they have received. That precedes step 4, so the absent member's log is never outranked.
-A replica keeps that entry across restarts in `data/NAME/witness`: index, digest (8 bytes each) and CRC-32C. A background thread
-rewrites the file every 100 ms, without a sync. A missing or corrupt file contradicts nothing.
-
-| Quorum | Becomes active when |
-|---|---|
-| Two members, of which one has restarted | Its log contains the entries of two replicas of each stage, and all have answered or 100 ms have passed |
-| Any other | Two replicas of each stage confirm it, or 100 ms have passed |
-
-Neither does while two replicas name entries that the log lacks.
+[The second design](bug-reverted-machine.md) replaced the rules above for counting the replicas' answers.
 
 A gateway compares the sequencers' committed state with its own confirmed replies. It closes itself with
 `decisions_lost` if the log lacks them although it is long enough, or if a serving leader's log stays too short

@@ -16,7 +16,7 @@
       <validValue name="CATCHING_UP">2</validValue>
       <validValue name="ACTIVE">3</validValue>
     </enum>
-    <set name="StatusFlags" encodingType="uint8">
+    <set name="StatusFlags" encodingType="uint16">
       <choice name="proven">0</choice>
       <choice name="suspecting">1</choice>
       <choice name="diskStalled">2</choice>
@@ -25,6 +25,8 @@
       <choice name="restarted">7</choice>
       <choice name="slow">6</choice>
       <choice name="recentlySlow">5</choice>
+      <choice name="isolated">8</choice>
+      <choice name="trusted">9</choice>
     </set>
   </types>
 

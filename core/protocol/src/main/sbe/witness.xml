@@ -10,15 +10,23 @@
     </composite>
   </types>
 
-  <!-- Sequencer to every replica, before it becomes active in a view. -->
+  <!-- Sequencer to every replica, before it becomes active in a view. A serving leader also sends
+       it to a stale witness, with that witness's staleToken and the last committed entry. -->
   <sbe:message name="WitnessRequest" id="47">
     <field name="nonce" id="1" type="int64"/>
+    <field name="staleToken" id="2" type="int64"/>
+    <field name="commitIndex" id="3" type="int64"/>
+    <field name="commitDigest" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- The newest log entry from which the replica has received a batch, or 0. -->
+  <!-- The newest log entry from which the replica has received a batch, or 0. It is also sent
+       periodically, with a nonce of 0. -->
   <sbe:message name="WitnessResponse" id="48">
     <field name="nonce" id="1" type="int64"/>
     <field name="logIndex" id="2" type="int64"/>
     <field name="logDigest" id="3" type="int64"/>
+    <field name="staleToken" id="4" type="int64"
+        description="Not 0 if the replica may have forgotten later entries"/>
+    <field name="epochMicros" id="5" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -19,6 +19,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
   private final MessageValidator validator = new MessageValidator();
   private final MemberContext context;
   private final Recovery recovery;
+  private final AbsenceMonitor absences;
   private final WitnessCheck witnesses;
   private final SlownessDetector slowness;
   private final ViewChange viewChange;
@@ -33,6 +34,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
     this.context = context;
     LogMatcher matcher = new LogMatcher(context);
     recovery = new Recovery(context);
+    absences = new AbsenceMonitor(context, recovery);
     slowness = new SlownessDetector(context);
     viewChange = new ViewChange(context, selection, slowness);
     replication = new Replication(context, matcher, witnesses);
@@ -69,9 +71,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
               slot, new RecoveryResponseDecoder().wrap(buffer, offset, length, VERSION));
       case WITNESS_RESPONSE ->
           witnesses.onResponse(
-              node,
-              sender.getBootId(),
-              new WitnessResponseDecoder().wrap(buffer, offset, length, VERSION));
+              node, new WitnessResponseDecoder().wrap(buffer, offset, length, VERSION));
       default -> throw new IllegalStateException("message type " + type + " has no handler");
     }
   }
@@ -82,6 +82,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
     clock.advanceTo(monotonicNs);
     int workCount = context.store().doWork(clock.getNowNs());
     recovery.doWork();
+    absences.doWork();
     slowness.doWork();
     viewChange.doWork();
     witnesses.doWork();

@@ -91,6 +91,10 @@ public final class LogMember
     ordering.reportLostLeadership(target);
     workCount += delivery.doWork(target);
     ordering.reportGainedLeadership(target, delivery.getDeliveredIndex());
+    if (ordering.isLeader()) {
+      witnesses.getReports().reviewReports();
+      ordering.reportLostLeadership(target);
+    }
     return workCount + historyReader.doWork();
   }
 

@@ -54,6 +54,15 @@ final class MemberStatus {
     return fields.flags().restarted();
   }
 
+  /** Returns whether the member has been stopped, paused or cut off since it was last active. */
+  boolean wasAbsent() {
+    return isRestarted() || fields.flags().isolated();
+  }
+
+  boolean isTrusted() {
+    return fields.flags().trusted();
+  }
+
   boolean isWarmingUp() {
     return fields.flags().warmingUp();
   }

@@ -83,6 +83,20 @@ final class Members {
         || (member.isPublished() && !getDetector(member.getSlot()).isSilent(clock.getNowNs()));
   }
 
+  /** Returns whether {@code member} is responsive, and has heard from this incarnation. */
+  boolean isInContact(MemberStatus member) {
+    return isResponsive(member)
+        && member.getFields().incarnations(ownSlot) == votes.getVote().incarnations().get(ownSlot);
+  }
+
+  boolean hasFollower(long view) {
+    return isFollowing(getFirstPeer(), view) || isFollowing(getSecondPeer(), view);
+  }
+
+  boolean isFollowing(MemberStatus peer, long view) {
+    return peer.isActiveIn(view) && isResponsive(peer);
+  }
+
   /** Returns whether this process started recently, and later than its peers. */
   boolean isWarmingUp() {
     return joinedActiveGroup && clock.getNowNs() < WARM_UP_NS;

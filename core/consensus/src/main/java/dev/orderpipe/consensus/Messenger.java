@@ -73,10 +73,19 @@ final class Messenger {
 
   void broadcastWitnessRequest(long nonce) {
     for (Role stage : Role.STAGES) {
-      Outbox outbox = transport.getGroupOutbox(stage);
-      int offset = outbox.claim(MessageType.WITNESS_REQUEST, WitnessRequestEncoder.BLOCK_LENGTH);
-      new WitnessRequestEncoder().wrap(outbox.getBuffer(), offset).nonce(nonce);
+      claimWitnessRequest(transport.getGroupOutbox(stage), nonce)
+          .staleToken(0)
+          .commitIndex(0)
+          .commitDigest(0);
     }
+  }
+
+  void sendWitnessConfirmation(
+      NodeId replica, long staleToken, long commitIndex, long commitDigest) {
+    claimWitnessRequest(transport.getOutbox(replica), /* nonce= */ 0)
+        .staleToken(staleToken)
+        .commitIndex(commitIndex)
+        .commitDigest(commitDigest);
   }
 
   void sendRecoveryResponse(int slot, long nonce, long knownIncarnation) {
@@ -87,6 +96,11 @@ final class Messenger {
         .wrap(outbox.getBuffer(), offset)
         .nonce(nonce)
         .knownIncarnation(knownIncarnation);
+  }
+
+  private static WitnessRequestEncoder claimWitnessRequest(Outbox outbox, long nonce) {
+    int offset = outbox.claim(MessageType.WITNESS_REQUEST, WitnessRequestEncoder.BLOCK_LENGTH);
+    return new WitnessRequestEncoder().wrap(outbox.getBuffer(), offset).nonce(nonce);
   }
 
   private void encodeEntry(Outbox outbox, long view, Entry entry) {

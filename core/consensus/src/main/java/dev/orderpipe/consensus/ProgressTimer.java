@@ -39,7 +39,7 @@ final class ProgressTimer {
     long newIndexSum =
         log.getCommitIndex() + first.getFields().durableIndex() + second.getFields().durableIndex();
     boolean leading = context.view().isLeading();
-    if (newIndexSum != indexSum || (leading && !wasLeading) || !isProgressExpected(first, second)) {
+    if (newIndexSum != indexSum || (leading && !wasLeading) || !isProgressExpected()) {
       indexSum = newIndexSum;
       restart();
     }
@@ -59,20 +59,16 @@ final class ProgressTimer {
     }
   }
 
-  private boolean isProgressExpected(MemberStatus first, MemberStatus second) {
+  private boolean isProgressExpected() {
     if (context.view().isLeading()) {
       return log.getCommitIndex() < log.getLastIndex()
-          || !(isFollowing(first) || isFollowing(second));
+          || !context.members().hasFollower(context.view().getNumber());
     }
     return context.view().getPhase() == Phase.VIEW_CHANGE;
   }
 
   private boolean isOnlyPeerWarmingUp(MemberStatus peer, MemberStatus otherPeer) {
     return peer.isWarmingUp() && !context.members().isResponsive(otherPeer);
-  }
-
-  private boolean isFollowing(MemberStatus peer) {
-    return peer.isActiveIn(context.view().getNumber()) && context.members().isResponsive(peer);
   }
 
   private void restart() {

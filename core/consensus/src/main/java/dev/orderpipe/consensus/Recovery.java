@@ -40,11 +40,15 @@ final class Recovery {
 
   void start() {
     if (context.store().isProven()) {
-      setIncarnation(getIncarnation() + 1);
+      incrementIncarnation();
       context.view().resumeView(context.view().getNumber());
     } else {
       startHandshake();
     }
+  }
+
+  void incrementIncarnation() {
+    setIncarnation(getIncarnation() + 1);
   }
 
   /** Until this is true, the member must not publish a status. */

@@ -51,12 +51,10 @@ final class RepairResponder {
   }
 
   private boolean hasTwoFollowers() {
-    return isFollowing(context.members().getFirstPeer())
-        && isFollowing(context.members().getSecondPeer());
-  }
-
-  private boolean isFollowing(MemberStatus member) {
-    return context.members().isResponsive(member) && member.isActiveIn(context.view().getNumber());
+    Members members = context.members();
+    long view = context.view().getNumber();
+    return members.isFollowing(members.getFirstPeer(), view)
+        && members.isFollowing(members.getSecondPeer(), view);
   }
 
   private boolean isSourceFor(int slot, long requestView) {

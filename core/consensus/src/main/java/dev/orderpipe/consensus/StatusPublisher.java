@@ -81,7 +81,9 @@ final class StatusPublisher {
         .phase(context.view().getPhase())
         .flags()
         .proven(store.isProven())
-        .restarted(context.view().isRestarted());
+        .restarted(context.view().isRestarted())
+        .isolated(context.view().isIsolated())
+        .trusted(store.isTrusted());
   }
 
   private void encodeLog(LocalLog log) {

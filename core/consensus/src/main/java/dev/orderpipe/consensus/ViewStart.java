@@ -5,7 +5,6 @@ import static dev.orderpipe.io.Invariants.check;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.consensus.store.VoteStore;
-import dev.orderpipe.protocol.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -80,7 +79,7 @@ final class ViewStart {
   private List<MemberStatus> listVoters() {
     List<MemberStatus> members = new ArrayList<>();
     for (MemberStatus member : context.members().getAll()) {
-      if (member.isVotingIn(view.getNumber()) && context.members().isResponsive(member)) {
+      if (member.isVotingIn(view.getNumber()) && context.members().isInContact(member)) {
         members.add(member);
       }
     }
@@ -98,14 +97,18 @@ final class ViewStart {
       context.countEvent("log_unsafe_quorums_total");
       return Step.DONE;
     }
+    if (voters.stream().anyMatch(MemberStatus::wasAbsent)) {
+      witnesses.restart(); // Earlier responses may precede entries that a voter has forgotten.
+    }
     return startCopy(best);
   }
 
   private Step awaitLeader() {
     MemberStatus leader = context.members().getStatus(view.getLeaderSlot());
-    if (!leader.isActiveIn(view.getNumber())) {
+    if (!leader.isActiveIn(view.getNumber()) || !context.members().isInContact(leader)) {
       return step;
     }
+    witnesses.restart();
     context.reorderBuffer().clear();
     view.startCatchingUp();
     if (context.store().isProven() && votes.getVote().logView() == view.getNumber()) {
@@ -150,10 +153,7 @@ final class ViewStart {
 
   /** Precedes the claim of the view, which would outrank the absent member's intact log. */
   private Step verifyLeaderLog() {
-    boolean needsRestartedMember =
-        voters.size() == NodeId.MAJORITY
-            && (voters.getFirst().isRestarted() || voters.getLast().isRestarted());
-    if (witnesses.acceptsLog(needsRestartedMember)) {
+    if (witnesses.acceptsLog(WitnessRequirement.selectFor(voters))) {
       voters.forEach(this::checkLogCovers);
       return startLogSync();
     }
@@ -177,15 +177,20 @@ final class ViewStart {
 
   /** A reverted member may have forgotten a later view, and must not follow a deposed leader. */
   private boolean mayFollow() {
+    if (!view.wasAbsent()) {
+      return true;
+    }
     Members members = context.members();
-    MemberStatus other = members.getOtherPeer(members.getStatus(view.getLeaderSlot()));
-    return !view.isRestarted()
-        || (members.isResponsive(other) && other.isActiveIn(view.getNumber()))
-        || witnesses.acceptsLog(/* needsRestartedMember= */ !isInView(other));
+    MemberStatus leader = members.getStatus(view.getLeaderSlot());
+    MemberStatus other = members.getOtherPeer(leader);
+    if (!isInView(other)) {
+      return witnesses.acceptsLog(WitnessRequirement.selectFor(List.of(members.getSelf(), leader)));
+    }
+    return other.isActiveIn(view.getNumber()) || witnesses.acceptsLog(WitnessRequirement.NONE);
   }
 
   private boolean isInView(MemberStatus peer) {
-    return context.members().isResponsive(peer)
+    return context.members().isInContact(peer)
         && peer.hasCompletedHandshake()
         && peer.getView() == view.getNumber();
   }

@@ -24,6 +24,7 @@ final class ViewState {
   private Phase phase = Phase.HANDSHAKE;
   private @Nullable String abdicationCause;
   private boolean restarted = true;
+  private boolean isolated;
 
   ViewState(int slot, VoteStore votes, Metrics metrics) {
     this.slot = slot;
@@ -47,9 +48,18 @@ final class ViewState {
     return phase;
   }
 
-  /** Returns whether this process has not been active in any view yet. */
+  /** Returns whether this process has not been active since its start or its last pause. */
   boolean isRestarted() {
     return restarted;
+  }
+
+  /** Returns whether this member has not been active since it was cut off from both peers. */
+  boolean isIsolated() {
+    return isolated;
+  }
+
+  boolean wasAbsent() {
+    return restarted || isolated;
   }
 
   boolean isLeaderSlot() {
@@ -77,8 +87,17 @@ final class ViewState {
   /** Enters a view without ever leading it: an earlier incarnation may have stamped entries. */
   void resumeView(long view) {
     check(view >= getNumber(), "a member keeps its promise after a restart", view, getNumber());
-    resetTo(view, Phase.VIEW_CHANGE);
-    abdicationCause = isLeaderSlot() ? "the leader has restarted" : null;
+    rejoinView(view, "the leader has restarted");
+  }
+
+  void resumeAfterPause() {
+    restarted = true;
+    rejoinView(getNumber(), "the leader was paused");
+  }
+
+  void resumeAfterIsolation() {
+    isolated = true;
+    rejoinView(getNumber(), "the leader was cut off");
   }
 
   void enterView(long view, String cause) {
@@ -98,6 +117,7 @@ final class ViewState {
     check(votes.isDurable(), "a member acts only on a durable vote");
     phase = Phase.ACTIVE;
     restarted = false;
+    isolated = false;
     LOG.info(
         "Active in view {} with leader {} at entry {}", getNumber(), getLeaderName(), lastIndex);
   }
@@ -108,6 +128,11 @@ final class ViewState {
       metrics.register("log_abdications_total").incrementAndGet();
       LOG.info("Giving up view {}: {}", getNumber(), cause);
     }
+  }
+
+  private void rejoinView(long view, String leaderAbdicationCause) {
+    resetTo(view, Phase.VIEW_CHANGE);
+    abdicationCause = isLeaderSlot() ? leaderAbdicationCause : null;
   }
 
   private void resetTo(long view, Phase newPhase) {

@@ -1,11 +1,10 @@
 package dev.orderpipe.consensus;
 
 import dev.orderpipe.consensus.codec.Phase;
-import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,14 +20,10 @@ final class WitnessCheck {
   /** How long a silent replica is given to contradict the log. */
   private static final long RESPONSE_TIMEOUT_NS = 100_000_000;
 
-  /** One faulty replica must not stop the partition. */
-  private static final int MIN_CONTRADICTION_COUNT = 2;
+  private static final List<NodeId> REPLICAS = NodeId.ALL.subList(NodeId.GROUP_SIZE, NodeId.COUNT);
 
-  private static final int REPLICA_COUNT = NodeId.COUNT - NodeId.GROUP_SIZE;
-
-  private record Response(long bootId, long index, long digest) {}
-
-  private final @Nullable Response[] responses = new Response[NodeId.COUNT];
+  private final @Nullable WitnessResponse[] responses = new WitnessResponse[NodeId.COUNT];
+  private final WitnessReports reports;
   private final MemberContext context;
   private boolean hasStages;
   private long nonce;
@@ -39,7 +34,12 @@ final class WitnessCheck {
 
   WitnessCheck(MemberContext context) {
     this.context = context;
+    reports = new WitnessReports(context);
     context.view().addResetAction(this::restart);
+  }
+
+  WitnessReports getReports() {
+    return reports;
   }
 
   void requireWitnesses() {
@@ -58,44 +58,38 @@ final class WitnessCheck {
     }
   }
 
-  /** Keeps a process's first response, so that a follower need not chase a growing log. */
-  void onResponse(NodeId replica, long bootId, WitnessResponseDecoder response) {
-    Response earlier = responses[replica.index()];
-    if (response.nonce() == nonce && (earlier == null || earlier.bootId() != bootId)) {
-      responses[replica.index()] = new Response(bootId, response.logIndex(), response.logDigest());
+  /** Keeps the first current entry, so that a follower need not chase a growing log. */
+  void onResponse(NodeId replica, WitnessResponseDecoder message) {
+    WitnessResponse response =
+        WitnessResponse.decode(message, context.environment().getClock().getEpochMicros());
+    reports.recordReport(replica, response);
+    if (message.nonce() == nonce) {
+      WitnessResponse earlier = responses[replica.index()];
+      responses[replica.index()] =
+          earlier != null && earlier.isCurrent() && response.isCurrent()
+              ? earlier.withClockOffset(response.clockOffsetMicros())
+              : response;
     }
   }
 
-  /**
-   * Returns whether this member may become active with its present log.
-   *
-   * @param needsRestartedMember whether the quorum consists of two members, one of which has not
-   *     been active since its start. Two replicas of each stage must then confirm the log. Any
-   *     other quorum is stopped only by contradictions, so that it can replace the nodes of a lost
-   *     stage.
-   */
-  boolean acceptsLog(boolean needsRestartedMember) {
+  /** Returns whether this member may become active with its present log. */
+  boolean acceptsLog(WitnessRequirement requirement) {
     if (!hasStages) {
       return true;
     }
-    int responseCount = 0;
-    int contradictionCount = 0;
-    boolean confirmed = true;
-    for (Role stage : Role.STAGES) {
-      int stageConfirmationCount = countResponses(stage, /* contained= */ true);
-      int stageContradictionCount = countResponses(stage, /* contained= */ false);
-      confirmed &= stageConfirmationCount >= NodeId.MAJORITY;
-      contradictionCount += stageContradictionCount;
-      responseCount += stageConfirmationCount + stageContradictionCount;
-    }
+    List<NodeId> contradictions = REPLICAS.stream().filter(this::isContradictedBy).toList();
     boolean timedOut = context.clock().getNowNs() - startNs >= RESPONSE_TIMEOUT_NS;
-    boolean complete = timedOut || responseCount == REPLICA_COUNT;
+    // After an absence, even a replica whose entry was never acknowledged is worth waiting for.
+    boolean sufficient =
+        requirement != WitnessRequirement.TWO_CURRENT_WITH_EQUAL_CLOCKS
+            && isConfirmed(WitnessRequirement.TWO_CURRENT);
     boolean accepted =
-        contradictionCount < MIN_CONTRADICTION_COUNT
-            && (needsRestartedMember ? confirmed && complete : confirmed || complete);
+        contradictions.isEmpty()
+            && isConfirmed(requirement)
+            && (sufficient || timedOut || isComplete());
     if (!accepted && !blocking && !pollLogGrowth() && timedOut) {
       blocking = true;
-      reportBlocking(contradictionCount);
+      reportBlocking(contradictions);
     }
     return accepted;
   }
@@ -110,41 +104,53 @@ final class WitnessCheck {
     return nowNs - lastGrowthNs < RESPONSE_TIMEOUT_NS;
   }
 
-  private int countResponses(Role stage, boolean contained) {
-    int responseCount = 0;
-    for (NodeId replica : NodeId.getGroup(stage)) {
-      Response response = responses[replica.index()];
-      responseCount += response != null && isInLog(response) == contained ? 1 : 0;
+  private boolean isComplete() {
+    return REPLICAS.stream().allMatch(replica -> responses[replica.index()] != null);
+  }
+
+  private boolean isConfirmed(WitnessRequirement requirement) {
+    for (NodeId replica : REPLICAS) {
+      NodeId peer = NodeId.of(replica.role(), (replica.slot() + 1) % NodeId.GROUP_SIZE);
+      if (requirement.isMetBy(responses[replica.index()], responses[peer.index()])) {
+        return true;
+      }
     }
-    return responseCount;
+    return false;
   }
 
-  /** An entry that has left the cache is committed, so the log cannot hold another in its stead. */
-  private boolean isInLog(Response response) {
-    LocalLog log = context.getLog();
-    return log.containsDigest(response.index(), response.digest())
-        || response.index() < log.getFirstCachedIndex() - 1;
+  /** A follower's log may be behind the newest reports, but a new leader's must not be. */
+  private boolean isContradictedBy(NodeId replica) {
+    WitnessResponse response = responses[replica.index()];
+    return (response != null && !response.isIn(context.getLog()))
+        || (context.view().isLeaderSlot() && reports.isContradictedBy(replica));
   }
 
-  private void reportBlocking(int contradictionCount) {
-    if (contradictionCount == 0) {
-      LOG.info("Waiting for the third sequencer, or for two replicas of each stage");
+  private void reportBlocking(List<NodeId> contradictions) {
+    if (contradictions.isEmpty()) {
+      LOG.warn(
+          "Waiting for the third sequencer, or for two current replicas of one stage; see"
+              + " docs/replicated-log.md");
       return;
     }
     context.countEvent("log_contradicted_views_total");
     LOG.error(
         "{} replicas have received entries that this log of {} entries lacks, so a sequencer's disk"
-            + " was reverted. Start all three sequencers; see docs/replicated-log.md",
-        contradictionCount,
-        context.getLog().getLastIndex());
+            + " was reverted: {}. Start all three sequencers; see docs/replicated-log.md",
+        contradictions.size(),
+        context.getLog().getLastIndex(),
+        contradictions);
   }
 
   /**
-   * The first request overlaps the sync of the promise, so that a failover does not wait for it.
+   * Discards the responses, and asks again. The first request of a view overlaps the sync of the
+   * promise, so that a failover does not wait for it.
    */
-  private void restart() {
+  void restart() {
     Arrays.fill(responses, null);
-    nonce = context.environment().getRandom().nextLong();
+    // A memory snapshot also reverts the random generator.
+    nonce =
+        context.environment().getRandom().nextLong()
+            + context.environment().getClock().getEpochMicros();
     startNs = context.clock().getNowNs();
     blocking = false;
     sendRequestIfNeeded();
@@ -153,7 +159,7 @@ final class WitnessCheck {
   private void sendRequestIfNeeded() {
     ViewState view = context.view();
     boolean joining = view.getPhase() != Phase.HANDSHAKE && view.getPhase() != Phase.ACTIVE;
-    if (hasStages && joining && (view.isLeaderSlot() || view.isRestarted())) {
+    if (hasStages && joining && (view.isLeaderSlot() || view.wasAbsent())) {
       context.messenger().broadcastWitnessRequest(nonce);
     }
   }

@@ -86,14 +86,26 @@ class FailureDetectionTest extends GroupScenario {
 
   @Test
   void pauseOfAllMembersChangesNoView() {
+    pauseAllMembers(/* milliseconds= */ 900);
+    assertThat(leader.log.getView()).isEqualTo(firstView);
+  }
+
+  /** The leader may have resumed from a snapshot, and must not stamp its view's indexes again. */
+  @Test
+  void pauseOfAllMembersForOverOneSecondChangesTheViewOnce() {
+    pauseAllMembers(/* milliseconds= */ 2000);
+    assertThat(leader.log.getView()).isEqualTo(firstView + 1);
+  }
+
+  private void pauseAllMembers(long milliseconds) {
     group.members.forEach(member -> member.process.pause());
-    group.runForMillis(2000);
+    group.runForMillis(milliseconds);
     second.process.resume();
     third.process.resume();
     group.runForMillis(30);
     leader.process.resume();
+    group.runForMillis(1);
     assertGroupCommits();
-    assertThat(leader.log.getView()).isEqualTo(firstView);
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The responses that let a quorum with a restarted member use its log. */
+/** The responses that let a quorum use its log. */
 class WitnessCheckTest extends GroupScenario {
   private MemberContext context;
   private WitnessCheck check;
@@ -44,32 +44,42 @@ class WitnessCheckTest extends GroupScenario {
       useHeadersInDisplayName = true,
       textBlock =
           """
-          ORDER,              RISK,                    REPLY,                   ACCEPTED
-          match match silent, match silent match,      silent match match,      true
-          match match match,  match silent silent,     match match match,       false
-          match match match,  match match match,       match match otherDigest, true
-          match match match,  match match otherDigest, match match otherDigest, false
-          match match match,  match match laterIndex,  match match laterIndex,  false
+          REQUIREMENT,                   ORDER,               RISK,                    REPLY,                   ACCEPTED
+          TWO_CURRENT,                   match match silent,  match silent match,      silent match match,      true
+          TWO_CURRENT,                   silent match match,  silent silent silent,    silent silent silent,    true
+          TWO_CURRENT,                   match silent silent, silent match silent,     silent silent match,     false
+          TWO_CURRENT,                   match stale stale,   match stale stale,       match stale stale,       false
+          TWO_CURRENT,                   match match match,   match match match,       match match otherDigest, false
+          TWO_CURRENT,                   match match match,   match match otherDigest, match match otherDigest, false
+          TWO_CURRENT,                   match match match,   match match laterIndex,  match match laterIndex,  false
+          TWO_CURRENT,                   match late silent,   match late silent,       match late silent,       true
+          TWO_CURRENT_WITH_EQUAL_CLOCKS, match late silent,   match late silent,       match late silent,       false
+          TWO_CURRENT_WITH_EQUAL_CLOCKS, match late match,    match late silent,       match late silent,       true
+          ANY_TWO,                       match stale silent,  silent silent silent,    silent silent silent,    true
+          ANY_TWO,                       match silent silent, match silent silent,     match silent silent,     false
+          ANY_TWO,                       match stale silent,  match stale silent,      laterIndex stale silent, false
+          NONE,                          silent silent silent, silent silent silent,   silent silent silent,    true
+          NONE,                          match match match,   match match match,       match match laterIndex,  false
           """)
   void comparesTheIndexAndTheDigestOfEachReplica(
-      String order, String risk, String reply, boolean expected) {
+      WitnessRequirement requirement, String order, String risk, String reply, boolean expected) {
     deliverResponses(Role.ORDER, order);
     deliverResponses(Role.RISK, risk);
     deliverResponses(Role.REPLY, reply);
     advancePastResponseTimeout();
 
-    assertThat(check.acceptsLog(/* needsRestartedMember= */ true)).isEqualTo(expected);
+    assertThat(check.acceptsLog(requirement)).isEqualTo(expected);
   }
 
   @Test
   void reportsNoContradictionWhileTheLogGrows() {
     deliverResponses(Role.ORDER, "laterIndex laterIndex laterIndex");
-    assertThat(check.acceptsLog(/* needsRestartedMember= */ false)).isFalse();
+    assertThat(check.acceptsLog(WitnessRequirement.NONE)).isFalse();
     advancePastResponseTimeout();
 
     context.getLog().appendNew(context.view().getNumber(), new Buffer(Long.BYTES), 0, Long.BYTES);
 
-    assertThat(check.acceptsLog(/* needsRestartedMember= */ false)).isFalse();
+    assertThat(check.acceptsLog(WitnessRequirement.NONE)).isFalse();
     assertThat(check.isBlocking()).isFalse();
   }
 
@@ -79,23 +89,32 @@ class WitnessCheckTest extends GroupScenario {
     String[] responsesBySlot = responses.split(" ", -1);
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
       NodeId replica = NodeId.of(stage, slot);
+      long nowMicros = context.environment().getClock().getEpochMicros();
       switch (responsesBySlot[slot]) {
-        case "match" -> deliverResponse(replica, index, digest);
-        case "otherDigest" -> deliverResponse(replica, index, digest + 1);
-        case "laterIndex" -> deliverResponse(replica, index + 1, digest);
+        case "match" -> deliverResponse(replica, index, digest, 0, nowMicros);
+        case "stale" -> deliverResponse(replica, index, digest, 1, nowMicros);
+        case "late" -> deliverResponse(replica, index, digest, 0, nowMicros - 3_000_000);
+        case "otherDigest" -> deliverResponse(replica, index, digest + 1, 0, nowMicros);
+        case "laterIndex" -> deliverResponse(replica, index + 1, digest, 0, nowMicros);
         default -> assertThat(responsesBySlot[slot]).isEqualTo("silent");
       }
     }
   }
 
   /** The nonce is 0, as is that of a check that has sent no request. */
-  private void deliverResponse(NodeId replica, long index, long digest) {
+  private void deliverResponse(
+      NodeId replica, long index, long digest, long staleToken, long epochMicros) {
     int length = WitnessResponseEncoder.BLOCK_LENGTH;
     Buffer buffer = new Buffer(length);
-    new WitnessResponseEncoder().wrap(buffer, 0).nonce(0).logIndex(index).logDigest(digest);
+    new WitnessResponseEncoder()
+        .wrap(buffer, 0)
+        .nonce(0)
+        .logIndex(index)
+        .logDigest(digest)
+        .staleToken(staleToken)
+        .epochMicros(epochMicros);
     check.onResponse(
         replica,
-        /* bootId= */ 1,
         new WitnessResponseDecoder()
             .wrap(buffer, 0, length, WitnessResponseDecoder.SCHEMA_VERSION));
   }

@@ -42,7 +42,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
       Environment environment, Transport transport, Role senderRole, LinkSettings settings) {
     Metrics metrics = environment.getMetrics();
     this.senderRole = senderRole;
-    witness = new LogWitness(transport);
+    witness = new LogWitness(environment, transport);
 
     BatchWindow window =
         new BatchWindow(new ChunkAllocator(settings.windowBytes()), settings.maxBatches());

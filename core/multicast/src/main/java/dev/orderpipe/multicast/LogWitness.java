@@ -1,43 +1,75 @@
 package dev.orderpipe.multicast;
 
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.PauseDetector;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.witness.WitnessRequestDecoder;
 import dev.orderpipe.protocol.witness.WitnessResponseEncoder;
+import java.time.Duration;
 
 /**
- * Tells a sequencer the newest log entry from which this replica has received a batch. It keeps
+ * Tells the sequencers the newest log entry from which this replica has received a batch. It keeps
  * that across recoveries and epochs, because the entry is committed whatever becomes of the stage's
  * state.
+ *
+ * <p>After a start or a pause, the witness is <em>stale</em>: it may have forgotten later entries.
+ * It then keeps naming the same entry, until a serving leader has found that entry in its log and
+ * has returned its commit index.
  */
 public final class LogWitness {
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(2);
+  private static final long REPORT_INTERVAL_NS = 90_000_000;
+
   private final ReceivedBatch batch = new ReceivedBatch();
   private final WitnessRequestDecoder request = new WitnessRequestDecoder();
   private final WitnessResponseEncoder response = new WitnessResponseEncoder();
+  private final Environment environment;
   private final Transport transport;
-  private long logIndex;
-  private long logDigest;
+  private final PauseDetector pauses;
 
-  LogWitness(Transport transport) {
+  private long newestIndex;
+  private long newestDigest;
+  private long staleIndex;
+  private long staleDigest;
+
+  /** Identifies the period for which this witness is stale; 0 while it is current. */
+  private long staleToken;
+
+  private long nextReportNs;
+
+  LogWitness(Environment environment, Transport transport) {
+    this.environment = environment;
     this.transport = transport;
+    pauses = new PauseDetector(environment.getClock(), MAX_PAUSE);
+    markStale();
   }
 
   public long getLogIndex() {
-    return logIndex;
+    return staleToken == 0 ? newestIndex : staleIndex;
   }
 
   public long getLogDigest() {
-    return logDigest;
+    return staleToken == 0 ? newestDigest : staleDigest;
   }
 
-  /** Ignores an entry that is not newer than the recorded one. */
-  public void recordEntry(long index, long digest) {
-    if (index > logIndex) {
-      logIndex = index;
-      logDigest = digest;
+  /** Takes the entry that an earlier process has stored. Must precede the first message. */
+  public void restoreEntry(long index, long digest) {
+    recordEntry(index, digest);
+    staleIndex = index;
+    staleDigest = digest;
+  }
+
+  /** Must be called several times a second, because a longer interval counts as a pause. */
+  public void sendReportIfDue(long nowNs) {
+    if (nowNs >= nextReportNs) {
+      nextReportNs = nowNs + REPORT_INTERVAL_NS;
+      detectPause();
+      sendResponse(transport.getGroupOutbox(Role.SEQUENCER), /* nonce= */ 0);
     }
   }
 
@@ -49,13 +81,44 @@ public final class LogWitness {
   void answerRequest(NodeId sequencer, Buffer buffer, int offset) {
     request.wrap(
         buffer, offset, WitnessRequestDecoder.BLOCK_LENGTH, WitnessRequestDecoder.SCHEMA_VERSION);
-    Outbox outbox = transport.getOutbox(sequencer);
-    int responseOffset =
-        outbox.claim(MessageType.WITNESS_RESPONSE, WitnessResponseEncoder.BLOCK_LENGTH);
+    detectPause();
+    if (staleToken != 0 && request.staleToken() == staleToken) {
+      recordEntry(request.commitIndex(), request.commitDigest());
+      staleToken = 0;
+    }
+    sendResponse(transport.getOutbox(sequencer), request.nonce());
+  }
+
+  private void recordEntry(long index, long digest) {
+    if (index > newestIndex) {
+      newestIndex = index;
+      newestDigest = digest;
+    }
+  }
+
+  private void detectPause() {
+    if (pauses.pollPause()) {
+      markStale();
+    }
+  }
+
+  /** A memory snapshot also reverts the random generator, so the token includes the time. */
+  private void markStale() {
+    staleIndex = getLogIndex();
+    staleDigest = getLogDigest();
+    staleToken =
+        (environment.getRandom().nextLong() + environment.getClock().getEpochMicros())
+            | Long.MIN_VALUE;
+  }
+
+  private void sendResponse(Outbox outbox, long nonce) {
+    int offset = outbox.claim(MessageType.WITNESS_RESPONSE, WitnessResponseEncoder.BLOCK_LENGTH);
     response
-        .wrap(outbox.getBuffer(), responseOffset)
-        .nonce(request.nonce())
-        .logIndex(logIndex)
-        .logDigest(logDigest);
+        .wrap(outbox.getBuffer(), offset)
+        .nonce(nonce)
+        .logIndex(getLogIndex())
+        .logDigest(getLogDigest())
+        .staleToken(staleToken)
+        .epochMicros(environment.getClock().getEpochMicros());
   }
 }

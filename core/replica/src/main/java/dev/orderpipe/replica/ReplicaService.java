@@ -123,7 +123,11 @@ public final class ReplicaService implements NodeService {
     workCount += nowNs < throttle.getPauseEndNs() ? 0 : link.doWork(nowNs);
     updateState();
     witnessFile.writeIfDue(nowNs);
-    return workCount + reporter.sendReportIfDue(nowNs);
+    int reportCount = reporter.sendReportIfDue(nowNs);
+    if (reportCount > 0) {
+      link.getWitness().sendReportIfDue(nowNs); // It shares the report's datagram.
+    }
+    return workCount + reportCount;
   }
 
   private int runRecovery(long nowNs) {

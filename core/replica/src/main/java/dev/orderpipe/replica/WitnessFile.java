@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a {@link LogWitness} across restarts. Nothing waits for the file, and it is never synced:
- * an older entry is committed too, and so is only weaker evidence.
+ * its entry can contradict a log, but a restarted witness is stale and confirms none.
  */
 final class WitnessFile implements Worker.Job {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
@@ -47,7 +47,7 @@ final class WitnessFile implements Worker.Job {
           .map(Buffer::new)
           .filter(WitnessFile::isIntact)
           .ifPresent(
-              stored -> witness.recordEntry(stored.getLong(0), stored.getLong(DIGEST_OFFSET)));
+              stored -> witness.restoreEntry(stored.getLong(0), stored.getLong(DIGEST_OFFSET)));
     } catch (IOException e) {
       LOG.warn("Cannot read the file {}: {}", NAME, e.toString());
     }

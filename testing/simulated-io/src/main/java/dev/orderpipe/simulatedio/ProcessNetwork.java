@@ -21,10 +21,25 @@ final class ProcessNetwork implements Network {
   /** TCP hides loss unless this many transmissions of one segment fail in a row. */
   private static final int TCP_TRANSMISSION_COUNT = 3;
 
+  private record Binding<T>(PortTable<T> table, InetSocketAddress address, T owner) {
+    boolean isBound() {
+      return owner.equals(table.find(address));
+    }
+
+    void bind() throws IOException {
+      table.bind(address, owner);
+    }
+
+    void unbind() {
+      table.unbind(address, owner);
+    }
+  }
+
   private final SimulatedProcess process;
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final List<Runnable> closeActions = new ArrayList<>();
+  private final List<Binding<?>> bindings = new ArrayList<>();
   private boolean addressesAreRemote;
 
   ProcessNetwork(SimulatedProcess process, Scheduler scheduler, SimulatedNetwork network) {
@@ -39,6 +54,7 @@ final class ProcessNetwork implements Network {
     SimulatedSocket socket = new SimulatedSocket(process, network, localAddress);
     network.getSockets().bind(localAddress, socket);
     closeActions.add(socket::close);
+    bindings.add(new Binding<>(network.getSockets(), localAddress, socket));
     return socket;
   }
 
@@ -54,6 +70,7 @@ final class ProcessNetwork implements Network {
     network.getListeners().bind(localAddress, listener);
     Runnable closeAction = () -> network.getListeners().unbind(localAddress, listener);
     closeActions.add(closeAction);
+    bindings.add(new Binding<>(network.getListeners(), localAddress, listener));
     return closeAction::run;
   }
 
@@ -72,6 +89,17 @@ final class ProcessNetwork implements Network {
 
   void treatAddressesAsRemote() {
     addressesAreRemote = true;
+  }
+
+  void releaseAddresses() {
+    bindings.removeIf(binding -> !binding.isBound());
+    bindings.forEach(Binding::unbind);
+  }
+
+  void reclaimAddresses() throws IOException {
+    for (Binding<?> binding : bindings) {
+      binding.bind();
+    }
   }
 
   void closeAll() {

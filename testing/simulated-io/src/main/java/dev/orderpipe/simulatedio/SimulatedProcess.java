@@ -6,6 +6,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.io.Worker;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,6 +92,18 @@ public final class SimulatedProcess implements Environment {
   public void resume() {
     paused = false;
     wakeUp();
+  }
+
+  /** Pauses this process and frees its addresses, so that it can stand for a memory snapshot. */
+  public void suspend() {
+    pause();
+    network.releaseAddresses();
+  }
+
+  /** Ends {@link #suspend}. No other process may hold its addresses. */
+  public void resumeSuspended() throws IOException {
+    network.reclaimAddresses();
+    resume();
   }
 
   /** Shifts the wall clock, and makes the monotonic clock run at {@code rate} (normally 1). */

@@ -42,7 +42,7 @@ public final class LogDisks {
 
   /**
    * Records the operator's statement that {@code dataDisk} is current, so that the member votes
-   * without having heard from both peers.
+   * without having heard from both peers, or from current witnesses.
    *
    * @param acceptDataLoss also trust a disk that is known to be empty, old or corrupt
    */
@@ -65,6 +65,7 @@ public final class LogDisks {
       }
       Vote vote = found.writeVote(voteFile, found.vote().diskId(), LogRank.NONE);
       proofFile.write(vote, end.frameNumber(), end.index());
+      ProofFile.writeTrust(proofDisk);
     }
   }
 

@@ -23,6 +23,7 @@ public final class LogStore implements Closeable {
   private final SnapshotStore snapshots;
   private final DiskReader reader;
   private boolean proven;
+  private boolean trusted;
   private long completedVoteRevision;
   private long lastProgressNs;
 
@@ -32,6 +33,7 @@ public final class LogStore implements Closeable {
     DiskCheck found = DiskCheck.inspectDisks(dataDisk, proofDisk, settings);
     reportDiskCheck(found, environment.getMetrics());
     proven = found.proven();
+    trusted = ProofFile.consumeTrust(proofDisk) && proven;
     long diskId = proven ? found.vote().diskId() : environment.getRandom().nextLong();
     VoteFile voteFile = new VoteFile(dataDisk);
     votes =
@@ -67,6 +69,15 @@ public final class LogStore implements Closeable {
     return proven;
   }
 
+  /** Returns whether an operator has declared the disk current, just before this start. */
+  public boolean isTrusted() {
+    return trusted;
+  }
+
+  public void revokeTrust() {
+    trusted = false;
+  }
+
   public void markProven() {
     proven = true;
   }
@@ -74,6 +85,7 @@ public final class LogStore implements Closeable {
   /** Withdraws the proof, also for later restarts, by changing the disk ID that it refers to. */
   public void revokeProof(long newDiskId) {
     proven = false;
+    revokeTrust();
     Vote vote = votes.getVote();
     votes.setVote(vote.withDiskState(newDiskId, vote.durableFrameNumber(), vote.lostRank()));
   }

@@ -24,6 +24,7 @@ final class ProofFile implements Closeable {
   }
 
   private static final String FILE_NAME = "log-proof";
+  private static final String TRUST_FILE_NAME = "log-trusted";
   private static final int FILE_BYTES = RecordFormat.BODY_OFFSET + ProofEncoder.BLOCK_LENGTH;
 
   private final Buffer buffer = new Buffer(FILE_BYTES);
@@ -54,6 +55,20 @@ final class ProofFile implements Closeable {
         proof.voteRevision(),
         proof.durableFrameNumber(),
         new LogRank(proof.logView(), proof.durableIndex()));
+  }
+
+  /** Records an operator's statement that the disk is current, for the next start only. */
+  static void writeTrust(Disk disk) throws IOException {
+    disk.open(TRUST_FILE_NAME, Disk.Mode.WRITE).close();
+  }
+
+  /** Returns whether {@link #writeTrust} has been called since the previous call. */
+  static boolean consumeTrust(Disk disk) throws IOException {
+    boolean trusted = disk.listFiles().contains(TRUST_FILE_NAME);
+    if (trusted) {
+      disk.delete(TRUST_FILE_NAME);
+    }
+    return trusted;
   }
 
   void write(Vote vote, long durableFrameNumber, long durableIndex) throws IOException {

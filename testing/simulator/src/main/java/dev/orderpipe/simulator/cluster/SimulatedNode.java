@@ -28,10 +28,13 @@ public final class SimulatedNode {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
   private static final Duration SUPERVISOR_DELAY = Duration.ofMillis(200);
 
+  private record Disks(SimulatedDisk data, SimulatedDisk proof) {}
+
   private final Simulation simulation;
   private final SimulatedCore core;
   private final NodeIdentity identity;
   private final NodeSettings settings;
+  private final PartitionCheckers checkers;
   private final CheckingHooks hooks;
   private final EventCounts counts;
   private final SimulatedDisk dataDisk;
@@ -52,6 +55,25 @@ public final class SimulatedNode {
       PartitionCheckers checkers,
       EventCounts counts)
       throws IOException {
+    this(
+        simulation,
+        core,
+        identity,
+        settings,
+        checkers,
+        counts,
+        createDisks(simulation, identity.node()));
+  }
+
+  private SimulatedNode(
+      Simulation simulation,
+      SimulatedCore core,
+      NodeIdentity identity,
+      NodeSettings settings,
+      PartitionCheckers checkers,
+      EventCounts counts,
+      Disks disks) {
+    this.checkers = checkers;
     this.simulation = simulation;
     this.core = core;
     this.identity = identity;
@@ -59,14 +81,19 @@ public final class SimulatedNode {
     this.counts = counts;
     NodeId id = identity.node().id();
     hooks = new CheckingHooks(id, checkers.getLogChecker(), new ReplicaObserver(id, checkers));
-    dataDisk = simulation.createDisk();
-    proofDisk = simulation.createDisk();
+    dataDisk = disks.data();
+    proofDisk = disks.proof();
     proofDisk.setLatency(Duration.ZERO, Duration.ZERO);
-    if (identity.node().generation() == 0) {
-      new NodeDisks(dataDisk, proofDisk).format(id.role());
-    }
     process = simulation.createProcess(getName());
     openNode();
+  }
+
+  private static Disks createDisks(Simulation simulation, NodeConfig node) throws IOException {
+    Disks disks = new Disks(simulation.createDisk(), simulation.createDisk());
+    if (node.generation() == 0) {
+      new NodeDisks(disks.data(), disks.proof()).format(node.id().role());
+    }
+    return disks;
   }
 
   public NodeConfig getConfig() {
@@ -122,6 +149,22 @@ public final class SimulatedNode {
 
   public void crash() {
     process.crash();
+  }
+
+  /**
+   * Suspends this node as the snapshot of a virtual machine, and starts a node on copies of its
+   * disks. Crash the result and resume the suspended process to revert to the snapshot.
+   */
+  public SimulatedNode forkFromSnapshot() {
+    process.suspend();
+    return new SimulatedNode(
+        simulation,
+        core,
+        identity,
+        settings,
+        checkers,
+        counts,
+        new Disks(dataDisk.createCopy(), proofDisk.createCopy()));
   }
 
   /** Crashes the machine, which also loses unsynced writes and the memory-backed proof. */

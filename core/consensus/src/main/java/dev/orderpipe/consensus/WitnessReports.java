@@ -1,0 +1,57 @@
+package dev.orderpipe.consensus;
+
+import dev.orderpipe.consensus.store.LocalLog;
+import dev.orderpipe.protocol.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest entry that each stage replica has named, with or without a request. A serving leader
+ * gives up its view if its log lacks one of them, and otherwise makes stale witnesses current.
+ */
+final class WitnessReports {
+  private final @Nullable WitnessResponse[] reports = new WitnessResponse[NodeId.COUNT];
+  private final MemberContext context;
+  private final LocalLog log;
+
+  /** One bit for each report that {@link #reviewReports} has not seen. */
+  private int unreviewedNodes;
+
+  WitnessReports(MemberContext context) {
+    this.context = context;
+    log = context.getLog();
+  }
+
+  void recordReport(NodeId replica, WitnessResponse report) {
+    reports[replica.index()] = report;
+    unreviewedNodes |= 1 << replica.index();
+  }
+
+  boolean isContradictedBy(NodeId replica) {
+    WitnessResponse report = reports[replica.index()];
+    return report != null && !report.isIn(log);
+  }
+
+  /** Requires that this member leads, and has committed every entry that it has inherited. */
+  void reviewReports() {
+    if (unreviewedNodes == 0 || !context.members().hasFollower(context.view().getNumber())) {
+      return;
+    }
+    for (NodeId replica : NodeId.ALL) {
+      if (isContradictedBy(replica)) {
+        context.view().abdicate(replica + " has received an entry that this log lacks");
+        return;
+      }
+    }
+    long commitIndex = log.getCommitIndex();
+    for (NodeId replica : NodeId.ALL) {
+      WitnessResponse report = reports[replica.index()];
+      if (report != null && !report.isCurrent() && (unreviewedNodes >> replica.index() & 1) != 0) {
+        context
+            .messenger()
+            .sendWitnessConfirmation(
+                replica, report.staleToken(), commitIndex, log.getDigest(commitIndex));
+      }
+    }
+    unreviewedNodes = 0;
+  }
+}

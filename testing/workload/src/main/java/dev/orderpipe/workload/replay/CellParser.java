@@ -3,6 +3,7 @@ package dev.orderpipe.workload.replay;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Money;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -18,8 +19,12 @@ final class CellParser {
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
 
-  /** A spreadsheet shortens a long number to six digits, of which the last may be 0. */
-  private static final int MIN_ROUNDED_PRECISION = 5;
+  /** How a spreadsheet shortens a long number. A hexadecimal ID has no plus sign. */
+  private static final Pattern SHORTENED_NUMBER =
+      Pattern.compile("[1-9]([.,][0-9]+)?[eE]\\+[0-9]{2,3}");
+
+  private static final int CENT_DECIMALS = 2;
+  private static final BigInteger TWO_ZEROS = BigInteger.valueOf(100);
 
   private final CsvTable table;
 
@@ -41,11 +46,19 @@ final class CellParser {
     if (!FieldRules.isValidId(id)) {
       throw createError(column, FieldRules.ID_RULE);
     }
+    if (id.indexOf('+') > 0 && SHORTENED_NUMBER.matcher(id.strip()).matches()) {
+      throw table.createError(
+          column,
+          "'"
+              + id
+              + "' may be a number that a spreadsheet has rounded; format the column as text, and"
+              + " enter the IDs again");
+    }
     return id;
   }
 
   long parseInteger(Column column, long min, long max) throws MalformedFileException {
-    String text = getPlainNumber(column);
+    String text = getPlainNumber(column, /* decimalCount= */ 0);
     long value;
     try {
       value =
@@ -68,7 +81,7 @@ final class CellParser {
               + "' is ambiguous in a file with semicolons; write four decimals, or no thousands"
               + " separator");
     }
-    String text = getPlainNumber(column);
+    String text = getPlainNumber(column, Money.DECIMALS);
     long value;
     try {
       value = text.isEmpty() ? 0 : Money.parse(text);
@@ -101,7 +114,7 @@ final class CellParser {
   }
 
   /** Returns the cell with a decimal point instead of a comma, and without grouping or exponent. */
-  private String getPlainNumber(Column column) throws MalformedFileException {
+  private String getPlainNumber(Column column, int decimalCount) throws MalformedFileException {
     String text = getText(column);
     if (text.contains(",") && GROUPED_BY_COMMAS.matcher(text).matches()) {
       return text.replace(",", "");
@@ -113,10 +126,19 @@ final class CellParser {
       return text;
     }
     BigDecimal written = new BigDecimal(text);
-    BigDecimal value = written.stripTrailingZeros();
-    if (written.scale() < 0 && value.precision() >= MIN_ROUNDED_PRECISION) {
+    if (!showsAllDigits(written, decimalCount)) {
       throw createError(column, "written with all its digits, which a spreadsheet may round off");
     }
-    return value.toPlainString();
+    return written.stripTrailingZeros().toPlainString();
+  }
+
+  /**
+   * An exponent hides rounding, unless the digits reach the last decimal, or the cents and end in
+   * 00.
+   */
+  private static boolean showsAllDigits(BigDecimal written, int decimalCount) {
+    return written.scale() >= decimalCount
+        || (written.scale() >= CENT_DECIMALS
+            && written.unscaledValue().mod(TWO_ZEROS).signum() == 0);
   }
 }

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,10 @@ final class CsvTable {
       List.of("note", "notes", "comment", "comments", "remark", "remarks", "memo", "description");
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
-  private static final Pattern EMPTY_CELL = Pattern.compile("[\\s\"]*");
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
 
-  /** A title, or a label with its value. No request has so few cells. */
-  private static final int MAX_TITLE_CELLS = 2;
+  /** A title may name a column or two, as in "Account,17". */
+  private static final int MIN_HEADER_NAMES = 3;
 
   private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
 
@@ -44,15 +45,14 @@ final class CsvTable {
     BufferedReader reader = decodeText(input);
     String header = readHeaderLine(reader);
 
+    String maskedHeader = maskQuotedText(header);
     delimiter =
-        DELIMITER
-            .matcher(header)
-            .results()
-            .findFirst()
-            .map(match -> match.group().charAt(0))
-            .orElse(',');
+        Stream.of(',', ';', '\t')
+            .max(Comparator.comparingLong(candidate -> countCharacter(maskedHeader, candidate)))
+            .orElseThrow();
     // Spaces belong to an ID, unless the header shows that they only pad the fields.
-    boolean isPadded = header.contains(delimiter + " ") || header.contains(" " + delimiter);
+    boolean isPadded =
+        maskedHeader.contains(delimiter + " ") || maskedHeader.contains(" " + delimiter);
     CsvReader names =
         new CsvReader(
             new BufferedReader(new StringReader(header)), lineNumber, delimiter, isPadded);
@@ -124,11 +124,31 @@ final class CsvTable {
             lineNumber,
             "the file is empty, or lacks a header with the columns " + REQUIRED_COLUMNS);
       }
-      if (DELIMITER.splitAsStream(line).filter(EMPTY_CELL.asMatchPredicate().negate()).count()
-          > MAX_TITLE_CELLS) {
+      if (splitCells(line).filter(cell -> Column.findByHeader(cell).isPresent()).count()
+          >= MIN_HEADER_NAMES) {
         return line;
       }
+      // Skipping such a row could omit a request.
+      if (splitCells(maskQuotedText(line.replace("\"\"", ""))).count() >= REQUIRED_COLUMNS.size()) {
+        throw new MalformedFileException(
+            lineNumber,
+            "the row has too many cells for a title, but is no header with the columns "
+                + REQUIRED_COLUMNS);
+      }
     }
+  }
+
+  /** Returns the non-empty cells of {@code line}, whose delimiter is not yet known. */
+  private static Stream<String> splitCells(String line) {
+    return DELIMITER.splitAsStream(line.replace("\"", "")).filter(cell -> !cell.isBlank());
+  }
+
+  private static String maskQuotedText(String line) {
+    return QUOTED_TEXT.matcher(line).replaceAll("x");
+  }
+
+  private static long countCharacter(String text, char character) {
+    return text.chars().filter(code -> code == character).count();
   }
 
   /** Finds the known columns, and returns the number of all columns. */
@@ -148,8 +168,7 @@ final class CsvTable {
     }
     for (Column column : REQUIRED_COLUMNS) {
       if (!hasColumn(column)) {
-        throw createError(
-            column, "missing; the first row must be a header with the columns " + REQUIRED_COLUMNS);
+        throw createError(column, "missing; the header needs the columns " + REQUIRED_COLUMNS);
       }
     }
     return names.size();

@@ -96,8 +96,14 @@ class RequestFileTest {
         Named.of("empty unknown column", CLEAN.replace("order_id", "order_id,multiplier,")),
         Named.of(
             "exponents",
-            CLEAN.replace("5000.00", "5.00000E+03").replace("10,412.5", "1e1,4.125E2")),
+            CLEAN.replace("5000.00", "5.00000E+03").replace("10,412.5", "1.0e1,4.12500E2")),
         Named.of("title rows", "Requests of the day,,,\nExported by,desk 4\n" + CLEAN),
+        Named.of("quoted title with commas", "\"Friday, January 8, 2027\",,,\n" + CLEAN),
+        Named.of("plain title with commas", "Friday, January 8, 2027\n" + CLEAN.replace(',', ';')),
+        Named.of("title of two lines", "\"Desk 4,\nFriday, January 8\",,,\n" + CLEAN),
+        Named.of("title with three cells", "Account,17,January 8\n" + CLEAN),
+        Named.of(
+            "semicolon in a header", CLEAN.replaceAll("(?m)^", ",").replaceFirst(",", "\"a;b\",")),
         Named.of("grouped digits", CLEAN.replace("5000.00", "\"5,000.00\"")),
         Named.of("empty rows", ",,,\n" + CLEAN.replace("\n", "\n\n,, ,\n")),
         Named.of("short rows", CLEAN.replaceAll(",+\n", "\n")),
@@ -122,6 +128,18 @@ class RequestFileTest {
 
     assertThat(rows.getFirst().id).hasToString(" a ");
     assertThat(rows.getFirst().orderId).hasToString("b,\"c");
+  }
+
+  @Test
+  void keepsAHexadecimalIdThatContainsAnE() throws IOException {
+    assertThat(readRows(HEADER + "0,1,mass_cancel,1,1e10").getFirst().id).hasToString("1e10");
+  }
+
+  @Test
+  void aQuotedHeaderWithACommaDoesNotStripIds() throws IOException {
+    String text = HEADER.replace("\n", ",\"free, text\"\n") + "0,1,mass_cancel,1, a ";
+
+    assertThat(readRows(text).getFirst().id).hasToString(" a ");
   }
 
   @Test
@@ -152,6 +170,15 @@ class RequestFileTest {
           0,1,deposit,1,a,,,,,0,                        | amount: must be positive
           0,1,deposit,1,a,,,,,1.00001,                  | amount: 1.00001 has more than 4 decimals
           0,1,deposit,1,a,,,,,1.23457E+11,              | amount: must be written with all its
+          0,1,deposit,1,a,,,,,1.23E+11,                 | amount: must be written with all its
+          0,1,deposit,1,a,,,,,1.23457E+05,              | amount: must be written with all its
+          0,1,deposit,1,a,,,,,1.00000E+05,              | amount: must be written with all its
+          0,1,order,1,a,A,buy,1,1.23457E+02,,           | price: must be written with all its
+          0,1,order,1,a,A,buy,1.23E+03,1,,              | quantity: must be written with all its
+          0,1,deposit,1E+04,a,,,,,1,                    | account: must be written with all its
+          0,1,deposit,1,1.23457E+11,,,,,1,              | id: '1.23457E+11' may be a number
+          0,1,deposit,1,"1,23457E+11",,,,,1,            | id: '1,23457E+11' may be a number
+          0,1,cancel,1,a,,,,,,1e+15                     | order_id: '1e+15' may be a number
           0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
           0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
           0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
@@ -177,7 +204,10 @@ class RequestFileTest {
         "'' | the file is empty",
         "'time_us,gateway,type,account,id,multiplier\n0,1,order,1,a,100' | name 'multiplier'",
         "'time_us,gateway,type,account,id,\n0,1,order,1,a,100' | column 6 has the unknown name",
-        "0,1,deposit,17,D-1,,,,,5000.00, | time_us: missing",
+        "0,1,deposit,17,D-1,,,,,5000.00, | line 1: the row has too many cells for a title",
+        "'0,1,deposit,1,a,1\n"
+            + "time_us,gateway,type,account,id,amount' | line 1: the row has too many",
+        "'Title\ntime,gateway,type,account,id' | line 2, column time_us: missing",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

@@ -8,19 +8,15 @@ import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides from the leader's statuses whether the settings permit opening a session. A process that
- * was killed leaves its session open, so the holder counts as running only if it sends a message,
- * or if its port on this machine is still bound.
+ * was killed leaves its session open, but silence does not tell it from one that is paused or cut
+ * off. So the holder counts as exited only if its port on this machine is free.
  */
 final class OpenGuard {
   /** A pause of this process or of the leader does not count as silence of the holder. */
   private static final long MAX_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  /** A silent holder on another machine may be paused or cut off, so it is given this long. */
-  private static final long REMOTE_HOLDER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
   /** Another thread's probe can occupy the port, so one probe does not prove a holder. */
   private static final int MAX_PORT_PROBES = 4;
@@ -40,7 +36,6 @@ final class OpenGuard {
   private int firstMessageCount;
   private long silenceNs;
   private int portProbeCount;
-  private boolean isHolderRemote;
   private long lastSampleNs;
 
   OpenGuard(GatewayContext context) {
@@ -96,18 +91,14 @@ final class OpenGuard {
       firstMessageCount = status.holderMessageCount();
       silenceNs = 0;
       portProbeCount = 0;
-      isHolderRemote = false;
     } else if (status.holderMessageCount() - firstMessageCount > 0) {
       refusal = Kind.GATEWAY_IN_USE;
     } else {
       silenceNs += Math.min(nowNs - lastSampleNs, MAX_SAMPLE_INTERVAL_NS);
     }
     lastSampleNs = nowNs;
-    if (!isHolderRemote && silenceNs >= holderTimeoutNs + portProbeCount * MAX_SAMPLE_INTERVAL_NS) {
+    if (silenceNs >= holderTimeoutNs + portProbeCount * MAX_SAMPLE_INTERVAL_NS) {
       probeHolderPort(status);
-    }
-    if (isHolderRemote && silenceNs >= REMOTE_HOLDER_TIMEOUT_NS) {
-      vacantSessionNumber = sessionNumber;
     }
   }
 
@@ -119,21 +110,7 @@ final class OpenGuard {
     switch (PortState.probePort(environment.getNetwork(), address)) {
       case FREE -> vacantSessionNumber = sessionNumber;
       case BOUND -> refusal = portProbeCount >= MAX_PORT_PROBES ? Kind.GATEWAY_IN_USE : refusal;
-      case REMOTE -> awaitRemoteHolder(status.sessionId(), address);
-    }
-  }
-
-  /** Warns once for all gateways and partitions of this thread. */
-  private void awaitRemoteHolder(int gatewayId, InetSocketAddress address) {
-    isHolderRemote = true;
-    if (environment.getMetrics().register("client_silent_holders_total").getAndIncrement() == 0) {
-      LoggerFactory.getLogger(OpenGuard.class)
-          .warn(
-              "Gateway {} is held by a silent process on {}, which may be paused or cut off. It"
-                  + " counts as exited, and is fenced, after {} s of silence",
-              gatewayId,
-              address.getHostString(),
-              TimeUnit.NANOSECONDS.toSeconds(Math.max(holderTimeoutNs, REMOTE_HOLDER_TIMEOUT_NS)));
+      case REMOTE -> refusal = Kind.GATEWAY_IN_USE;
     }
   }
 }

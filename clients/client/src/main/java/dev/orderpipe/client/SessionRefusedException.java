@@ -6,7 +6,7 @@ import java.net.ConnectException;
 public final class SessionRefusedException extends ConnectException {
   /** The setting that prevented the session. */
   public enum Kind {
-    /** A running process holds the gateway ID, and {@code takeOver} is false. */
+    /** A process that may be running holds the gateway ID, and {@code takeOver} is false. */
     GATEWAY_IN_USE,
     /** The log does not record a test cluster, and {@code testClusterOnly} is true. */
     NOT_A_TEST_CLUSTER
@@ -17,7 +17,10 @@ public final class SessionRefusedException extends ConnectException {
   SessionRefusedException(Kind kind, int gatewayId) {
     super(
         switch (kind) {
-          case GATEWAY_IN_USE -> "gateway " + gatewayId + " is in use by a running process";
+          case GATEWAY_IN_USE ->
+              "gateway "
+                  + gatewayId
+                  + " is in use by a process that is running, or is silent on another machine";
           case NOT_A_TEST_CLUSTER -> "the running cluster was not created with 'init --test'";
         });
     this.kind = kind;

@@ -90,29 +90,28 @@ class OpenGuardTest {
   }
 
   @Test
-  void leavesAGatewayOnAnotherMachineConnectedThatPausesFor25Seconds() throws IOException {
+  void leavesAPausedGatewayOnAnotherMachineConnected() throws IOException {
     holder.process.pause();
-    Gateway tool = startRemoteTool();
-    simulation.runFor(ofSeconds(25));
+    Gateway tool = startRemoteTool(NO_TAKE_OVER);
+    simulation.runFor(ofSeconds(60));
     holder.process.resume();
 
     assertRefused(tool, Kind.GATEWAY_IN_USE);
   }
 
   @Test
-  void replacesTheSessionOfAKilledProcessOnAnotherMachineAfter30Seconds() throws IOException {
+  void replacesTheSessionOfAKilledProcessOnAnotherMachineOnlyWithTakeOver() throws IOException {
     holder.process.crash();
-    Gateway tool = startRemoteTool();
+    Gateway tool = startRemoteTool(NO_TAKE_OVER);
+    simulation.runFor(ofSeconds(60));
 
-    simulation.runFor(ofSeconds(29));
-    assertThat(tool.finishConnect()).isFalse();
-    simulation.runFor(ofSeconds(2));
-    assertThat(tool.isAvailable()).isTrue();
+    assertThatThrownBy(tool::finishConnect).isInstanceOf(SessionRefusedException.class);
+    assertThat(startRemoteTool(GatewaySettings.DEFAULT).isAvailable()).isTrue();
   }
 
-  private Gateway startRemoteTool() throws IOException {
+  private Gateway startRemoteTool(GatewaySettings settings) throws IOException {
     SimulatedProcess process = simulation.createProcess("tool");
-    Gateway tool = startTool(process, NO_TAKE_OVER);
+    Gateway tool = startTool(process, settings);
     process.treatAddressesAsRemote();
     return tool;
   }

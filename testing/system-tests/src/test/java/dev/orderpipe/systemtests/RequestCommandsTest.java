@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests sent by the commands to one cluster. Each test has its own account. */
 class RequestCommandsTest {
@@ -135,9 +137,10 @@ class RequestCommandsTest {
             writeRequests(4, 2, 0).toString(),
             "--output=" + directory.resolve("refused.csv"));
     assertThat(refusal.assertExitCode(2).errorOutput()).contains("gateway 1 is in use");
+    assertThat(directory.resolve("refused.csv")).doesNotExist();
     resendAllRequests(4, "--take-over");
     Signals.sendSignal("CONT", older.getHandle().pid());
-    older.awaitResult().assertExitCode(1);
+    older.awaitResult().assertExitCode(3);
     assertThat(readResults(getSlowResultFile(4)).getLast().reason()).isIn("fenced", "session_lost");
   }
 
@@ -151,6 +154,10 @@ class RequestCommandsTest {
       assertThat(refusal.assertExitCode(2).errorOutput())
           .contains("gateway 1 is in use", "--take-over");
       assertThat(results).hasContent("earlier results");
+      String invalidPath = directory.resolve("missing/results.csv").toString();
+      fixture
+          .runCommand("replay", requests, "--output", invalidPath, "--take-over")
+          .assertExitCode(2);
       assertThat(live.submit(new Request().setAccountQuery(8)).join().getReason())
           .isEqualTo(Reason.OK);
 
@@ -158,6 +165,7 @@ class RequestCommandsTest {
           .runCommand("replay", requests, "--output=" + results, "--take-over")
           .assertExitCode(0);
 
+      assertThat(results).content().startsWith("row,outcome");
       assertThat(live.submit(new Request().setAccountQuery(8)).join().getReason())
           .isIn(Reason.FENCED, Reason.SESSION_LOST);
     }
@@ -173,6 +181,20 @@ class RequestCommandsTest {
 
     assertThat(result.assertExitCode(2).errorOutput()).contains("init --test");
     assertAccount(60_000, "0.0000", "0.0000");
+  }
+
+  /** Connecting would fail in this cluster, so another error proves an earlier check. */
+  @ParameterizedTest
+  @CsvSource({
+    "--series=%s/missing/series.csv, cannot open",
+    "--share=1/1 --start-at=1 --report=%s/report, the start time"
+  })
+  void benchChecksItsOptionsBeforeItTakesOver(String options, String expectedError)
+      throws Exception {
+    String arguments = "--rate=10 --seconds=1 --take-over " + options.formatted(directory);
+
+    assertThat(fixture.runCommand("bench", arguments.split(" ")).errorOutput())
+        .contains(expectedError);
   }
 
   @Test

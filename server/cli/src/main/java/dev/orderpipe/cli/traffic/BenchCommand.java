@@ -77,6 +77,7 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterConfig config = directory.getDirectory().readConfig();
     LoadPlan plan = options.createPlan(getShare());
     LoadScope scope = createScope(config, plan);
+    options.checkSeriesWritable();
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "Funding accounts %s, then sending through gateways %s with seed %d.%n",

@@ -103,6 +103,10 @@ public final class LoadOptions {
     }
   }
 
+  void checkSeriesWritable() throws IOException {
+    series.checkWritable();
+  }
+
   public void writeSeriesIfRequested(LatencyReport report) throws IOException {
     series.writeIfRequested(report);
   }

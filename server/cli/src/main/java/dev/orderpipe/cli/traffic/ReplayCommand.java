@@ -12,10 +12,8 @@ import dev.orderpipe.workload.replay.ReplaySettings;
 import dev.orderpipe.workload.replay.RequestFile;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,9 +33,10 @@ import picocli.CommandLine.Spec;
     description = "Send the rows of a CSV file, each at its time, and write one result per row.",
     footer = {
       "%nColumns: time_us,gateway,type,account,id,symbol,side,quantity,price,amount,",
-      "  order_id and, optionally, trading_day.",
+      "  order_id and, optionally, trading_day and order_day.",
       "Exit code: 0 if every row was decided, 1 if any was refused or unknown,",
-      "  2 for bad input or a gateway ID in use, in which case nothing is sent."
+      "  2 for bad input or a gateway ID in use, in which case nothing is sent,",
+      "  3 if another process took over a gateway ID, or the cluster lost decisions."
     })
 public final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -75,10 +74,11 @@ public final class ReplayCommand implements Callable<Integer> {
         new ReplaySettings(timeoutOption.getTimeout(), refuseOverload, takeOver.isSet());
     ReplayProgress progress = new ReplayProgress(spec.commandLine().getErr());
     try (RequestFile requests = readRequests(progress);
-        Replay replay = warmUpAndConnect(requests, settings, progress);
-        OutputStream results = new FileOutputStream(resultFile.toFile())) {
-      AnswerCounts counts = replay.execute(results);
+        OutputFile results = new OutputFile(resultFile);
+        Replay replay = warmUpAndConnect(requests, settings, progress)) {
+      AnswerCounts counts = replay.execute(results.startWriting());
       printSummary(counts);
+      checkSessions(replay, counts.getDecidedCount() == requests.getRowCount());
       return counts.getDecidedCount() == requests.getRowCount() ? 0 : CommandException.FAILURE;
     } catch (MalformedFileException e) {
       throw CommandException.forBadInput(
@@ -87,6 +87,16 @@ public final class ReplayCommand implements Callable<Integer> {
       throw TakeOverOption.explainRefusal(e);
     } catch (FileNotFoundException e) {
       throw CommandException.forBadInput("cannot open " + e.getMessage());
+    }
+  }
+
+  private static void checkSessions(Replay replay, boolean isEveryRowDecided) {
+    if (replay.hasLostDecisions()) {
+      throw CommandException.forFencedNode(
+          "the cluster lacks decisions that this replay has received. Reconcile before retrying");
+    }
+    if (replay.isFenced() && !isEveryRowDecided) {
+      throw CommandException.forFencedNode("another process holds one of the file's gateway IDs");
     }
   }
 

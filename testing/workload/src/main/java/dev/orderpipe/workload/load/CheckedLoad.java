@@ -64,10 +64,7 @@ final class CheckedLoad {
   List<BulkRequests> createSetup(GatewayGroup gateways) {
     return List.of(
         new BulkRequests(
-            gateways,
-            () -> 1,
-            _ -> factory.createFundingQuery(accounts.first()),
-            (_, result) -> checkSeedIsUnused(result)),
+            gateways, () -> 1, _ -> createSeedQuery(), (_, result) -> checkSeedIsUnused(result)),
         sendPerAccount(gateways, factory::createFunding, (_, _) -> {}),
         sendPerAccount(
             gateways,
@@ -159,7 +156,11 @@ final class CheckedLoad {
         (index, result) -> handler.accept(result, accounts.first() + (int) index));
   }
 
-  private void checkSeedIsUnused(Result fundingDecision) {
+  Request createSeedQuery() {
+    return factory.createFundingQuery(accounts.first());
+  }
+
+  void checkSeedIsUnused(Result fundingDecision) {
     if (fundingDecision.isDuplicate()) {
       throw new UncheckedIOException(
           new IOException(

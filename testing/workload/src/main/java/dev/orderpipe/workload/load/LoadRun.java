@@ -1,15 +1,19 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.system.SystemClock;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.latency.LatencyRecorder;
 import dev.orderpipe.workload.latency.SecondHistogram;
 import dev.orderpipe.workload.send.GatewayLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -72,6 +76,7 @@ public final class LoadRun {
   public LoadResult execute() throws IOException {
     CheckedLoad load = new CheckedLoad(state, directory.readConfig(), latencies);
     try {
+      checkPreconditions(load);
       connectGateways();
       runSteps(load.createSetup(loops.getFirst().getGateways()));
       sendAndCheck(load);
@@ -116,6 +121,26 @@ public final class LoadRun {
   /** Returns the delays of all senders. Call it after the run. */
   public List<LongCycle> listLongCycles() {
     return loops.stream().flatMap(loop -> loop.listLongCycles().stream()).toList();
+  }
+
+  /** Fails for what would otherwise end the run after it has fenced a gateway. */
+  private void checkPreconditions(CheckedLoad load) throws IOException {
+    if (commonStartTime != null) {
+      toMonotonicNs(commonStartTime);
+    }
+    for (int id = scope.gateways().first(); id <= scope.gateways().last(); id++) {
+      directory.getKeyFiles().readClientKey(id);
+    }
+    // Without the operator key, only a gateway's session can query the seed.
+    if (takeOver
+        && Files.isReadable(directory.getKeyFiles().getClientKeyFile(Principals.OPERATOR))) {
+      try (GatewayClient client =
+          GatewayClient.connect(
+              ClusterAccess.readOperator(directory.path()),
+              GatewaySettings.DEFAULT.withRequestTimeout(plan.timeout()))) {
+        load.checkSeedIsUnused(client.submit(load.createSeedQuery()).join());
+      }
+    }
   }
 
   private void connectGateways() throws IOException {
@@ -173,7 +198,7 @@ public final class LoadRun {
     Duration delay = Duration.between(Instant.now(), startTime);
     if (delay.isNegative() || delay.toDays() > 0) {
       throw new IOException(
-          "the start time %s must be within a day after the funding, which ended at %s"
+          "the start time %s must be within a day after the funding, but it is %s"
               .formatted(startTime, Instant.now()));
     }
     return clock.getMonotonicNs() + delay.toNanos();

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.replay;
 
+import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Partitions;
@@ -13,6 +14,7 @@ import dev.orderpipe.workload.send.GatewayLoop;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a {@link RequestFile} on one thread, and writes its results on the caller's. */
@@ -70,9 +72,20 @@ public final class Replay implements AutoCloseable {
       if (loop != null) {
         startSending(loop);
         writeResults(loop, writer, loop.getGateways().getPartitionCount());
+        loop.awaitBackgroundRun();
       }
     }
     return counts;
+  }
+
+  /** Returns whether another process holds one of the gateway IDs. Call it after the execution. */
+  public boolean isFenced() {
+    return hasGateway(Gateway::isFenced);
+  }
+
+  /** See {@link Gateway#hasLostDecisions}. Call it after the execution. */
+  public boolean hasLostDecisions() {
+    return hasGateway(Gateway::hasLostDecisions);
   }
 
   @Override
@@ -80,6 +93,10 @@ public final class Replay implements AutoCloseable {
     if (loop != null) {
       loop.close();
     }
+  }
+
+  private boolean hasGateway(Predicate<Gateway> condition) {
+    return loop != null && loop.getGateways().getAll().stream().anyMatch(condition);
   }
 
   private void connectGateways(ClusterDirectory directory) throws IOException {

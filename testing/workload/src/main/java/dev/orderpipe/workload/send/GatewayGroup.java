@@ -140,9 +140,12 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     environment.wakeUp();
   }
 
+  /** Skips a fenced gateway, whose new session would fence the process that has its ID now. */
   public void restartAll() throws IOException {
     for (ClusterAccess access : accesses) {
-      restartGateway(access.principal());
+      if (!gateways.get(indexesById[access.principal()]).isFenced()) {
+        restartGateway(access.principal());
+      }
     }
   }
 

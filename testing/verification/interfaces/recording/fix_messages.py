@@ -27,6 +27,8 @@ DECISION_EXEC_ID = re.compile(r"(\d+)-(\d+)-[0-9a-f]+")
 NO_ORDER_ID = "NONE"
 PLACEHOLDER_PREFIX = "not stored:"
 NO_SYMBOL = "[N/A]"
+NOT_AUTHORIZED = "6"
+STATUS_TEXT = re.compile(r"status: (\w+)(?:; open quantity: (\d+))?; not stored: .+")
 
 
 def encode_message(message: Message) -> tuple[str, FixFields]:
@@ -67,6 +69,8 @@ def get_order_day(report: FixFields) -> int:
 
 def decode_answer(report: FixFields) -> Answer:
     text, _, _ = report.get(Tag.TEXT, "").partition(f"; {PLACEHOLDER_PREFIX}")
+    if report.get(Tag.BUSINESS_REJECT_REASON) == NOT_AUTHORIZED:
+        return Answer("forbidden", text)
     if report[Tag.MSG_TYPE] == "j" or report.get(Tag.EXEC_TYPE) in ("A", "6"):
         outcome, reason, *_ = text.split(": ")
         return Answer(outcome, reason)
@@ -88,6 +92,9 @@ def remove_placeholders(report: FixFields) -> FixFields:
 
 def decode_order_state(report: FixFields) -> Fields | None:
     """Returns what `report` states about an order, or None if it has no status."""
+    if match := STATUS_TEXT.fullmatch(report.get(Tag.TEXT, "")):
+        status, open_quantity = match.groups()
+        return {"status": status} | ({"open_quantity": int(open_quantity)} if open_quantity else {})
     if report.get(Tag.ORD_STATUS) not in ORDER_STATUSES:
         return None
     if report[Tag.ORDER_ID] == NO_ORDER_ID:

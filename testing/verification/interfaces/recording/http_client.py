@@ -36,6 +36,8 @@ class HttpClient(Client):
             return [Answer("forbidden", fields["error"])]
         if status == HTTPStatus.BAD_REQUEST:
             return [Answer("rejected", "malformed")]
+        if status == HTTPStatus.CONFLICT:
+            return [parse_answer({"outcome": "rejected", **fields})]
         return [parse_answer(fields)]
 
     def send_query(self, query: Query) -> None:

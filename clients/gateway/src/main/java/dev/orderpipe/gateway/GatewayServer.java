@@ -36,7 +36,7 @@ public final class GatewayServer {
       FieldPolicy fieldPolicy) {}
 
   /** Bounds the time for which an open FIX session outlives a change of its client's file. */
-  private static final long CLIENT_RELOAD_MILLIS = 250;
+  private static final long CLIENT_RELOAD_MILLIS = 100;
 
   /**
    * The thread spins only while its waits are this short, when it nearly fills a core anyway. See

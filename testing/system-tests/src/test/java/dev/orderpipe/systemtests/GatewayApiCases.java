@@ -56,8 +56,7 @@ abstract class GatewayApiCases extends GatewayCases {
     "55, lower, symbol must be",
     "167, OPT, unsupported SecurityType(167) OPT",
     "231, 100, unsupported ContractMultiplier(231) 100",
-    "15, JPY, unsupported Currency(15) JPY; supported: USD",
-    "1, 51, may not use account 51"
+    "15, JPY, unsupported Currency(15) JPY; supported: USD"
   })
   void fixRejectsAnInvalidOrderWithoutSubmittingIt(int tag, String value, String expectedText)
       throws Exception {
@@ -67,6 +66,14 @@ abstract class GatewayApiCases extends GatewayCases {
     assertFields(report, "150=8");
     assertThat(report.getString(Text.FIELD)).contains(expectedText);
     treasury.getJson("/v1/accounts/" + order.getString(Account.FIELD) + "/requests/A", 404);
+  }
+
+  @Test
+  void fixStatesNoDecisionForAnAccountThatIsNotPermitted() throws Exception {
+    Message report = trader.requestReport(createOrder(51, "A", 1));
+    assertFields(report, "35=j", "380=6", "379=A");
+    assertThat(report.getString(Text.FIELD)).contains("may not use account 51");
+    treasury.getJson("/v1/accounts/51/requests/A", 404);
   }
 
   @Test

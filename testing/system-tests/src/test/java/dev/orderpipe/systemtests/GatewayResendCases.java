@@ -19,6 +19,7 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.supervisor.support.Signals;
+import dev.orderpipe.systemtests.GatewayFixture.Credentials;
 import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,8 +47,8 @@ abstract class GatewayResendCases extends GatewayCases {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final String AMBIGUOUS_DAY_TEXT =
       "unknown: ambiguous_day: the previous day has an equal request. For its decision, resend with"
-          + " its TransactTime(60) and PossResend(97)=Y; to execute this one, with the current time"
-          + " and without that flag";
+          + " its TransactTime(60) and PossResend(97)=Y; to execute this one, use another"
+          + " ClOrdID(11)";
 
   GatewayResendCases(
       GatewayFixture fixture,
@@ -92,6 +93,8 @@ abstract class GatewayResendCases extends GatewayCases {
     assertSameDecision(trader.requestReport(order), original);
     assertSameDecision(trader.requestReport(markAsResend(order)), original);
     assertFields(trader.requestReport(markAsResend(lostOrder)), "150=8", "58=day_closed");
+    assertFields(
+        trader.requestReport(createOrder(12, "A", 1)), "150=A", "58=" + AMBIGUOUS_DAY_TEXT);
     Message withLaterTime = markAsResend(createOrder(12, "A", 1));
     assertFields(trader.requestReport(withLaterTime), "150=A", "58=" + AMBIGUOUS_DAY_TEXT);
     withLaterTime.setField(new TransactTime(LocalDateTime.now(ZoneOffset.UTC).plusMinutes(10)));
@@ -114,12 +117,12 @@ abstract class GatewayResendCases extends GatewayCases {
     closeTradingDay();
 
     assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).has("filled_quantity")).isFalse();
-    assertFields(
-        trader.requestStatus(20, "A"), "39=3", "55=[N/A]", "58=not stored: CumQty(14) AvgPx(6)");
+    String expectedText = "58=status: closed; not stored: CumQty(14) AvgPx(6)";
+    assertFields(trader.requestStatus(20, "A"), "35=j", expectedText);
     treasury.postDeposit(20, "A", 1);
     assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).get("status").asText())
         .isEqualTo("closed");
-    assertFields(trader.requestStatus(20, "A"), "39=3");
+    assertFields(trader.requestStatus(20, "A"), "35=j", expectedText);
     Result status = submitThroughLibrary(new Request().setOrderStatusQuery(20, "A"));
     Result order =
         submitThroughLibrary(
@@ -132,18 +135,21 @@ abstract class GatewayResendCases extends GatewayCases {
   @Test
   void aFixClientCanUseItsIdsAgainOnTheNextDay() throws Exception {
     treasury.postDeposit(13, "D", 100);
-    trader.requestReport(createOrder(13, "A", 1));
-    trader.requestReport(createOrder(13, "B", 1));
-    closeTradingDay();
+    Credentials daily = fixture.addClient("daily", "--accounts=13", "--reuses-ids");
+    try (FixTestClient client = new FixTestClient(gateway, daily)) {
+      client.requestReport(createOrder(13, "A", 1));
+      client.requestReport(createOrder(13, "B", 1));
+      closeTradingDay();
 
-    Message order = createOrder(13, "A", 1);
-    Message original = trader.requestReport(order);
-    assertSameDecision(trader.requestReport(markAsResend(order)), original);
-    // The cancel must not overtake the resend, which first searches the previous day.
-    trader.sendRequest(markAsResend(createOrder(13, "B", 2)));
-    trader.sendRequest(createCancel(13, "C", "B"));
-    assertFields(trader.awaitReport(), "11=B", "150=0");
-    assertFields(trader.awaitReport(), "11=C", "150=4");
+      Message order = createOrder(13, "A", 1);
+      Message original = client.requestReport(order);
+      assertSameDecision(client.requestReport(markAsResend(order)), original);
+      // The cancel must not overtake the resend, which first searches the previous day.
+      client.sendRequest(markAsResend(createOrder(13, "B", 2)));
+      client.sendRequest(createCancel(13, "C", "B"));
+      assertFields(client.awaitReport(), "11=B", "150=0");
+      assertFields(client.awaitReport(), "11=C", "150=4");
+    }
     assertThat(treasury.getAccountField(13, "exposure")).isEqualTo("1.0000");
   }
 
@@ -234,13 +240,21 @@ abstract class GatewayResendCases extends GatewayCases {
   @ParameterizedTest
   @ValueSource(ints = {-5, 9})
   void aTransactTimeInLocalTimeGetsAnErrorThatNamesTheClock(int offsetHours) throws Exception {
+    while (Integer.parseInt(treasury.getAccountField(17, "trading_day")) < 3) {
+      closeTradingDay();
+    }
     treasury.postDeposit(17, "D" + offsetHours, 100);
     Message order = createOrder(17, "A" + offsetHours, 1);
     order.setField(new TransactTime(LocalDateTime.now(ZoneOffset.ofHours(offsetHours))));
     Message report = trader.requestReport(order);
-    assertFields(report, "150=8", "39=8");
+    // In this cluster a time that is hours old precedes every kept day.
+    assertFields(report, offsetHours < 0 ? "150=A" : "150=8", offsetHours < 0 ? "39=A" : "39=8");
     assertThat(report.getString(Text.FIELD))
-        .startsWith("TransactTime(60) is " + 60 * Math.abs(offsetHours) + " minutes")
+        .startsWith(
+            (offsetHours < 0 ? "unknown: day_expired. " : "")
+                + "TransactTime(60) is "
+                + 60 * Math.abs(offsetHours)
+                + " minutes")
         .contains("the cluster's clock");
     assertThat(treasury.getAccountField(17, "open_orders")).isEqualTo("0");
   }

@@ -8,13 +8,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** One version of a client's file. */
-public record Client(String name, String passwordHash, Permissions permissions) {
+/**
+ * One version of a client's file.
+ *
+ * @param reusesIds whether a FIX request without a resend flag is new although an earlier day has
+ *     an equal one
+ */
+public record Client(String name, String passwordHash, Permissions permissions, boolean reusesIds) {
   private static final String PASSWORD_HASH = "password_sha256";
   private static final String ACCOUNTS = "accounts";
+  private static final String REUSES_IDS = "reuses_ids";
   private static final List<String> FIELD_NAMES =
       Stream.concat(
-              Stream.of(PASSWORD_HASH, ACCOUNTS),
+              Stream.of(PASSWORD_HASH, ACCOUNTS, REUSES_IDS),
               Stream.of(Privilege.values()).map(Privilege::getFieldName))
           .toList();
 
@@ -28,7 +34,11 @@ public record Client(String name, String passwordHash, Permissions permissions) 
         privileges.add(privilege);
       }
     }
-    return new Client(name, fields.getString(PASSWORD_HASH), new Permissions(accounts, privileges));
+    return new Client(
+        name,
+        fields.getString(PASSWORD_HASH),
+        new Permissions(accounts, privileges),
+        fields.hasField(REUSES_IDS) && fields.getBoolean(REUSES_IDS));
   }
 
   String formatJson() {
@@ -39,6 +49,9 @@ public record Client(String name, String passwordHash, Permissions permissions) 
             .put(ACCOUNTS, permissions.accounts().toString());
     for (Privilege privilege : Privilege.values()) {
       object.put(privilege.getFieldName(), permissions.privileges().contains(privilege));
+    }
+    if (reusesIds) {
+      object.put(REUSES_IDS, true);
     }
     return object.toPrettyString();
   }

@@ -11,6 +11,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,11 @@ public final class ClientRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(ClientRegistry.class);
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final String SUFFIX = ".json";
+
+  /** Copying a file over an existing one leaves it empty or absent for a moment. */
+  private static final long REWRITE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long REREAD_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A file as it was last read. {@code client} is null if it is malformed or unreadable. */
   private record Version(@Nullable ByteBuffer content, @Nullable Client client) {}
@@ -57,11 +64,17 @@ public final class ClientRegistry {
     return !Files.exists(getFile(name));
   }
 
-  /** Creates a client's file, and returns its password. Fails if the client exists. */
   public String addClient(String name, Permissions permissions) throws IOException {
+    return addClient(name, permissions, /* reusesIds= */ false);
+  }
+
+  /** Creates a client's file, and returns its password. Fails if the client exists. */
+  public String addClient(String name, Permissions permissions, boolean reusesIds)
+      throws IOException {
     checkName(name);
     String password = Passwords.generatePassword();
-    String json = new Client(name, Passwords.hashPassword(password), permissions).formatJson();
+    String json =
+        new Client(name, Passwords.hashPassword(password), permissions, reusesIds).formatJson();
     Directories.createDurably(directory);
     Files.writeString(
         getFile(name), json + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
@@ -71,13 +84,15 @@ public final class ClientRegistry {
 
   /** Reads the file of client {@code name}, and returns that client if it has {@code password}. */
   public Optional<Client> authenticateClient(String name, String password) {
-    return Optional.ofNullable(NAME.matcher(name).matches() ? reloadClient(name) : null)
+    return Optional.ofNullable(
+            NAME.matcher(name).matches() ? reloadClient(name, computeRewriteDeadlineNs()) : null)
         .filter(client -> Passwords.matchesHash(password, client.passwordHash()));
   }
 
   /** Reads the files of all clients that have connected, for {@link #findLatestVersion}. */
   public void reloadClients() {
-    versionsByName.keySet().forEach(this::reloadClient);
+    long deadlineNs = computeRewriteDeadlineNs();
+    versionsByName.keySet().forEach(name -> reloadClient(name, deadlineNs));
   }
 
   /** Returns {@code client} as last read, unless its password is no longer valid. Does no I/O. */
@@ -87,27 +102,39 @@ public final class ClientRegistry {
         .filter(latest -> latest.passwordHash().equals(client.passwordHash()));
   }
 
-  private @Nullable Client reloadClient(String name) {
-    Version previous = versionsByName.get(name);
-    ByteBuffer content = null;
-    try {
-      byte[] json = Files.readAllBytes(getFile(name));
-      content = ByteBuffer.wrap(json);
-      if (previous != null && content.equals(previous.content)) {
-        return previous.client;
+  private static long computeRewriteDeadlineNs() {
+    return System.nanoTime() + REWRITE_TIMEOUT_NS;
+  }
+
+  /** Reads a valid file that has become invalid again until {@code deadlineNs}. */
+  private @Nullable Client reloadClient(String name, long deadlineNs) {
+    while (true) {
+      Version previous = versionsByName.get(name);
+      ByteBuffer content = null;
+      try {
+        byte[] json = Files.readAllBytes(getFile(name));
+        content = ByteBuffer.wrap(json);
+        if (previous != null && content.equals(previous.content)) {
+          return previous.client;
+        }
+        Client client = Client.parseJson(name, json);
+        versionsByName.put(name, new Version(content, client));
+        return client;
+      } catch (IOException | IllegalArgumentException e) {
+        if (previous == null || previous.client == null || System.nanoTime() - deadlineNs >= 0) {
+          recordInvalidFile(name, new Version(content, null), e);
+          return null;
+        }
+        LockSupport.parkNanos(REREAD_INTERVAL_NS);
       }
-      Client client = Client.parseJson(name, json);
-      versionsByName.put(name, new Version(content, client));
-      return client;
-    } catch (NoSuchFileException _) {
-      versionsByName.remove(name);
-    } catch (IOException | IllegalArgumentException e) {
-      recordInvalidFile(name, new Version(content, null), e);
     }
-    return null;
   }
 
   private void recordInvalidFile(String name, Version version, Exception cause) {
+    if (cause instanceof NoSuchFileException) {
+      versionsByName.remove(name);
+      return;
+    }
     // If the directory is unreadable, any name fails, and must not grow the map.
     boolean isKnown = versionsByName.containsKey(name) || Files.exists(getFile(name));
     if (isKnown && !version.equals(versionsByName.put(name, version))) {

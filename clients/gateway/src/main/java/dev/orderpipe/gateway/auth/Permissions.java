@@ -16,6 +16,16 @@ public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
     return account;
   }
 
+  /** Returns the account of a request that names none. */
+  public long getOnlyAccount() {
+    return accounts
+        .findOnlyAccount()
+        .orElseThrow(
+            () ->
+                new PermissionException(
+                    "Account(1) is missing, and this client has several accounts"));
+  }
+
   public void checkPrivilege(Privilege privilege) {
     if (!privileges.contains(privilege)) {
       throw new PermissionException("this client may not submit " + privilege);

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface BlockingPipeline {
   Answer awaitAnswer(Request request);
 
+  /** Returns the latest known trading day of {@code account}, or 0. */
+  int getTradingDay(long account);
+
   /** Returns why some partition refuses orders whatever the load, or null if none does. */
   @Nullable Reason findRefusalReason();
 }

@@ -86,6 +86,11 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
+  public int getTradingDay(long account) {
+    return gateway.getTradingDay(gateway.getPartition(account));
+  }
+
+  @Override
   public long getClusterId() {
     return clusterId;
   }

@@ -17,6 +17,9 @@ public interface Pipeline {
   /** Returns null if {@code listener} will get a result, and otherwise the reason of a refusal. */
   @Nullable Reason submitRequest(Request request, Listener listener);
 
+  /** Returns why some partition refuses orders whatever the load, or null if none does. */
+  @Nullable Reason findRefusalReason();
+
   long getClusterId();
 
   int getPartitionCount();

@@ -6,8 +6,6 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.dispatch.BlockingPipeline;
@@ -22,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Authenticates an HTTP request, routes it to its operation, and maps errors to status codes. */
-final class ApiHandler implements HttpHandler {
+final class ApiHandler {
   private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
   private static final String DESCRIPTION_PATH = "/openapi.yaml";
   private static final String HEALTH_PATH = "/health";
@@ -42,20 +40,17 @@ final class ApiHandler implements HttpHandler {
     }
   }
 
-  @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      createResponse(ApiRequest.fromExchange(exchange)).writeTo(exchange);
-    }
-  }
-
-  Response createResponse(ApiRequest request) throws IOException {
+  /** Blocks. Calls {@code authenticationListener} first if the request has a valid password. */
+  Response createResponse(ApiRequest request, Runnable authenticationListener) throws IOException {
     try {
-      return routeRequest(request);
+      return routeRequest(request, authenticationListener);
     } catch (HttpError e) {
       return e.toResponse();
     } catch (PermissionException e) {
-      return Response.fromError(HTTP_FORBIDDEN, e);
+      return new HttpError(
+              HTTP_FORBIDDEN,
+              e.getMessage() + ". This is no decision: another attempt may have been accepted")
+          .toResponse();
     } catch (IllegalArgumentException e) {
       return Response.fromError(HTTP_BAD_REQUEST, e);
     } catch (RuntimeException e) {
@@ -64,7 +59,8 @@ final class ApiHandler implements HttpHandler {
     }
   }
 
-  private Response routeRequest(ApiRequest request) throws IOException {
+  private Response routeRequest(ApiRequest request, Runnable authenticationListener)
+      throws IOException {
     String path = request.uri().getPath();
     if (path.equals(DESCRIPTION_PATH) || path.equals(HEALTH_PATH)) {
       request.checkMethod("GET");
@@ -73,6 +69,7 @@ final class ApiHandler implements HttpHandler {
           : description;
     }
     Operations operations = new Operations(pipeline, request.authenticateClient(clients));
+    authenticationListener.run();
     Optional<Submission> submission = Submission.findByPath(path);
     if (submission.isEmpty()) {
       return routeQuery(request, operations);

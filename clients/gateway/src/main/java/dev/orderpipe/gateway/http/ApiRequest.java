@@ -6,7 +6,6 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.ClientRegistry;
@@ -17,7 +16,6 @@ import java.io.InputStream;
 import java.net.URI;
 import java.util.Base64;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /** The parts of an HTTP request that are read. An absent header is empty. */
@@ -25,15 +23,6 @@ record ApiRequest(
     String method, URI uri, String authorization, String contentType, InputStream body) {
   private static final String BASIC_SCHEME = "Basic ";
   private static final String DAY_PARAMETER = Submission.TRADING_DAY + "=";
-
-  static ApiRequest fromExchange(HttpExchange exchange) {
-    return new ApiRequest(
-        exchange.getRequestMethod(),
-        exchange.getRequestURI(),
-        getHeader(exchange, "Authorization"),
-        getHeader(exchange, "Content-Type"),
-        exchange.getRequestBody());
-  }
 
   void checkMethod(String expected) {
     if (!method.equals(expected)) {
@@ -88,7 +77,7 @@ record ApiRequest(
       throw new IllegalArgumentException(
           "the query must be " + DAY_PARAMETER + "N, but is '" + query + "'");
     }
-    return FieldParser.parsePositiveInt(
+    return FieldParser.parseTradingDay(
         Submission.TRADING_DAY, query.substring(DAY_PARAMETER.length()));
   }
 
@@ -108,9 +97,5 @@ record ApiRequest(
     } catch (IllegalArgumentException _) {
       return "";
     }
-  }
-
-  private static String getHeader(HttpExchange exchange, String name) {
-    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
   }
 }

@@ -1,64 +1,100 @@
 package dev.orderpipe.gateway.http;
 
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.dispatch.BlockingPipeline;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.TcpServer;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.system.SystemClock;
 import java.io.IOException;
-import java.util.Map;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.LoggerFactory;
 
-/** The HTTP front end, on the JDK's server with a virtual thread per request. */
+/** The HTTP front end. One thread polls the connections, and each request has a virtual thread. */
 public final class ApiServer implements AutoCloseable {
-  private static final int STOP_TIMEOUT_SECONDS = 1;
+  private static final long STOP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SELECT_MILLIS = 50;
 
-  private final HttpServer server;
+  private final Clock clock = new SystemClock();
+  private final AtomicInteger runningRequestCount = new AtomicInteger();
+  private final Selector selector;
+  private final TcpServer server;
+  private final CompletableFuture<?> polling;
+  private volatile boolean isStopping;
 
-  private ApiServer(HttpServer server) {
-    this.server = server;
+  private ApiServer(Endpoint endpoint, Selector selector, ApiHandler handler) throws IOException {
+    this.selector = selector;
+    server =
+        new TcpServer(
+            endpoint, selector, peer -> new HttpProtocol(peer, handler, this::startRequest, clock));
+    polling =
+        CompletableFuture.runAsync(
+            this::pollConnections, Thread.ofPlatform().daemon().name("http")::start);
   }
 
   public static ApiServer start(
       Endpoint endpoint, ClientRegistry clients, BlockingPipeline pipeline) throws IOException {
-    setServerProperties();
-    HttpServer server = createServer(endpoint.tls());
-    server.createContext("/", new ApiHandler(clients, pipeline));
-    server.setExecutor(Thread::startVirtualThread);
+    ApiHandler handler = new ApiHandler(clients, pipeline);
+    Selector selector = Selector.open();
     try {
-      server.bind(endpoint.address(), Endpoint.MAX_CONNECTIONS);
+      return new ApiServer(endpoint, selector, handler);
     } catch (IOException e) {
-      server.stop(0);
-      throw endpoint.createBindError(e);
+      selector.close();
+      throw e;
     }
-    server.start();
-    return new ApiServer(server);
   }
 
+  int getPort() {
+    return server.getPort();
+  }
+
+  /** Waits up to a second for the responses of running requests. */
   @Override
   public void close() {
-    server.stop(STOP_TIMEOUT_SECONDS);
+    isStopping = true;
+    polling.join();
   }
 
-  private static HttpServer createServer(@Nullable SSLContext tls) throws IOException {
-    if (tls == null) {
-      return HttpServer.create();
+  private void startRequest(Runnable task) {
+    runningRequestCount.incrementAndGet();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            task.run();
+          } finally {
+            runningRequestCount.decrementAndGet();
+          }
+        });
+  }
+
+  private void pollConnections() {
+    try (selector;
+        server) {
+      while (!isStopping) {
+        runCycle();
+      }
+      long deadlineNs = clock.getMonotonicNs() + STOP_TIMEOUT_NS;
+      while (runningRequestCount.get() > 0 && clock.getMonotonicNs() < deadlineNs) {
+        runCycle();
+      }
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(ApiServer.class).error("the HTTP front end has stopped", e);
     }
-    HttpsServer server = HttpsServer.create();
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
-    return server;
   }
 
-  /** The JDK's server has no other configuration API, and reads these once per process. */
-  private static void setServerProperties() {
-    Map.of(
-            "sun.net.httpserver.nodelay", true,
-            "sun.net.httpserver.maxReqTime", Endpoint.READ_TIMEOUT.toSeconds(),
-            "sun.net.httpserver.maxReqHeaderSize", Endpoint.MAX_MESSAGE_BYTES,
-            "sun.net.httpserver.maxIdleConnections", Endpoint.MAX_CONNECTIONS,
-            "jdk.httpserver.maxConnections", Endpoint.MAX_CONNECTIONS)
-        .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
+  private void runCycle() throws IOException {
+    if (server.doWork(clock.getMonotonicNs()) > 0) {
+      selector.selectNow(ApiServer::runAttachment);
+    } else {
+      selector.select(ApiServer::runAttachment, MAX_SELECT_MILLIS);
+    }
+  }
+
+  private static void runAttachment(SelectionKey key) {
+    ((Runnable) key.attachment()).run();
   }
 }

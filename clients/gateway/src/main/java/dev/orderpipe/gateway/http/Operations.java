@@ -8,6 +8,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.gateway.dispatch.Answer.Decided;
+import dev.orderpipe.gateway.dispatch.Answer.Undecided;
 import dev.orderpipe.gateway.dispatch.BlockingPipeline;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.input.JsonFields;
@@ -15,19 +16,35 @@ import dev.orderpipe.protocol.Reason;
 
 /** The operations of {@code openapi.yaml} for one authenticated client. Each one blocks. */
 record Operations(BlockingPipeline pipeline, Client client) {
+  private static final int MAX_UNDATED_ATTEMPTS = 3;
+
   Response submitRequest(Submission submission, byte[] json) {
     JsonFields body = submission.parseBody(json, client.permissions());
     Request request = submission.createRequest(body, client);
-    if (body.hasField(TRADING_DAY)) {
-      return createDecisionResponse(
-          pipeline.awaitAnswer(request.setTradingDay(body.getPositiveInt(TRADING_DAY))));
+    boolean isUndated = !body.hasField(TRADING_DAY);
+    int day = isUndated ? Request.CURRENT_TRADING_DAY : body.getTradingDay(TRADING_DAY);
+    Answer answer = pipeline.awaitAnswer(request.setTradingDay(day));
+    for (int attemptCount = 1;
+        isUndated
+            && answer instanceof Decided(Result result)
+            && result.getReason() == Reason.DAY_CLOSED;
+        attemptCount++) {
+      // The day closed during this attempt. The next one is only assumed, so earlier days are
+      // searched.
+      day = -(result.getTradingDay() + 1);
+      answer =
+          attemptCount < MAX_UNDATED_ATTEMPTS
+              ? pipeline.awaitAnswer(request.setTradingDay(day))
+              : new Undecided(Reason.TIMEOUT, day);
     }
-    Answer answer = pipeline.awaitAnswer(request);
-    if (answer instanceof Decided(Result result) && answer.reason() == Reason.DAY_CLOSED) {
-      // The day closed during this attempt, and the cluster has found the request on neither day.
-      answer = pipeline.awaitAnswer(request.setTradingDay(result.getTradingDay() + 1));
+    if (answer instanceof Undecided(Reason reason, int resultDay) && resultDay == 0) {
+      int retryDay =
+          day != Request.CURRENT_TRADING_DAY
+              ? day
+              : -pipeline.getTradingDay(body.getPositiveLong("account"));
+      answer = new Undecided(reason, retryDay);
     }
-    return createDecisionResponse(answer);
+    return Response.fromSubmission(checkDays(answer), /* isDated= */ day > 0);
   }
 
   Response getAccount(String accountText) {
@@ -74,12 +91,16 @@ record Operations(BlockingPipeline pipeline, Client client) {
   }
 
   private static Response createDecisionResponse(Answer answer) {
+    return Response.fromAnswer(checkDays(answer));
+  }
+
+  private static Answer checkDays(Answer answer) {
     // The gateway has validated every other field.
     if (answer.reason() == Reason.MALFORMED) {
       throw new IllegalArgumentException(
           TRADING_DAY + " or order_day is later than the current trading day");
     }
-    return Response.fromAnswer(answer);
+    return answer;
   }
 
   private long parseAccount(String text) {

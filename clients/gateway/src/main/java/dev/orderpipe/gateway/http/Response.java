@@ -5,18 +5,15 @@ import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpExchange;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
-import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +42,24 @@ record Response(int status, String contentType, String body, Map<String, String>
                   .put("sequence", result.getSequence())
                   .put("duplicate", result.isDuplicate())
                   .put("trading_day", result.getTradingDay()));
-      case Answer.Undecided(Reason reason) ->
-          new Response(
-              reason.outcome() == Outcome.REFUSED ? HTTP_UNAVAILABLE : selectUnknownStatus(reason),
-              describeReason(reason));
+      case Answer.Undecided(Reason reason, int _) ->
+          new Response(selectUndecidedStatus(reason), describeReason(reason));
     };
+  }
+
+  /** Without a decision, the response to a POST names the day that a retry must have. */
+  static Response fromSubmission(Answer answer, boolean isDated) {
+    if (!(answer instanceof Answer.Undecided(Reason reason, int day)) || day == 0) {
+      return fromAnswer(answer);
+    }
+    ObjectNode body = describeReason(reason).put("trading_day", day);
+    if (reason == Reason.DAY_EXPIRED && !isDated) {
+      body.put(
+          "error",
+          "this attempt executed nothing, but an equal request may have been accepted on trading day %s, whose decisions are no longer kept. To execute a new one, use another id or set trading_day to the current day"
+              .formatted(Math.abs(day)));
+    }
+    return new Response(selectUndecidedStatus(reason), body);
   }
 
   static Response fromAccountState(long account, Result state) {
@@ -94,32 +104,25 @@ record Response(int status, String contentType, String body, Map<String, String>
             body.put("reason", refusalReason.toString()));
   }
 
-  void writeTo(HttpExchange exchange) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    exchange.getResponseHeaders().set("Cache-Control", "no-store");
-    headers.forEach(exchange.getResponseHeaders()::set);
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-      return;
-    }
-    byte[] bytes = body.getBytes(UTF_8);
-    exchange.sendResponseHeaders(status, bytes.length);
-    exchange.getResponseBody().write(bytes);
-  }
-
   /** Clients retry on 5xx, and no retry can resolve an expired day. */
-  private static int selectUnknownStatus(Reason reason) {
+  private static int selectUndecidedStatus(Reason reason) {
+    if (reason.outcome() == Outcome.REFUSED) {
+      return HTTP_UNAVAILABLE;
+    }
     return reason == Reason.DAY_EXPIRED ? HTTP_GONE : HTTP_GATEWAY_TIMEOUT;
   }
 
-  /** Not status 200, because a client would take that for the rejection of its earlier attempt. */
+  /** It has no outcome, which a client would take for that of its earlier attempt. */
   private static Response fromAmbiguousDay(int previousDay) {
     String error =
         "trading day %s has a request with this ID and these values. Set trading_day to %s for its decision, or to %s to execute this one today"
             .formatted(previousDay, previousDay, previousDay + 1);
     return new Response(
         HTTP_CONFLICT,
-        describeReason(Reason.AMBIGUOUS_DAY).put("trading_day", previousDay).put("error", error));
+        createObject()
+            .put("reason", Reason.AMBIGUOUS_DAY.toString())
+            .put("trading_day", previousDay)
+            .put("error", error));
   }
 
   private static ObjectNode describeReason(Reason reason) {

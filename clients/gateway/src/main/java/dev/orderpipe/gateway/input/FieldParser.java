@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.input;
 
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Locale;
 
@@ -15,6 +16,14 @@ public final class FieldParser {
 
   public static int parsePositiveInt(String name, String text) {
     return (int) parsePositive(name, text, Integer.MAX_VALUE);
+  }
+
+  /** Parses a trading day, which is negative if it was only assumed. */
+  public static int parseTradingDay(String name, String text) {
+    return text.startsWith("-")
+        ? -(int)
+            parsePositive("the negated " + name, text.substring(1), -RequestReader.MIN_ASSUMED_DAY)
+        : parsePositiveInt(name, text);
   }
 
   public static long parsePositiveMoney(String name, CharSequence text) {

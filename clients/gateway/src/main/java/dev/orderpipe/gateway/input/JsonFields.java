@@ -76,6 +76,10 @@ public final class JsonFields {
     return FieldParser.parsePositiveInt(name, getNumberText(name));
   }
 
+  public int getTradingDay(String name) {
+    return FieldParser.parseTradingDay(name, getNumberText(name));
+  }
+
   public long getPositiveLong(String name) {
     return FieldParser.parsePositiveLong(name, getNumberText(name));
   }

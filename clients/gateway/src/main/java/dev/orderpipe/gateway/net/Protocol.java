@@ -22,6 +22,11 @@ public interface Protocol {
   /** Returns false to apply backpressure. */
   boolean isReading();
 
+  /**
+   * Returns whether the peer has presented a valid password, so that no new connection evicts it.
+   */
+  boolean isAuthenticated();
+
   /** Called about ten times a second. */
   void checkTimers();
 

@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.net;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -20,6 +21,7 @@ final class TcpConnection implements Protocol.Peer {
 
   private final OutputBuffer output = new OutputBuffer();
   private final TcpServer server;
+  private final InetAddress host;
   private final String address;
   private final ByteStream stream;
   private final SelectionKey key;
@@ -30,6 +32,7 @@ final class TcpConnection implements Protocol.Peer {
   TcpConnection(TcpServer server, SocketChannel channel, @Nullable SSLContext tls)
       throws IOException {
     this.server = server;
+    host = channel.socket().getInetAddress();
     address = String.valueOf(channel.getRemoteAddress());
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     stream =
@@ -58,6 +61,14 @@ final class TcpConnection implements Protocol.Peer {
 
   boolean isClosed() {
     return !key.isValid();
+  }
+
+  InetAddress getHost() {
+    return host;
+  }
+
+  boolean isAuthenticated() {
+    return protocol.isAuthenticated();
   }
 
   void scheduleTransfer() {
@@ -129,7 +140,7 @@ final class TcpConnection implements Protocol.Peer {
     }
   }
 
-  private void abortConnection(String cause) {
+  void abortConnection(String cause) {
     if (!protocol.isFinished()) {
       protocol.onDisconnect(cause);
     }

@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.net;
 
 import dev.orderpipe.io.Agent;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
@@ -9,11 +10,15 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -133,6 +138,9 @@ public final class TcpServer implements Agent, AutoCloseable {
 
   private void addConnection(SocketChannel channel) {
     connections.removeIf(TcpConnection::isClosed);
+    if (connections.size() == Endpoint.MAX_CONNECTIONS) {
+      evictConnection();
+    }
     try {
       if (connections.size() < Endpoint.MAX_CONNECTIONS) {
         connections.add(new TcpConnection(this, channel, endpoint.tls()));
@@ -142,5 +150,26 @@ public final class TcpServer implements Agent, AutoCloseable {
       LOG.debug("cannot configure {}", channel, e);
     }
     closeChannel(channel);
+  }
+
+  /**
+   * Closes the oldest unauthenticated connection of the host that has the most, if there is one.
+   */
+  private void evictConnection() {
+    Map<InetAddress, List<TcpConnection>> candidatesByHost =
+        connections.stream()
+            .filter(connection -> !connection.isAuthenticated())
+            .collect(
+                Collectors.groupingBy(
+                    TcpConnection::getHost, LinkedHashMap::new, Collectors.toList()));
+    candidatesByHost.values().stream()
+        .max(Comparator.comparingInt(List::size))
+        .map(List::getFirst)
+        .ifPresent(
+            connection -> {
+              connection.abortConnection(
+                  "it is not authenticated, and the connection limit is reached");
+              connections.remove(connection);
+            });
   }
 }

@@ -6,7 +6,7 @@ info:
     Each POST gets one durable decision. Its identity is trading day, account and id, and it takes
     no query parameters.
     After status 503 or 504, or a lost connection, send the same body again through any
-    gateway.
+    gateway, with the trading_day of the first response if it had one.
 servers:
   - url: /
 security:
@@ -90,7 +90,7 @@ paths:
   /health:
     get:
       operationId: getHealth
-      summary: Tell whether every partition accepts orders from this gateway
+      summary: Tell whether every partition decides cancels from this gateway, and orders too
       security: []
       responses:
         "200": {$ref: "#/components/responses/Health"}
@@ -121,7 +121,7 @@ paths:
         - name: trading_day
           in: query
           description: By default the current day, and then the previous one
-          schema: {type: integer, format: int32, minimum: 1}
+          schema: {type: integer, format: int32, not: {enum: [0]}}
       responses: *decisionResponses
   /v1/accounts/{account}/orders/{id}:
     get:
@@ -172,9 +172,17 @@ components:
             properties:
               outcome: {type: string, enum: [refused, unknown]}
               reason: {type: string, example: unavailable}
+              trading_day:
+                description: >-
+                  After a POST, the day for its retry, which is negative if it was assumed. With 410
+                  the expired day.
+                type: integer
+                format: int32
+              error: {type: string, description: With 410 how to execute an undated request as a new one}
     Error:
       description: >-
-        Nothing was executed. 400: invalid field. 401: wrong credentials. 403: not permitted.
+        This attempt executed nothing, which says nothing about other attempts.
+        400: invalid field. 401: wrong credentials. 403: not permitted.
         404: not found. 405: wrong method. 409: ambiguous_day, so set trading_day.
         413: body over 8,192 bytes. 415: wrong Content-Type.
       content:
@@ -197,10 +205,11 @@ components:
     TradingDay:
       description: >-
         A request without it belongs to the current day. If only the previous day has the same
-        account, id and values, it executes nothing and gets status 409.
+        account, id and values, it executes nothing and gets status 409, or 410 for an earlier day.
+        A negative day from a response counts as none while that day is open, and then as that day.
       type: integer
       format: int32
-      minimum: 1
+      not: {enum: [0]}
     Order:
       type: object
       additionalProperties: false
@@ -239,7 +248,9 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         order_id: {$ref: "#/components/schemas/Id"}
         order_day:
-          description: The order's trading day, by default that of the fill
+          description: >-
+            The order's trading day, by default that of the fill. Set it if order IDs are reused,
+            because a fill whose order is ambiguous releases no exposure.
           type: integer
           format: int32
           minimum: 1

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,24 @@ class ClientRegistryTest {
     Files.writeString(file, "{");
     assertThat(clients.authenticateClient("desk", password)).isEmpty();
     Files.writeString(file, "\uFEFF" + content);
+    assertThat(clients.authenticateClient("desk", password)).isPresent();
+  }
+
+  @Test
+  void keepsAClientWhoseFileIsCopiedOverItself() throws IOException {
+    ClientRegistry clients = new ClientRegistry(directory);
+    String password = clients.addClient("desk", PERMISSIONS);
+    Client client = clients.authenticateClient("desk", password).orElseThrow();
+    Path file = directory.resolve("clients/desk.json");
+    byte[] content = Files.readAllBytes(file);
+    try (OutputStream copy = Files.newOutputStream(file)) {
+      Thread reload = Thread.ofPlatform().start(clients::reloadClients);
+      while (reload.isAlive() && reload.getState() != Thread.State.TIMED_WAITING) {
+        Thread.onSpinWait();
+      }
+      assertThat(clients.findLatestVersion(client)).isPresent();
+      copy.write(content);
+    }
     assertThat(clients.authenticateClient("desk", password)).isPresent();
   }
 

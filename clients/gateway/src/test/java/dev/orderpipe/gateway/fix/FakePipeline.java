@@ -25,11 +25,27 @@ final class FakePipeline implements Pipeline {
   Reason refusal;
   int partitionCount = 1;
 
-  /** Answers the oldest submission, which must be dated on {@code expectedDay}, or 0 if undated. */
+  /**
+   * Answers the oldest submission, which must be dated on {@code expectedDay}: 0 if undated,
+   * negative if assumed.
+   */
   void answerCall(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
     Call call = calls.remove();
     assertThat(call.tradingDay).as("the submitted day").isEqualTo(expectedDay);
     call.listener.onResult(Result.create(reason, 0, resultDay, 7, isDuplicate));
+  }
+
+  /** Like {@link #answerCall}, for a submission that must be a query. */
+  void answerQuery(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
+    assertThat(calls.element().isQuery).as("whether the submission is a query").isTrue();
+    answerCall(expectedDay, reason, resultDay, isDuplicate);
+  }
+
+  /** Answers with a conflict on the open day 2, for an ID that day 1 lacks. */
+  void answerConflict() {
+    answerCall(-2, Reason.ID_CONFLICT, 2, false);
+    answerQuery(3, Reason.MALFORMED, 3, false);
+    answerQuery(1, Reason.NOT_FOUND, 1, false);
   }
 
   /** Answers the oldest submission with an order of day 2 that has no stored fields. */
@@ -51,6 +67,11 @@ final class FakePipeline implements Pipeline {
               new String(LibraryInternals.copyRecord(request), ISO_8859_1),
               listener));
     }
+    return refusal;
+  }
+
+  @Override
+  public Reason findRefusalReason() {
     return refusal;
   }
 

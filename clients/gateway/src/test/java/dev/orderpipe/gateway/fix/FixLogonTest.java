@@ -85,7 +85,7 @@ class FixLogonTest {
     second.sendFields(fixture.formatLogon());
     first.protocol.onDisconnect("closed");
     second.checkTimers();
-    fixture.pipeline.answerCall(2, Reason.OK, 2, false);
+    fixture.pipeline.answerCall(-2, Reason.OK, 2, false);
     second.expectMessage("35=A", "34=1");
     second.expectNoMessage();
   }
@@ -98,7 +98,8 @@ class FixLogonTest {
     fixture.clients.reloadClients();
     connection.checkTimers();
     connection.sendMessage('D', 2, ORDER);
-    connection.expectMessage("150=8", "58=this client may not use account 1");
+    assertThat(connection.expectMessage("35=j", "380=6", "379=A"))
+        .contains("may not use account 1", "no decision");
     assertThat(fixture.pipeline.calls).isEmpty();
 
     Files.delete(file);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixRequestTest {
   private static final String CANCEL = "1=1|11=C|41=A|55=IBM|54=1|38=10|60=" + NOW;
@@ -45,7 +46,7 @@ class FixRequestTest {
   void acceptsNeutralAndInformationalFields(String fields) {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER + "|" + fields);
-    pipeline.answerCall(2, Reason.OK, 2, false);
+    pipeline.answerCall(-2, Reason.OK, 2, false);
     connection.expectMessage(
         "150=0", "39=0", "37=2-1-A", "17=0-7-00000000000000ab", "151=10", "44=2.5");
   }
@@ -61,11 +62,14 @@ class FixRequestTest {
     "7002=x, tag 7002"
   })
   void rejectsAnyOtherFieldByName(String field, String expectedText) {
-    pipeline.refusal = Reason.UNAVAILABLE;
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER + "|" + field);
+    pipeline.answerQuery(0, Reason.NOT_FOUND, 2, false);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
     connection.expectMessage("150=8", "39=8", "103=11", "58=unsupported " + expectedText);
     connection.sendMessage('F', 3, CANCEL + "|" + field);
+    pipeline.answerQuery(0, Reason.NOT_FOUND, 2, false);
+    pipeline.answerQuery(0, Reason.TIMEOUT, 2, false);
     connection.expectMessage("35=9", "39=A", "58=unsupported " + expectedText);
   }
 
@@ -91,6 +95,9 @@ class FixRequestTest {
   void rejectsAMassCancelOfSomeOrders(String scope) {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('q', 2, MASS_CANCEL.replace("530=7", scope));
+    if (scope.startsWith("530=7")) {
+      pipeline.answerQuery(0, Reason.NOT_FOUND, 2, false);
+    }
     connection.expectMessage("35=r", "531=0", "532=0");
     assertThat(pipeline.calls).isEmpty();
   }
@@ -99,9 +106,9 @@ class FixRequestTest {
   void submitsNothingForAnotherClientsAccount() {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, CANCEL.replace("1=1|", "1=3|"));
-    connection.expectMessage("35=9", "39=8");
+    connection.expectMessage("35=j", "380=6", "379=C");
     connection.sendMessage('q', 3, MASS_CANCEL.replace("1=1|", "1=3|"));
-    connection.expectMessage("35=r", "531=0");
+    connection.expectMessage("35=j", "380=6", "379=M");
     connection.sendMessage('H', 4, "1=3|11=A|55=IBM|54=1");
     connection.expectMessage("35=j", "380=6");
     assertThat(pipeline.calls).isEmpty();
@@ -111,7 +118,7 @@ class FixRequestTest {
   void namesTheUnknownFillTotalsBesideAReason() {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER);
-    pipeline.answerCall(2, Reason.ID_CONFLICT, 2, false);
+    pipeline.answerConflict();
     pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
     connection.expectMessage("150=8", "58=id_conflict; not stored: CumQty(14) AvgPx(6)");
 
@@ -120,10 +127,75 @@ class FixRequestTest {
     connection.expectMessage("150=I", "58=overflow; not stored: CumQty(14) AvgPx(6)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"CLOSED, closed", "PARTIALLY_FILLED, partially_filled"})
+  void aStatusRequestStatesNoQuantityThatIsNotStored(OrderStatus status, String expectedName) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1");
+    pipeline.answerStatusQuery(status, Reason.OK);
+    assertThat(connection.expectMessage("35=j", "379=A"))
+        .contains("58=status: " + expectedName + "; not stored:", "CumQty(14)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a Canceled report must have CumQty(14), but the cluster has not stored it",
+      withExceptions = AssertionError.class)
+  void aRepeatedCancelStatesNoQuantityThatIsNotStored() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('F', 2, "97=Y|" + CANCEL.replace("-12:00", "-10:00"));
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
+    assertThat(connection.expectMessage("150=4")).doesNotContain("not stored");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"97=Y|, OK, true", "97=Y|, NOT_FOUND, false", "'', OK, true"})
+  void aFieldThatAnotherGatewayMayIgnoreDoesNotRejectAResend(
+      String resendFlag, Reason queryResult, boolean isIdInUse) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, resendFlag + ORDER + "|7002=x");
+    pipeline.answerQuery(0, queryResult, 2, isIdInUse);
+    assertThat(connection.expectMessage("35=j", "380=0", "379=A"))
+        .contains("tag 7002", "no decision");
+    assertThat(pipeline.calls).isEmpty();
+  }
+
+  @Test
+  void anOutageMakesNoOrderStatusRejected() {
+    pipeline.refusal = Reason.UNAVAILABLE;
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER + "|7002=x");
+    connection.expectMessage("150=A", "58=refused: unavailable");
+    connection.sendMessage('D', 3, ORDER.replace("38=10", "38=1.5"));
+    connection.expectMessage("150=8", "39=A");
+  }
+
+  @Test
+  void aMassCancelIsNotRejectedAfterItsClientGotASecondAccount() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('q', 2, "97=Y|" + MASS_CANCEL.replace("1=1|", ""));
+    assertThat(connection.expectMessage("35=j")).contains("Account(1) is missing", "no decision");
+  }
+
+  @Test
+  void aLogoutWaitsForTheReportsOfEarlierRequests() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER);
+    connection.sendMessage('5', 3, "");
+    connection.sendMessage('D', 4, ORDER.replace("11=A", "11=B"));
+    pipeline.answerCall(-2, Reason.OK, 2, false);
+    connection.checkTimers();
+    connection.expectMessage("150=0", "11=A");
+    connection.expectLogout("logged out");
+    assertThat(pipeline.calls).isEmpty();
+  }
+
   @Test
   void aRepeatedCancelDoesNotConfirmItsSymbol() {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, "97=Y|" + CANCEL);
+    pipeline.answerCall(-2, Reason.OK, 2, true);
     pipeline.answerCall(0, Reason.OK, 2, true);
     pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
     connection.expectMessage("150=4", "55=[N/A]", "54=7");
@@ -152,8 +224,28 @@ class FixRequestTest {
     TestConnection connection = fillPartition();
     assertThat(connection.protocol.isReading()).isFalse();
     fixture.advanceTime(Duration.ofSeconds(100), connection);
-    pipeline.answerCall(2, Reason.OK, 2, false);
+    pipeline.answerCall(-2, Reason.OK, 2, false);
     assertThat(connection.protocol.isReading()).isTrue();
+  }
+
+  @Test
+  void aRefusalDoesNotWaitForARequestInFlight() {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.refusal = Reason.UNAVAILABLE;
+    connection.sendMessage('D', 3, ORDER.replace("11=A", "11=B"));
+    connection.expectMessage("11=B", "150=A", "58=refused: unavailable");
+    pipeline.answerCall(-2, Reason.OK, 2, false);
+    connection.expectMessage("11=A", "150=0");
+    connection.expectNoMessage();
+  }
+
+  @Test
+  void aFullPartitionRefusesDuringAnOutage() {
+    TestConnection connection = fillPartition();
+    pipeline.refusal = Reason.UNAVAILABLE;
+    connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 2, ORDER);
+    connection.expectMessage("150=A", "58=refused: unavailable");
   }
 
   @Test

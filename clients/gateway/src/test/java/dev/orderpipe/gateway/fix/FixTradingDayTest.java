@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,13 +21,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FixTradingDayTest {
   private static final int UNDATED = Request.CURRENT_TRADING_DAY;
+  private static final int ASSUMED = -2;
+  private static final String CANCEL = "1=1|11=C|41=A|55=IBM|54=1|38=10|60=" + FixFixture.NOW;
 
+  @TempDir private Path directory;
   private FixFixture fixture;
   private FakePipeline pipeline;
   private TestConnection connection;
 
   @BeforeEach
-  void logOn(@TempDir Path directory) throws IOException {
+  void logOn() throws IOException {
     fixture = new FixFixture(directory);
     pipeline = fixture.pipeline;
     connection = fixture.logOn();
@@ -34,7 +39,7 @@ class FixTradingDayTest {
   @Test
   void aStaleCalendarDoesNotYieldYesterdaysAcceptance() {
     connection.sendMessage('D', 2, ORDER);
-    pipeline.answerCall(2, Reason.OK, 2, true);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, true);
     pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 2, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
   }
@@ -42,6 +47,7 @@ class FixTradingDayTest {
   @Test
   void aStaleCalendarDoesNotDateAResend() {
     connection.sendMessage('D', 2, "97=Y|" + ORDER);
+    pipeline.answerCall(ASSUMED, Reason.INSUFFICIENT_FUNDS, 2, true);
     pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 2, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
   }
@@ -59,7 +65,9 @@ class FixTradingDayTest {
   void aClockThatIsAheadDoesNotRepeatYesterdaysOrder() {
     fixture.setDayAge(Duration.ofSeconds(10));
     connection.sendFields(TestConnection.addHeader('D', 2, ORDER).replaceFirst("-12:00", "-12:01"));
-    pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
+    pipeline.answerQuery(1, Reason.OK, 1, true);
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
   }
 
@@ -68,7 +76,7 @@ class FixTradingDayTest {
   void aResendOfTodaysOrderDoesNotYieldYesterdaysAcceptance(
       String sendingTime, String transactTime) {
     resendAfterTheClose(sendingTime, transactTime);
-    pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
+    pipeline.answerCall(ASSUMED, Reason.AMBIGUOUS_DAY, 1, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
   }
 
@@ -103,7 +111,7 @@ class FixTradingDayTest {
   @Test
   void aResendByAClockThatIsAheadGetsYesterdaysDecision() {
     resendAfterTheClose("12:01:00", "12:00:45");
-    pipeline.answerCall(UNDATED, Reason.AMBIGUOUS_DAY, 1, false);
+    pipeline.answerQuery(1, Reason.OK, 1, true);
     pipeline.answerCall(1, Reason.OK, 1, true);
     connection.expectMessage("150=0", "97=Y", "37=1-1-A");
   }
@@ -138,14 +146,14 @@ class FixTradingDayTest {
     pipeline.calendar =
         new TradingCalendar(2, FixFixture.START.plus(Duration.ofDays(1)), Instant.EPOCH);
     connection.sendMessage('D', 2, ORDER);
-    pipeline.answerCall(UNDATED, Reason.OK, 2, false);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
     connection.expectMessage("150=0");
   }
 
   @Test
   void aCloseDuringTheAttemptIsNotARejection() {
     connection.sendMessage('D', 2, ORDER);
-    pipeline.answerCall(2, Reason.DAY_CLOSED, 2, false);
+    pipeline.answerCall(ASSUMED, Reason.DAY_CLOSED, 2, false);
     connection.expectMessage("150=A", "58=unknown: day_changed");
   }
 
@@ -153,12 +161,153 @@ class FixTradingDayTest {
   void reportsInTheOrderOfArrivalAlthoughASearchIsSlow() {
     connection.sendMessage('D', 2, ORDER);
     connection.sendMessage('D', 3, ORDER.replace("11=A", "11=B") + "123456");
-    pipeline.answerCall(2, Reason.OK, 2, true);
-    pipeline.answerCall(2, Reason.OK, 2, false);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, true);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
     connection.expectNoMessage();
     pipeline.answerCall(UNDATED, Reason.OK, 2, true);
     connection.expectMessage("11=A");
     connection.expectMessage("11=B");
+  }
+
+  @Test
+  void aResendWithANewTimeAndNoFlagIsNotExecutedAgain() {
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerCall(ASSUMED, Reason.AMBIGUOUS_DAY, 1, false);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day", "another ClOrdID");
+  }
+
+  /** The library dates an undated request at its transmission, which may follow the close. */
+  @Test
+  void aResendIsBoundToTheDayOfItsCalendar() {
+    connection.sendMessage('D', 2, "97=Y|" + ORDER);
+    pipeline.answerCall(ASSUMED, Reason.DAY_CLOSED, 2, true);
+    connection.expectMessage("150=A", "58=unknown: day_changed");
+    assertThat(pipeline.calls).isEmpty();
+  }
+
+  @Test
+  void aRepetitionOfAnExpiredDayIsPending() {
+    setCurrentDay(5);
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerCall(-5, Reason.DAY_EXPIRED, 2, false);
+    assertThat(connection.expectMessage("150=A")).contains("day_expired", "another ClOrdID");
+  }
+
+  @Test
+  void aClientThatReusesIdsDatesOnlyRequestsWithoutAFlag() throws IOException {
+    Path file = directory.resolve("clients/desk-a.json");
+    Files.writeString(file, Files.readString(file).replace("{", "{\"reuses_ids\":true,"));
+    fixture.clients.reloadClients();
+    connection.checkTimers();
+    connection.sendMessage('D', 2, ORDER);
+    connection.sendMessage('D', 3, "97=Y|" + ORDER);
+    assertThat(pipeline.calls).map(FakePipeline.Call::tradingDay).containsExactly(2, ASSUMED);
+  }
+
+  @Test
+  void aResendByAClockThatIsAheadRepeatsYesterdaysConflict() {
+    resendAfterTheClose("12:01:00", "12:00:45");
+    pipeline.answerQuery(1, Reason.OK, 1, true);
+    pipeline.answerCall(1, Reason.ID_CONFLICT, 1, false);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
+    connection.expectMessage("150=8", "103=6");
+  }
+
+  @Test
+  void aCancelDoesNotOvertakeAResendThatSearchesYesterdayFirst() {
+    resendAfterTheClose("12:01:00", "12:00:45");
+    connection.sendMessage('F', 3, CANCEL);
+    assertThat(pipeline.calls).hasSize(1);
+    pipeline.answerQuery(1, Reason.NOT_FOUND, 1, false);
+    assertThat(pipeline.calls.element().recordText()).doesNotContain("C").contains("IBM");
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
+    connection.expectMessage("11=A", "150=0");
+    connection.expectMessage("11=C", "150=4");
+  }
+
+  @Test
+  void aRefusedSearchReleasesTheRequestsBehindIt() {
+    resendAfterTheClose("12:01:00", "12:00:45");
+    connection.sendMessage('F', 3, CANCEL);
+    pipeline.refusal = Reason.UNAVAILABLE;
+    pipeline.answerQuery(1, Reason.OK, 1, true);
+    connection.expectMessage("11=A", "150=A");
+    connection.expectMessage("11=C", "150=6");
+  }
+
+  @Test
+  void todaysUseOfItsIdDoesNotRejectYesterdaysOrder() {
+    connection.sendMessage('D', 2, "97=Y|" + ORDER);
+    pipeline.answerCall(ASSUMED, Reason.ID_CONFLICT, 2, false);
+    pipeline.answerQuery(3, Reason.MALFORMED, 3, false);
+    pipeline.answerQuery(1, Reason.OK, 1, true);
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @Test
+  void aConflictWithADayThatHasJustClosedIsNotARejection() {
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerCall(ASSUMED, Reason.ID_CONFLICT, 2, false);
+    pipeline.answerQuery(3, Reason.NOT_FOUND, 3, false);
+    connection.expectMessage("150=A", "58=unknown: day_changed");
+  }
+
+  @Test
+  void aClockErrorSearchesYesterdayAlthoughTodayHasTheId() {
+    connection.sendMessage('D', 2, ORDER.replace("-12:00", "-10:00"));
+    pipeline.answerQuery(UNDATED, Reason.OK, 2, true);
+    pipeline.answerCall(2, Reason.ID_CONFLICT, 2, false);
+    pipeline.answerQuery(1, Reason.OK, 1, true);
+    pipeline.answerCall(1, Reason.OK, 1, true);
+    assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
+  }
+
+  @Test
+  void aClockErrorRejectsAnOrderThatNoKeptDayHas() {
+    connection.sendMessage('D', 2, ORDER.replace("-12:00", "-10:00"));
+    pipeline.answerQuery(UNDATED, Reason.NOT_FOUND, 2, false);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    assertThat(connection.expectMessage("150=8", "39=8")).contains("cluster's clock");
+  }
+
+  @Test
+  void aClockErrorDoesNotRejectAnOrderOfAnExpiredDay() {
+    setCurrentDay(5);
+    connection.sendMessage('D', 2, ORDER.replace("20270108", "20270105"));
+    pipeline.answerQuery(UNDATED, Reason.NOT_FOUND, 5, false);
+    assertThat(connection.expectMessage("150=A")).contains("day_expired", "cluster's clock");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 35=9, 39=3, 58=day_closed", "97=Y|, 35=8, 150=6, 58=unknown: day_expired"})
+  void onlyANewCancelOfAnExpiredDaysOrderIsRejected(
+      String resendFlag, String expectedType, String expectedStatus, String expectedText) {
+    setCurrentDay(5);
+    connection.sendMessage('F', 2, resendFlag + CANCEL + "|37=2-1-A");
+    pipeline.answerCall(2, Reason.DAY_EXPIRED, 2, false);
+    pipeline.answerQuery(5, Reason.NOT_FOUND, 5, false);
+    connection.expectMessage(expectedType, expectedStatus, expectedText);
+  }
+
+  @Test
+  void aCalendarThatMissedTwoClosesAsksForAResend() {
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerCall(ASSUMED, Reason.DAY_EXPIRED, 2, false);
+    connection.expectMessage("150=A", "58=unknown: day_changed");
+  }
+
+  private void setCurrentDay(int day) {
+    TradingCalendar old = pipeline.calendar;
+    pipeline.calendar =
+        new TradingCalendar(
+            day,
+            old.currentDayStart(),
+            old.previousDayStart(),
+            old.currentDate(),
+            old.clusterTime());
   }
 
   /** The day closed at 11:59:50, and the gateway's time is 12:00:00. */

@@ -29,8 +29,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The fuzz target of the HTTP front end, behind the JDK's parser. Nothing throws, every response is
- * JSON, an error follows no execution, and every submission is within the client's permissions.
+ * The fuzz target of the HTTP front end, behind {@link RequestParser}. Nothing throws, every
+ * response is JSON, an error follows no execution, and every submission is within the client's
+ * permissions.
  */
 public final class HttpFuzzer implements BlockingPipeline {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -80,10 +81,10 @@ public final class HttpFuzzer implements BlockingPipeline {
     while (mutator.hasInput()) {
       try {
         hasExecuted = false;
-        Response response = handler.createResponse(createRequest());
+        Response response = handler.createResponse(createRequest(), () -> {});
         assertThat(MAPPER.readTree(response.body()).has("error") && hasExecuted).isFalse();
       } catch (URISyntaxException _) {
-        // The JDK's server answers such a request by itself.
+        // RequestParser rejects such a request.
       }
     }
   }
@@ -97,6 +98,11 @@ public final class HttpFuzzer implements BlockingPipeline {
     Reason reason = mutator.selectElement(List.of(Reason.values()));
     hasExecuted |= reason.outcome() == Outcome.ACCEPTED;
     return Answer.fromResult(Result.create(reason, 0, 3, 7, /* duplicate= */ false));
+  }
+
+  @Override
+  public int getTradingDay(long account) {
+    return 2;
   }
 
   @Override

@@ -104,7 +104,7 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
       String token = Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
       reasons.clear();
       try (CapturedLog log = new CapturedLog()) {
-        Response response = handler.createResponse(encodeRequest(parts[0], token));
+        Response response = handler.createResponse(encodeRequest(parts[0], token), () -> {});
         checkResponse(response, credentials.equals(validCredentials));
         log.checkOmitsSecret(password);
         log.checkOmitsSecret(token);
@@ -125,6 +125,11 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
     reasons.add(
         mutator.selectIndex(2) == 0 ? Reason.OK : mutator.selectElement(List.of(Reason.values())));
     return Answer.fromResult(Result.create(reasons.getLast(), 0, 2, 7, /* duplicate= */ false));
+  }
+
+  @Override
+  public int getTradingDay(long account) {
+    return 2;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.order;
 
-import dev.orderpipe.client.Request;
 import dev.orderpipe.client.TradingCalendar;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,39 +39,66 @@ final class DayRules {
   }
 
   /**
-   * Returns the day of the first submission. It is undated, so that the cluster searches both kept
-   * days, unless the request's times identify its day.
+   * Returns the day of the first submission. The current day is only assumed, so that the cluster
+   * searches earlier days too, unless the client has identified it.
    */
   static int selectDay(FixRequest request, TradingCalendar calendar, long nowMillis) {
     int today = calendar.currentDay();
-    if (request.orderDay != 0 && request.orderDay != today) {
+    if (request.orderDay != 0) {
       return request.orderDay;
     }
     if (!calendar.isStartConfirmed()) {
-      return Request.CURRENT_TRADING_DAY;
+      return -today;
     }
-    int day = findDay(calendar, request.transactMillis);
+    int day = findTransactDay(request, calendar);
     if (day < today) {
       return day;
     }
-    long clockLeadMillis = Math.max(0, request.sendingMillis - nowMillis);
-    boolean mayBeOlder =
-        request.isMarkedAsResend
-            || findDay(calendar, request.transactMillis - clockLeadMillis) < today;
-    return mayBeOlder ? Request.CURRENT_TRADING_DAY : today;
+    boolean isNew =
+        request.reusesIds
+            && !request.isMarkedAsResend
+            && findLatestCreationDay(request, calendar, nowMillis) == today;
+    return isNew ? today : -today;
   }
 
   /** Returns whether a request that equals one of {@code closedDay} is certainly its resend. */
   static boolean isResendOf(
       int closedDay, FixRequest request, TradingCalendar calendar, long arrivalMillis) {
-    // The age does not depend on the error of the client's clock.
-    long ageMillis = request.sendingMillis - request.transactMillis;
     boolean isCalendarStale = calendar.currentDay() <= closedDay;
-    if (isCalendarStale || findDay(calendar, arrivalMillis - ageMillis) > closedDay) {
+    if (isCalendarStale || findLatestCreationDay(request, calendar, arrivalMillis) > closedDay) {
       return false;
     }
     return request.isMarkedAsResend
-        || (calendar.isStartConfirmed() && findDay(calendar, request.transactMillis) <= closedDay);
+        || (calendar.isStartConfirmed() && findTransactDay(request, calendar) <= closedDay);
+  }
+
+  /** Returns whether the request was certainly created before the current day. */
+  static boolean precedesToday(FixRequest request, TradingCalendar calendar, long arrivalMillis) {
+    return calendar.isStartConfirmed()
+        && findLatestCreationDay(request, calendar, arrivalMillis) < calendar.currentDay();
+  }
+
+  /** Returns whether TransactTime(60) lies in a day whose decisions are no longer kept. */
+  static boolean hasExpiredTime(FixRequest request, TradingCalendar calendar) {
+    return findTransactDay(request, calendar) < calendar.currentDay() - 1;
+  }
+
+  /** Returns whether the request is no resend, and was created after the close of {@code day}. */
+  static boolean isNewAfter(
+      int day, FixRequest request, TradingCalendar calendar, long arrivalMillis) {
+    return !request.isMarkedAsResend
+        && findTransactDay(request, calendar) > day
+        && findLatestCreationDay(request, calendar, arrivalMillis) > day;
+  }
+
+  private static int findTransactDay(FixRequest request, TradingCalendar calendar) {
+    return findDay(calendar, request.transactMillis);
+  }
+
+  /** The request's age does not depend on the error of the client's clock. */
+  private static int findLatestCreationDay(
+      FixRequest request, TradingCalendar calendar, long arrivalMillis) {
+    return findDay(calendar, arrivalMillis - (request.sendingMillis - request.transactMillis));
   }
 
   private static int findDay(TradingCalendar calendar, long epochMillis) {

@@ -4,7 +4,6 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
-import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,33 +13,48 @@ import org.jspecify.annotations.Nullable;
  * attempt, or it would be a new request. Gateways share no state, so the day follows only from the
  * message and from what the cluster has recorded.
  *
- * <p>Only the submission in {@link #startSearch} can execute the request. Every later one is a
- * query, is dated on a closed day, or repeats a recorded ID. So requests execute in their order of
- * arrival.
+ * <p>Only {@link #submitToOpenDay} can execute the request. Every other submission is a query, is
+ * dated on a closed day, or repeats a recorded ID. Later requests wait while a search {@link
+ * #isBlocking}, so requests execute in their order of arrival.
  */
 final class DecisionSearch {
   private static final String DAY_CHANGED = "unknown: day_changed";
   private static final String AMBIGUOUS_DAY =
       "unknown: ambiguous_day: the previous day has an equal request. For its decision, resend with"
-          + " its TransactTime(60) and PossResend(97)=Y; to execute this one, with the current time"
-          + " and without that flag";
+          + " its TransactTime(60) and PossResend(97)=Y; to execute this one, ";
+  private static final String EXPIRED_REPETITION =
+      "unknown: day_expired: an earlier day has an equal request. To execute this one, ";
+  private static final String OTHER_ID_ADVICE = "use another ClOrdID(11)";
 
   private final Pipeline.Listener firstResultListener = this::onFirstResult;
   private final Pipeline pipeline;
   private final FixRequest request;
   private final FixAnswer answer;
   private final Runnable completionListener;
+  private final Runnable unblockListener;
   private int submittedDay;
   private long arrivalMillis;
+  private boolean isBlocking;
 
   DecisionSearch(
-      Pipeline pipeline, FixRequest request, FixAnswer answer, Runnable completionListener) {
+      Pipeline pipeline,
+      FixRequest request,
+      FixAnswer answer,
+      Runnable completionListener,
+      Runnable unblockListener) {
     this.pipeline = pipeline;
     this.request = request;
     this.answer = answer;
     this.completionListener = completionListener;
+    this.unblockListener = unblockListener;
   }
 
+  /** Returns whether the submission that can execute the request may be yet to come. */
+  boolean isBlocking() {
+    return isBlocking;
+  }
+
+  /** Executes nothing if the answer already has an error. */
   void startSearch(long nowMillis) {
     TradingCalendar calendar = findCalendar();
     if (calendar == null) {
@@ -48,22 +62,50 @@ final class DecisionSearch {
       return;
     }
     arrivalMillis = DayRules.computeArrivalMillis(calendar, nowMillis);
-    answer.error = DayRules.findClockError(request, calendar);
+    submittedDay = DayRules.selectDay(request, calendar, nowMillis);
     if (answer.error != null) {
-      searchEarlierAttempt(Request.CURRENT_TRADING_DAY);
+      searchBeforeFieldError(
+          submittedDay == calendar.currentDay() ? submittedDay : Request.CURRENT_TRADING_DAY);
       return;
     }
-    submittedDay = DayRules.selectDay(request, calendar, nowMillis);
-    boolean isClosedDay =
-        submittedDay != Request.CURRENT_TRADING_DAY && submittedDay < calendar.currentDay();
-    submitContent(submittedDay, isClosedDay ? this::onClosedDayResult : firstResultListener);
+    answer.error = DayRules.findClockError(request, calendar);
+    if (answer.error != null) {
+      searchBeforeClockError(Request.CURRENT_TRADING_DAY);
+    } else if (submittedDay > 0 && submittedDay < calendar.currentDay()) {
+      submitContent(submittedDay, this::onClosedDayResult);
+    } else if (submittedDay < 0 && DayRules.precedesToday(request, calendar, arrivalMillis)) {
+      searchPreviousDayFirst(calendar.currentDay() - 1);
+    } else {
+      submitToOpenDay();
+    }
+  }
+
+  /**
+   * The client's clock is ahead, so an attempt may have reached either day. A rejection as {@code
+   * day_closed} would be wrong, because a delayed attempt can still be executed today.
+   */
+  private void searchPreviousDayFirst(int previousDay) {
+    isBlocking = true;
+    findEqualRequest(
+        previousDay,
+        result -> {
+          isBlocking = false;
+          if (isAbsent(result) && result.getReason() != Reason.ID_CONFLICT) {
+            submitToOpenDay();
+          } else {
+            submittedDay = previousDay;
+            onClosedDayResult(result);
+          }
+        });
+  }
+
+  private void submitToOpenDay() {
+    submitContent(submittedDay, firstResultListener);
   }
 
   private void onFirstResult(Result result) {
-    if (submittedDay != Request.CURRENT_TRADING_DAY
-        && result.isDuplicate()
-        && result.getOutcome() == Outcome.ACCEPTED) {
-      // The calendar may be stale, and this the acceptance of a day that has just closed.
+    if (result.isDuplicate() && result.getReason() != Reason.DAY_CLOSED) {
+      // The calendar may be stale, and this the decision of a day that has just closed.
       submitContent(Request.CURRENT_TRADING_DAY, this::onCurrentDayResult);
     } else {
       onCurrentDayResult(result);
@@ -71,71 +113,190 @@ final class DecisionSearch {
   }
 
   private void onCurrentDayResult(Result result) {
-    if (result.getReason() == Reason.DAY_CLOSED) {
-      finishPending(DAY_CHANGED);
-    } else if (result.getReason() != Reason.AMBIGUOUS_DAY) {
-      finishWithResult(result);
-    } else if (isResendOf(result.getTradingDay())) {
-      submitContent(result.getTradingDay(), this::finishWithResult);
-    } else {
-      finishPending(AMBIGUOUS_DAY);
+    switch (result.getReason()) {
+      case DAY_CLOSED -> finishPending(DAY_CHANGED);
+      case DAY_EXPIRED ->
+          finishPending(
+              hasSubmittedDayExpired(result) ? DAY_CHANGED : EXPIRED_REPETITION + getAdvice());
+      case ID_CONFLICT -> confirmConflict(result);
+      case AMBIGUOUS_DAY -> {
+        if (isResendOf(result.getTradingDay())) {
+          submitContent(result.getTradingDay(), this::finishWithResult);
+        } else {
+          finishPending(AMBIGUOUS_DAY + getAdvice());
+        }
+      }
+      default -> finishWithResult(result);
     }
+  }
+
+  /** Otherwise the result names the earlier day that has an equal request. */
+  private boolean hasSubmittedDayExpired(Result result) {
+    return result.getTradingDay() >= Math.abs(submittedDay);
+  }
+
+  /** If the conflict's day is closed, a resend could be executed on the next one. */
+  private void confirmConflict(Result conflict) {
+    answer.setResult(conflict);
+    int day = conflict.getTradingDay();
+    submitRequest(
+        createDecisionQuery(day + 1),
+        result -> {
+          if (result.getReason() == Reason.MALFORMED) {
+            searchBeforeConflict(day - 1);
+          } else if (result.getOutcome().isDecision()) {
+            finishPending(DAY_CHANGED);
+          } else {
+            finishWithResult(result);
+          }
+        });
+  }
+
+  /** A later request may have reused the ID that this one had on {@code previousDay}. */
+  private void searchBeforeConflict(int previousDay) {
+    if (previousDay < 1 || submittedDay > 0) {
+      finishSearch();
+      return;
+    }
+    findEqualRequest(
+        previousDay,
+        result -> {
+          if (isAbsent(result)) {
+            finishSearch();
+          } else if (!result.getOutcome().isDecision() || isResendOf(previousDay)) {
+            finishWithResult(result);
+          } else {
+            finishPending(AMBIGUOUS_DAY + OTHER_ID_ADVICE);
+          }
+        });
   }
 
   private void onClosedDayResult(Result result) {
     Reason reason = result.getReason();
     answer.setResult(result);
-    if (reason == Reason.DAY_CLOSED
+    if (reason == Reason.DAY_EXPIRED && isNewCancelOfExpiredOrder()) {
+      answer.setExpiredOrder();
+      searchCurrentDay();
+    } else if (reason == Reason.DAY_CLOSED
         || reason == Reason.ID_CONFLICT
         || reason == Reason.DAY_EXPIRED) {
       searchCurrentDay();
     } else if (result.getOutcome().isDecision() && !isResendOf(submittedDay)) {
-      answer.pendingText = AMBIGUOUS_DAY;
+      answer.pendingText = AMBIGUOUS_DAY + getAdvice();
       searchCurrentDay();
     } else {
       finishSearch();
     }
   }
 
-  private void searchCurrentDay() {
-    searchEarlierAttempt(getCurrentDay());
+  private boolean isNewCancelOfExpiredOrder() {
+    return request.orderDay != 0
+        && DayRules.isNewAfter(request.orderDay, request, getCalendar(), arrivalMillis);
   }
 
-  /** Keeps the answer so far, unless a query dated {@code day} finds an earlier attempt. */
-  private void searchEarlierAttempt(int day) {
-    submitRequest(
-        new Request().setDecisionQuery(request.account, request.id).setTradingDay(day),
+  /** Keeps the answer so far, unless the current day has an equal request. */
+  private void searchCurrentDay() {
+    findEqualRequest(
+        getCurrentDay(),
         result -> {
-          if (!result.getOutcome().isDecision()) {
-            finishWithResult(result);
-          } else if (result.isDuplicate()) {
-            submitContent(result.getTradingDay(), this::onComparisonResult);
-          } else {
+          if (isAbsent(result)) {
             finishSearch();
+          } else {
+            finishWithResult(result);
           }
         });
   }
 
-  private void onComparisonResult(Result result) {
-    if (result.getReason() == Reason.ID_CONFLICT || result.getReason() == Reason.DAY_CLOSED) {
-      finishSearch();
-    } else if (answer.error != null
-        && result.isDuplicate()
-        && result.getTradingDay() < getCurrentDay()) {
-      // A rejection would contradict the previous day's decision if this is its resend.
-      finishPending(AMBIGUOUS_DAY + ". " + answer.getRejectionText());
-    } else {
+  /** Another gateway may have ignored the field, or the field makes this another request. */
+  private void searchBeforeFieldError(int day) {
+    submitRequest(
+        createDecisionQuery(day),
+        result -> {
+          if (!result.getOutcome().isDecision()) {
+            finishWithResult(result);
+          } else {
+            finishWithError(/* isIdInUse= */ result.isDuplicate());
+          }
+        });
+  }
+
+  private void searchBeforeClockError(int day) {
+    findEqualRequest(
+        day,
+        result -> {
+          int previousDay = getCurrentDay() - 1;
+          if (!result.getOutcome().isDecision()) {
+            finishWithResult(result);
+          } else if (!isAbsent(result)) {
+            onDecisionDespiteError(result);
+          } else if (result.getReason() == Reason.ID_CONFLICT
+              && day == Request.CURRENT_TRADING_DAY
+              && previousDay >= 1
+              && result.getTradingDay() > previousDay) {
+            searchBeforeClockError(previousDay);
+          } else {
+            finishWithError(/* isIdInUse= */ false);
+          }
+        });
+  }
+
+  private void onDecisionDespiteError(Result result) {
+    if (result.getTradingDay() >= getCurrentDay()) {
       finishWithResult(result);
+    } else {
+      // A rejection would contradict the previous day's decision if this is its resend.
+      finishPending(AMBIGUOUS_DAY + getAdvice() + ". " + answer.getRejectionText());
     }
   }
 
+  /** The first attempt of a resend may still be on its way through another gateway. */
+  private void finishWithError(boolean isIdInUse) {
+    if (isIdInUse || request.isMarkedAsResend) {
+      answer.setInconclusive();
+    } else if (DayRules.hasExpiredTime(request, getCalendar())) {
+      answer.pendingText = "unknown: day_expired. " + answer.getRejectionText();
+    }
+    finishSearch();
+  }
+
+  /** Passes on what a retry gets if {@code day} has the ID, and otherwise the query's result. */
+  private void findEqualRequest(int day, Pipeline.Listener listener) {
+    submitRequest(
+        createDecisionQuery(day),
+        result -> {
+          if (result.isDuplicate()) {
+            submitContent(result.getTradingDay(), listener);
+          } else {
+            listener.onResult(result);
+          }
+        });
+  }
+
+  /** Returns whether a result of {@link #findEqualRequest} proves that no attempt was executed. */
+  private static boolean isAbsent(Result result) {
+    Reason reason = result.getReason();
+    return result.getOutcome().isDecision()
+        && (!result.isDuplicate() || reason == Reason.ID_CONFLICT || reason == Reason.DAY_CLOSED);
+  }
+
+  private Request createDecisionQuery(int day) {
+    return new Request().setDecisionQuery(request.account, request.id).setTradingDay(day);
+  }
+
+  private String getAdvice() {
+    return request.reusesIds ? "use the current time and no flag" : OTHER_ID_ADVICE;
+  }
+
+  private TradingCalendar getCalendar() {
+    return Objects.requireNonNull(findCalendar());
+  }
+
   private int getCurrentDay() {
-    return Objects.requireNonNull(findCalendar()).currentDay();
+    return getCalendar().currentDay();
   }
 
   private boolean isResendOf(int closedDay) {
-    return DayRules.isResendOf(
-        closedDay, request, Objects.requireNonNull(findCalendar()), arrivalMillis);
+    return DayRules.isResendOf(closedDay, request, getCalendar(), arrivalMillis);
   }
 
   private @Nullable TradingCalendar findCalendar() {
@@ -147,10 +308,19 @@ final class DecisionSearch {
   }
 
   private void submitRequest(Request content, Pipeline.Listener listener) {
-    Reason refusal = pipeline.submitRequest(content, listener);
+    Reason refusal =
+        pipeline.submitRequest(content, isBlocking ? addUnblocking(listener) : listener);
     if (refusal != null) {
+      isBlocking = false;
       finishUndecided(refusal);
     }
+  }
+
+  private Pipeline.Listener addUnblocking(Pipeline.Listener listener) {
+    return result -> {
+      listener.onResult(result);
+      unblockListener.run();
+    };
   }
 
   private void finishWithResult(Result result) {

@@ -15,15 +15,23 @@ final class Exchange {
   final FixAnswer answer = new FixAnswer();
   final DecisionSearch search;
   int partition;
+  long receivedMillis;
   boolean isSearchComplete;
 
-  Exchange(Pipeline pipeline, Consumer<Exchange> searchListener) {
-    search = new DecisionSearch(pipeline, request, answer, () -> searchListener.accept(this));
+  Exchange(
+      Pipeline pipeline, Consumer<Exchange> searchListener, Consumer<Exchange> unblockListener) {
+    search =
+        new DecisionSearch(
+            pipeline,
+            request,
+            answer,
+            () -> searchListener.accept(this),
+            () -> unblockListener.accept(this));
   }
 
   /** Returns whether the report states the status of an order that the decision does not imply. */
   boolean needsOrderStatus() {
-    if (request.account == 0 || !answer.isRejected()) {
+    if (request.account == 0 || !answer.isRejected() || answer.isOrderExpired) {
       return false;
     }
     boolean mayNameAnotherOrder =

@@ -14,6 +14,9 @@ final class FixAnswer {
   /** Why the request has no decision. It takes precedence over all other fields. */
   @Nullable String pendingText;
 
+  /** Whether {@link #pendingText} explains an {@link #error}, which a resend would get too. */
+  boolean isInconclusive;
+
   Reason reason = Reason.OK;
   int partition;
   int tradingDay;
@@ -31,7 +34,12 @@ final class FixAnswer {
   /** Whether the status query after a rejection got no answer. */
   boolean isStatusUnknown;
 
+  /** Whether the order's day has expired, so that the order is certainly not open. */
+  boolean isOrderExpired;
+
   void reset() {
+    isInconclusive = false;
+    isOrderExpired = false;
     error = null;
     pendingText = null;
     reason = Reason.OK;
@@ -67,6 +75,19 @@ final class FixAnswer {
   /** A refusal is pending too, because an earlier attempt may have been accepted. */
   void setUndecided(Reason cause) {
     pendingText = cause.outcome() + ": " + cause;
+  }
+
+  void setExpiredOrder() {
+    reset();
+    reason = Reason.DAY_CLOSED;
+    isOrderExpired = true;
+  }
+
+  /** Withdraws the rejection for {@link #error}, which another attempt need not have had. */
+  void setInconclusive() {
+    isInconclusive = true;
+    pendingText =
+        getRejectionText() + ". This is no decision: another attempt may have been accepted";
   }
 
   boolean isRejected() {

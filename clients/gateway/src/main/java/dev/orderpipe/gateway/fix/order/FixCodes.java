@@ -13,6 +13,9 @@ final class FixCodes {
 
   /** Returns the OrdStatus(39) of a rejection or a status report. */
   static char getOrderStatus(FixAnswer answer) {
+    if (answer.isOrderExpired) {
+      return OrdStatusValues.DoneForDay;
+    }
     if (answer.order == null) {
       return answer.isStatusUnknown ? OrdStatusValues.PendingNew : OrdStatusValues.Rejected;
     }
@@ -28,11 +31,9 @@ final class FixCodes {
 
   static int getOrderRejectReason(FixAnswer answer) {
     if (answer.error != null) {
-      return switch (answer.error) {
-        case UnsupportedFieldException _ -> OrdRejReasonValues.UnsupportedOrderCharacteristic;
-        case PermissionException _ -> OrdRejReasonValues.UnknownAccount;
-        default -> OrdRejReasonValues.Other;
-      };
+      return answer.error instanceof UnsupportedFieldException
+          ? OrdRejReasonValues.UnsupportedOrderCharacteristic
+          : OrdRejReasonValues.Other;
     }
     return switch (answer.reason) {
       case INSUFFICIENT_FUNDS, OVERFLOW, QUANTITY_LIMIT, VALUE_LIMIT, TOO_MANY_OPEN_ORDERS ->
@@ -61,7 +62,7 @@ final class FixCodes {
   }
 
   static int getBusinessRejectReason(FixAnswer answer) {
-    if (answer.pendingText != null) {
+    if (answer.pendingText != null && !answer.isInconclusive) {
       return BusinessRejectReasonValues.ApplicationNotAvailable;
     }
     return answer.error instanceof PermissionException

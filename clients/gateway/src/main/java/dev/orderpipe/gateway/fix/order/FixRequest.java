@@ -43,11 +43,18 @@ final class FixRequest {
   /** The trading day in OrderID(37), or 0 if there is none. */
   int orderDay;
 
+  /** Whether {@link #content} is set, which it can be despite an unsupported field. */
+  boolean hasContent;
+
+  /** See {@link Client#reusesIds}. */
+  boolean reusesIds;
+
   /** Throws {@link FieldException} if {@code message} violates FIX itself. */
   void copyFields(RequestType type, InboundMessage message) {
     this.type = type;
     account = 0;
     orderDay = 0;
+    hasContent = false;
     sequenceNumber = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     isMarkedAsResend =
         message.getFlag(FIX44Tags.PossResend) || message.getFlag(FIX44Tags.PossDupFlag);
@@ -82,7 +89,23 @@ final class FixRequest {
    */
   void parseContent(InboundMessage message, Client client, FieldPolicy policy) {
     account = parseAccount(client.permissions());
+    reusesIds = client.reusesIds();
+    try {
+      parseValues(message, client);
+    } catch (IllegalArgumentException e) {
+      // An unsupported field explains more, such as the OrdType of an order without a price.
+      policy.checkFields(type, message);
+      throw e;
+    }
     policy.checkFields(type, message);
+  }
+
+  /** Returns the ClOrdID of the order that this request is about. */
+  CharSequence getOrderClOrdId() {
+    return type == RequestType.CANCEL ? originalId : id;
+  }
+
+  private void parseValues(InboundMessage message, Client client) {
     orderDay = parseOrderDay(message.findValue(FIX44Tags.OrderID));
     Request parsed =
         switch (type) {
@@ -99,23 +122,13 @@ final class FixRequest {
           case STATUS_QUERY -> content.setOrderStatusQuery(account, id);
         };
     parsed.setClient(client.name());
-  }
-
-  /** Returns the ClOrdID of the order that this request is about. */
-  CharSequence getOrderClOrdId() {
-    return type == RequestType.CANCEL ? originalId : id;
+    hasContent = true;
   }
 
   private long parseAccount(Permissions permissions) {
     // FIX 4.4 defines no Account in this message, so not every engine can send one.
     if (type == RequestType.MASS_CANCEL && accountText.isEmpty()) {
-      return permissions
-          .accounts()
-          .findOnlyAccount()
-          .orElseThrow(
-              () ->
-                  new IllegalArgumentException(
-                      "Account(1) is missing, and this client has several accounts"));
+      return permissions.getOnlyAccount();
     }
     return permissions.checkAccount(parseLong(FIX44Tags.Account, accountText));
   }

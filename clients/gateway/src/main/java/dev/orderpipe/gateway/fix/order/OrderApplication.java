@@ -9,11 +9,13 @@ import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
 
-/** Submits one session's requests, and reports them in their order within each partition. */
+/** Submits one session's requests, and reports their decisions in order within each partition. */
 public final class OrderApplication implements Application {
   /** Per partition. */
   private static final int MAX_UNANSWERED_REQUESTS = 16_384;
@@ -21,7 +23,11 @@ public final class OrderApplication implements Application {
   private static final int MAX_IDLE_EXCHANGES = 1024;
 
   private final Queue<Exchange> idleExchanges = new ArrayDeque<>();
-  private final List<Queue<Exchange>> searchesByPartition;
+  private final List<Deque<Exchange>> searchesByPartition;
+
+  /** The requests behind a search that {@link DecisionSearch#isBlocking}. */
+  private final List<Deque<Exchange>> deferredByPartition;
+
   private final int[] unansweredCounts;
   private final Pipeline pipeline;
   private final FieldPolicy policy;
@@ -37,14 +43,21 @@ public final class OrderApplication implements Application {
     this.output = output;
     reports = new ReportWriter(output, pipeline.getClusterId());
     unansweredCounts = new int[pipeline.getPartitionCount()];
-    searchesByPartition =
-        Stream.<Queue<Exchange>>generate(ArrayDeque::new).limit(unansweredCounts.length).toList();
+    searchesByPartition = createQueues(unansweredCounts.length);
+    deferredByPartition = createQueues(unansweredCounts.length);
   }
 
-  /** With several partitions a pause would delay them all, so a full one refuses instead. */
+  /** A full partition refuses instead of pausing if that would delay others, or last an outage. */
   @Override
   public boolean hasCapacity() {
-    return unansweredCounts.length > 1 || unansweredCounts[0] < MAX_UNANSWERED_REQUESTS;
+    return unansweredCounts.length > 1
+        || unansweredCounts[0] < MAX_UNANSWERED_REQUESTS
+        || isUnavailable();
+  }
+
+  @Override
+  public boolean hasUnansweredRequests() {
+    return Arrays.stream(unansweredCounts).anyMatch(count -> count > 0);
   }
 
   @Override
@@ -56,30 +69,67 @@ public final class OrderApplication implements Application {
     }
     Exchange exchange =
         idleExchanges.isEmpty()
-            ? new Exchange(pipeline, this::onSearchComplete)
+            ? new Exchange(pipeline, this::onSearchComplete, this::startDeferredExchanges)
             : idleExchanges.remove();
     exchange.answer.reset();
     exchange.request.copyFields(type, message);
     try {
       exchange.request.parseContent(message, client, policy);
-    } catch (IllegalArgumentException | PermissionException e) {
+    } catch (IllegalArgumentException e) {
       exchange.answer.error = e;
+    } catch (PermissionException e) {
+      exchange.answer.error = e;
+      // The permissions may have changed since an earlier attempt, whose decision is now secret.
+      if (type != RequestType.STATUS_QUERY) {
+        exchange.answer.setInconclusive();
+      }
     }
-    startExchange(exchange);
+    exchange.receivedMillis = clock.getEpochMicros() / 1000;
+    admitExchange(exchange);
+  }
+
+  private static List<Deque<Exchange>> createQueues(int count) {
+    return Stream.<Deque<Exchange>>generate(ArrayDeque::new).limit(count).toList();
+  }
+
+  private void admitExchange(Exchange exchange) {
+    exchange.partition = pipeline.getPartition(exchange.request.account);
+    if (++unansweredCounts[exchange.partition] > MAX_UNANSWERED_REQUESTS
+        || (isBlocked(exchange.partition) && isUnavailable())) {
+      exchange.answer.reset();
+      exchange.answer.setUndecided(isUnavailable() ? Reason.UNAVAILABLE : Reason.OVERLOADED);
+      finishExchange(exchange);
+    } else {
+      deferredByPartition.get(exchange.partition).add(exchange);
+      startDeferredExchanges(exchange);
+    }
+  }
+
+  /** Starts those of the partition of {@code cause}, up to the next search that blocks. */
+  private void startDeferredExchanges(Exchange cause) {
+    Deque<Exchange> deferred = deferredByPartition.get(cause.partition);
+    while (!deferred.isEmpty() && !isBlocked(cause.partition)) {
+      startExchange(deferred.remove());
+    }
+  }
+
+  private boolean isBlocked(int partition) {
+    Deque<Exchange> searches = searchesByPartition.get(partition);
+    return !searches.isEmpty() && searches.getLast().search.isBlocking();
+  }
+
+  private boolean isUnavailable() {
+    return pipeline.findRefusalReason() == Reason.UNAVAILABLE;
   }
 
   private void startExchange(Exchange exchange) {
-    exchange.partition = pipeline.getPartition(exchange.request.account);
-    boolean isValid = exchange.answer.error == null;
-    if (++unansweredCounts[exchange.partition] > MAX_UNANSWERED_REQUESTS) {
-      exchange.answer.setUndecided(Reason.OVERLOADED);
-      finishExchange(exchange);
-    } else if (isValid && exchange.request.type == RequestType.STATUS_QUERY) {
+    boolean isStatusQuery = exchange.request.type == RequestType.STATUS_QUERY;
+    if (isStatusQuery && exchange.answer.error == null) {
       queryOrderStatus(exchange);
-    } else if (isValid) {
+    } else if (!isStatusQuery && exchange.request.hasContent) {
       exchange.isSearchComplete = false;
       searchesByPartition.get(exchange.partition).add(exchange);
-      exchange.search.startSearch(clock.getEpochMicros() / 1000);
+      exchange.search.startSearch(exchange.receivedMillis);
     } else {
       reportAnswer(exchange);
     }
@@ -87,7 +137,12 @@ public final class OrderApplication implements Application {
 
   private void onSearchComplete(Exchange exchange) {
     exchange.isSearchComplete = true;
-    Queue<Exchange> searches = searchesByPartition.get(exchange.partition);
+    Deque<Exchange> searches = searchesByPartition.get(exchange.partition);
+    // Only decisions have an order. In an outage the earlier requests wait for their timeout.
+    if (exchange.answer.pendingText != null && searches.getFirst() != exchange) {
+      searches.removeLastOccurrence(exchange);
+      reportAnswer(exchange);
+    }
     while (!searches.isEmpty() && searches.element().isSearchComplete) {
       reportAnswer(searches.remove());
     }

@@ -8,10 +8,14 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.client.OrderState;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the one message that answers a request. */
 final class ReportWriter {
@@ -39,6 +43,9 @@ final class ReportWriter {
     } else if (answer.isRejected()) {
       buildRejection(request, answer);
       report.addExplanation(answer.getRejectionText());
+    } else if (request.type == RequestType.STATUS_QUERY && lacksQuantities(answer.order)) {
+      buildRequestReject(request, answer);
+      report.addExplanation(describeUnstoredQuantities(Objects.requireNonNull(answer.order)));
     } else {
       buildAcceptance(request, answer);
       report.addExplanation(request.type == RequestType.STATUS_QUERY ? getStatusCause(answer) : "");
@@ -65,6 +72,10 @@ final class ReportWriter {
   }
 
   private void buildPendingReport(FixRequest request, FixAnswer answer) {
+    if (answer.isInconclusive) {
+      buildRequestReject(request, answer);
+      return;
+    }
     switch (request.type) {
       case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, "0");
       case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, "0");
@@ -94,11 +105,7 @@ final class ReportWriter {
   private void buildOrderReject(FixRequest request, FixAnswer answer) {
     beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
     report.addExecId(answer);
-    // An invalid order whose ID is not known to be in use would otherwise stay pending for good.
-    boolean isOnlyInvalid = answer.error != null && answer.order == null;
-    report.addStatus(
-        ExecTypeValues.Rejected,
-        isOnlyInvalid ? OrdStatusValues.Rejected : FixCodes.getOrderStatus(answer));
+    report.addStatus(ExecTypeValues.Rejected, FixCodes.getOrderStatus(answer));
     report.addRecordedOrder(request, answer.order);
     report.addRecordedQuantities(answer);
     report.addField(FIX44Tags.OrdRejReason).setInt(FixCodes.getOrderRejectReason(answer));
@@ -120,6 +127,22 @@ final class ReportWriter {
     if (answer.order == null) {
       report.addField(FIX44Tags.OrdRejReason).setInt(OrdRejReasonValues.UnknownOrder);
     }
+  }
+
+  /** An ExecutionReport must have the quantities. A rejected order never had any. */
+  private static boolean lacksQuantities(@Nullable OrderState order) {
+    return order != null
+        && order.status() != OrderStatus.REJECTED
+        && !(order.hasFillTotals() && order.hasOpenQuantity());
+  }
+
+  private static String describeUnstoredQuantities(OrderState order) {
+    return "status: "
+        + order.status().name().toLowerCase(Locale.ROOT)
+        + (order.openQuantity() > 0 ? "; open quantity: " + order.openQuantity() : "")
+        + "; not stored:"
+        + (order.hasOpenQuantity() ? "" : " LeavesQty(151)")
+        + (order.hasFillTotals() ? "" : " CumQty(14) AvgPx(6)");
   }
 
   private static String getStatusCause(FixAnswer answer) {

@@ -12,6 +12,9 @@ public interface Application {
    */
   void onMessage(InboundMessage message, Client client);
 
+  /** Returns whether a request still lacks its report. */
+  boolean hasUnansweredRequests();
+
   /** Returns false to pause the input, until {@link SessionOutput#resumeInput}. */
   boolean hasCapacity();
 }

@@ -45,6 +45,11 @@ final class FixProtocol implements Protocol {
   }
 
   @Override
+  public boolean isAuthenticated() {
+    return session != null;
+  }
+
+  @Override
   public void checkTimers() {
     if (session != null) {
       session.checkTimers();

@@ -26,6 +26,8 @@ final class Session {
   private Client client;
   private long expectedNumber = 2;
   private long resendDeadlineNs;
+  private boolean isLoggingOut;
+  private boolean wasPaused;
 
   Session(SessionContext context, SessionOutput output, Client client, long heartbeatSeconds) {
     this.context = context;
@@ -37,7 +39,9 @@ final class Session {
   }
 
   boolean hasCapacity() {
-    return application.hasCapacity();
+    boolean hasCapacity = application.hasCapacity();
+    wasPaused |= !hasCapacity;
+    return hasCapacity;
   }
 
   /** Returns the next message in sequence, if it arrived behind a gap that is now filled. */
@@ -47,7 +51,15 @@ final class Session {
 
   void checkTimers() {
     long nowNs = context.clock.getMonotonicNs();
-    if (!hasCapacity()) {
+    if (isLoggingOut) {
+      confirmLogoutIfAnswered();
+    }
+    if (wasPaused && hasCapacity()) {
+      // No report announces the start of an outage.
+      wasPaused = false;
+      output.resumeInput();
+    }
+    if (isLoggingOut || !hasCapacity()) {
       // The client's messages are not being read, so it cannot be blamed for silence.
       heartbeats.recordActivity(nowNs);
     }
@@ -66,13 +78,17 @@ final class Session {
    * @throws FieldException if it has no valid sequence number, which ends the session
    */
   void onMessage(InboundMessage message, ByteBuffer input, int start) {
+    if (isLoggingOut) {
+      return;
+    }
     heartbeats.recordActivity(context.clock.getMonotonicNs());
     long number = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     try {
       checkHeader(message);
       char type = message.getType();
       if (type == FIX44MsgTypes.Logout) {
-        output.logOut("the client has logged out");
+        isLoggingOut = true;
+        confirmLogoutIfAnswered();
       } else if (type == FIX44MsgTypes.Logon) {
         restartSequences(message, number);
       } else if (type == FIX44MsgTypes.SequenceReset && !message.getFlag(FIX44Tags.GapFillFlag)) {
@@ -87,6 +103,13 @@ final class Session {
       }
     } catch (FieldException e) {
       rejectMessage(message, number, e);
+    }
+  }
+
+  /** The request timeout bounds the wait for the reports. */
+  private void confirmLogoutIfAnswered() {
+    if (!application.hasUnansweredRequests()) {
+      output.logOut("the client has logged out");
     }
   }
 

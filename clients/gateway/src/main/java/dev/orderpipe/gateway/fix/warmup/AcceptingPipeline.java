@@ -43,6 +43,11 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
+  public @Nullable Reason findRefusalReason() {
+    return null;
+  }
+
+  @Override
   public long getClusterId() {
     return 0;
   }

@@ -1,0 +1,75 @@
+package dev.orderpipe.gateway.http;
+
+import static dev.orderpipe.gateway.http.HttpFixture.DEPOSIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.protocol.Reason;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpTradingDayTest {
+  private HttpFixture fixture;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) throws IOException {
+    fixture = new HttpFixture(directory);
+  }
+
+  @Test
+  void anUndecidedRequestNamesTheDayOfItsRetry() throws IOException {
+    fixture.addResult(Reason.TIMEOUT, -4);
+    assertThat(postDeposit(DEPOSIT)).contains(" 504 ", "\"trading_day\":-4");
+    fixture.answers.add(new Answer.Undecided(Reason.UNAVAILABLE));
+    assertThat(postDeposit(addDay(-4))).contains(" 503 ", "\"trading_day\":-4");
+    fixture.answers.add(new Answer.Undecided(Reason.UNAVAILABLE));
+    assertThat(postDeposit(DEPOSIT)).contains(" 503 ", "\"trading_day\":-5");
+    assertThat(fixture.submittedDays).containsExactly(0, -4, 0);
+  }
+
+  @Test
+  void anUndatedRequestThatMissesTheCloseOnlyAssumesTheNextDay() throws IOException {
+    fixture.addResult(Reason.DAY_CLOSED, 3);
+    fixture.addResult(Reason.DAY_CLOSED, 4);
+    assertThat(postDeposit(DEPOSIT)).contains("accepted");
+    assertThat(fixture.submittedDays).containsExactly(0, -4, -5);
+  }
+
+  @Test
+  void aRequestWithAnAssumedDayIsNotMovedToTheNextOne() throws IOException {
+    fixture.addResult(Reason.DAY_CLOSED, 4);
+    assertThat(postDeposit(addDay(-4))).contains(" 200 ", "day_closed");
+  }
+
+  @Test
+  void aRepetitionOfAnEarlierDayIsNotReportedAsRejected() throws IOException {
+    fixture.addResult(Reason.AMBIGUOUS_DAY, 4);
+    assertThat(postDeposit(DEPOSIT)).contains(" 409 ").doesNotContain("rejected");
+    fixture.addResult(Reason.DAY_EXPIRED, 2);
+    assertThat(postDeposit(DEPOSIT)).contains(" 410 ", "\"trading_day\":2", "executed nothing");
+  }
+
+  @Test
+  void aMissingPermissionIsNoDecision() throws IOException {
+    assertThat(postDeposit(DEPOSIT.replace(":1,", ":2,"))).contains(" 403 ", "no decision");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Integer.MIN_VALUE})
+  void rejectsAnInvalidDay(int day) throws IOException {
+    assertThat(postDeposit(addDay(day))).contains(" 400 ", "trading_day must be");
+  }
+
+  private static String addDay(int day) {
+    return DEPOSIT.replace("}", ",\"trading_day\":" + day + "}");
+  }
+
+  private String postDeposit(String body) throws IOException {
+    return fixture.exchangeText(fixture.formatPost(body));
+  }
+}

@@ -126,7 +126,7 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
             new ClOrdID("M"),
             new MassCancelRequestType(MassCancelRequestType.CANCEL_ALL_ORDERS),
             new TransactTime());
-    assertFields(trader.requestReport(massCancel), "35=r", "531=0");
+    assertFields(trader.requestReport(massCancel), "35=j", "380=6", "379=M");
     massCancel.setInt(Account.FIELD, 25);
     assertFields(trader.requestReport(massCancel), "35=r", "11=M", "531=7");
     assertFields(trader.requestStatus(25, "A"), "39=4");

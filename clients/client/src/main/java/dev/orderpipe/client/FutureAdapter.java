@@ -24,7 +24,8 @@ final class FutureAdapter implements Agent {
 
   private final CompletableFuture<Void> connection = new CompletableFuture<>();
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
-  private final Map<Long, CompletableFuture<Result>> futuresByTag = new HashMap<>();
+  private final Map<Long, Submission> submissionsByTag = new HashMap<>();
+  private final AssumedDays assumedDays = new AssumedDays();
   private final Semaphore submissionPermits;
 
   private final Gateway gateway;
@@ -61,11 +62,12 @@ final class FutureAdapter implements Agent {
 
   /** Thread-safe. The caller then wakes the polling thread. */
   CompletableFuture<Result> submit(Request request) {
+    Buffer record = request.copyRecord();
     Submission submission =
         new Submission(
             request.selectPartition(getPartitionCount()),
-            request.copyRecord(),
-            request.getTradingDay(),
+            record,
+            assumedDays.restoreSign(record, request.getTradingDay()),
             new CompletableFuture<>());
     if (submissionPermits.tryAcquire()) {
       submissions.add(submission);
@@ -115,7 +117,7 @@ final class FutureAdapter implements Agent {
           gateway.submitRecord(
               submission.partition, submission.record, submission.tradingDay, nextTag);
       if (refusal == null) {
-        futuresByTag.put(nextTag++, submission.future);
+        submissionsByTag.put(nextTag++, submission);
       } else {
         refuseSubmission(submission, refusal);
       }
@@ -125,8 +127,12 @@ final class FutureAdapter implements Agent {
   }
 
   private void completeFuture(long tag, Result result) {
+    completeSubmission(Objects.requireNonNull(submissionsByTag.remove(tag)), result.copy());
+  }
 
-    Objects.requireNonNull(futuresByTag.remove(tag)).complete(result.copy());
+  private void completeSubmission(Submission submission, Result result) {
+    assumedDays.recordResult(submission.record, result.getTradingDay());
+    submission.future.complete(result);
   }
 
   private void refuseQueuedSubmissions() {
@@ -139,6 +145,6 @@ final class FutureAdapter implements Agent {
   private void refuseSubmission(Submission submission, Reason reason) {
     int tradingDay =
         Request.resolveTradingDay(submission.tradingDay, getTradingDay(submission.partition));
-    submission.future.complete(new Result().reset(reason, submission.partition, tradingDay));
+    completeSubmission(submission, new Result().reset(reason, submission.partition, tradingDay));
   }
 }

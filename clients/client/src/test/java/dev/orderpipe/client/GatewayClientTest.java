@@ -76,6 +76,20 @@ class GatewayClientTest {
     assertThat(client.getTradingDay(0)).isEqualTo(2);
   }
 
+  @Test
+  void retryThatDropsTheSignOfAnAssumedDayIsStillAssumed() {
+    Request deposit = new Request().setDeposit(1, "D-1", 1);
+    client.close();
+    int assumedDay = client.submit(deposit).join().getTradingDay();
+
+    assertThat(assumedDay).isNegative();
+    assertThat(client.submit(deposit.setTradingDay(-assumedDay)).join().getTradingDay())
+        .isEqualTo(assumedDay);
+    assertThat(
+            client.submit(deposit.setDeposit(1, "D-2", 1).setTradingDay(1)).join().getTradingDay())
+        .isEqualTo(1);
+  }
+
   private List<CompletableFuture<List<Result>>> startSubmitters() {
     return Stream.generate(
             () -> CompletableFuture.supplyAsync(this::submitQueries, Thread.ofPlatform()::start))

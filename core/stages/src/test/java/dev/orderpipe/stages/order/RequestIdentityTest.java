@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for the clients of a request ID, and for undated requests. */
 class RequestIdentityTest {
@@ -243,6 +244,18 @@ class RequestIdentityTest {
     assertDecision(createEndOfDay(2), "ok");
     assertDecision(createDeposit(-2, 1, "D", 100), "day_expired");
     assertDecision(createDeposit(-2, 1, "E", 100), "day_closed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The cluster cannot tell a lost sign from a request that is dated to execute it again",
+      withExceptions = AssertionError.class)
+  void retryThatDropsTheSignOfAnAssumedDayExecutesNothing() {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createDeposit(2, 1, "D", 100).withoutDate(), "ambiguous_day");
+
+    assertDecision(createDeposit(2, 1, "D", 100), "ambiguous_day");
   }
 
   @Test

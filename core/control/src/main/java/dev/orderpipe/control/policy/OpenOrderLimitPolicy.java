@@ -12,7 +12,7 @@ import dev.orderpipe.protocol.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the risk stage's tables within the memory of two of its replicas (P14). The accounts get at
+ * Keeps the risk stage's tables within the memory of each of its replicas (P14). The accounts get at
  * most half of that, and the open orders the rest, up to the operator's ceiling.
  */
 public final class OpenOrderLimitPolicy implements Policy {
@@ -23,12 +23,15 @@ public final class OpenOrderLimitPolicy implements Policy {
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
     PartitionSettings settings = state.getSettings();
-    long capacity =
-        NodeId.getMajorityMark(
-            health.getOpenOrderCapacity(NodeId.of(Role.RISK, 0)),
-            health.getOpenOrderCapacity(NodeId.of(Role.RISK, 1)),
-            health.getOpenOrderCapacity(NodeId.of(Role.RISK, 2)));
-    if (settings == null || capacity <= 0) {
+    long capacity = Long.MAX_VALUE;
+    int reportCount = 0;
+    for (NodeId node : NodeId.getGroup(Role.RISK)) {
+      if (health.getOpenOrderCapacity(node) > 0) {
+        capacity = Math.min(capacity, health.getOpenOrderCapacity(node));
+        reportCount++;
+      }
+    }
+    if (settings == null || reportCount < NodeId.MAJORITY) {
       return null;
     }
     long maxAccountRows =
@@ -38,6 +41,11 @@ public final class OpenOrderLimitPolicy implements Policy {
     long maxOpenOrders =
         Math.min(settings.maxOpenOrders(), capacity - ORDERS_PER_ACCOUNT * maxAccountRows);
     OpenOrderLimit current = state.getOpenOrderLimit();
+    if (reportCount < NodeId.GROUP_SIZE) {
+      // The absent replica may be the one that the current limits were chosen for.
+      maxAccountRows = Math.min(maxAccountRows, current.maxAccountRows());
+      maxOpenOrders = Math.min(maxOpenOrders, current.maxOpenOrders());
+    }
     return maxOpenOrders == current.maxOpenOrders() && maxAccountRows == current.maxAccountRows()
         ? null
         : new OpenOrderLimit(maxOpenOrders, maxAccountRows);

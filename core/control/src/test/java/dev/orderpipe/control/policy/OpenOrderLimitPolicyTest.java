@@ -17,15 +17,36 @@ class OpenOrderLimitPolicyTest {
   private final PolicyRunner runner = new PolicyRunner(new OpenOrderLimitPolicy());
 
   @Test
-  void followsTheSecondLargestCapacityUpToTheCeiling() {
+  void followsTheSmallestCapacityUpToTheCeiling() {
     configureAccounts(60_000);
 
     assertThat(reportCapacities(9_000_000, 0, 0)).isEmpty();
-    assertThat(reportCapacities(9_000_000, 1_000_000, 5_000_000))
+    assertThat(reportCapacities(9_000_000, 0, 5_000_000))
         .containsExactly(new OpenOrderLimit(4_680_000, 160_000));
-    assertThat(reportCapacities(90_000_000, 1_000_000, 5_000_000)).isEmpty();
-    assertThat(reportCapacities(90_000_000, 1_000_000, 60_000_000))
+    assertThat(reportCapacities(9_000_000, 1_000_000, 5_000_000))
+        .containsExactly(new OpenOrderLimit(680_000, 160_000));
+    assertThat(reportCapacities(90_000_000, 1_000_000, 60_000_000)).isEmpty();
+    assertThat(reportCapacities(90_000_000, 70_000_000, 60_000_000))
         .containsExactly(new OpenOrderLimit(CEILING, 160_000));
+  }
+
+  /** A new leader has no report of a replica that is down. */
+  @Test
+  void lowersButDoesNotRaiseTheLimitWithoutAReportOfEveryReplica() {
+    configureAccounts(60_000);
+    reportCapacities(9_000_000, 1_000_000, 5_000_000);
+
+    assertThat(reportCapacities(9_000_000, 0, 5_000_000)).isEmpty();
+    assertThat(reportCapacities(9_000_000, 0, 900_000))
+        .containsExactly(new OpenOrderLimit(580_000, 160_000));
+  }
+
+  @Test
+  void keepsALowCeilingWithoutAReportOfEveryReplica() {
+    runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 60_000, 8), 1, 2));
+
+    assertThat(reportCapacities(9_000_000, 0, 5_000_000))
+        .containsExactly(new OpenOrderLimit(8, 160_000));
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** P14 on all 12 nodes. A capacity of 4n holds 2n open orders and n accounts. */
 class MemoryLimitTest {
   @Test
-  void rejectsWhatExceedsTheSecondLargestMemory() throws IOException {
+  void rejectsWhatExceedsTheSmallestMemory() throws IOException {
     SampleCluster cluster = startWithFourOpenOrders();
 
     assertThat(submitOrder(cluster, 5)).isEqualTo(Reason.TOO_MANY_OPEN_ORDERS);
@@ -39,7 +39,7 @@ class MemoryLimitTest {
   }
 
   private static SampleCluster startWithFourOpenOrders() throws IOException {
-    SampleCluster cluster = SampleCluster.startEmpty(400, 4, 8);
+    SampleCluster cluster = SampleCluster.startEmpty(400, 8, 16);
     assertThat(submitDeposit(cluster, ACCOUNT)).isEqualTo(Reason.OK);
     cluster.waitForCheckpoint();
     for (int number = 1; number <= 4; number++) {

@@ -16,25 +16,33 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens files that the first release wrote. They must never be regenerated: a change of the format
  * needs a new version and a new sample.
  */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class FormatCompatibilityTest {
-  private static final Path SAMPLE_DIRECTORY = Path.of("src/test/resources/format-2");
   private static final StorageSettings SETTINGS = new StorageSettings(9, 12, 0);
   private static final int ENTRY_COUNT = 4150;
   private static final long KEY_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final List<StoredFile> snapshot = new ArrayList<>();
+  private final Path sampleDirectory;
   private SimulatedHost host;
+
+  FormatCompatibilityTest(int version) {
+    sampleDirectory = Path.of("src/test/resources/format-" + version);
+  }
 
   @BeforeEach
   void copySample() throws IOException {
     host = new SimulatedHost(1);
     try (var manifest =
-        new DataInputStream(Files.newInputStream(SAMPLE_DIRECTORY.resolve("files")))) {
+        new DataInputStream(Files.newInputStream(sampleDirectory.resolve("files")))) {
       while (manifest.available() > 0) {
         snapshot.add(StoredFile.readFrom(manifest));
         copyFile(ContentDirectory.getDiskName(snapshot.getLast()));
@@ -89,7 +97,7 @@ class FormatCompatibilityTest {
   }
 
   private void copyFile(String name) throws IOException {
-    byte[] content = Files.readAllBytes(SAMPLE_DIRECTORY.resolve(name));
+    byte[] content = Files.readAllBytes(sampleDirectory.resolve(name));
     try (DiskFile file = host.getDisk().open(name, Disk.Mode.WRITE)) {
       file.write(0, content, 0, content.length);
       file.sync();

@@ -10,13 +10,15 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * Loads a verified snapshot file of format version 2. After an 8-byte marker its packed values are
- * each table's size, and then groups of table ID, row count and rows.
+ * each table's size, and then groups of table ID, row count and rows. Version 1 has the same values,
+ * without the marker and not packed.
  *
  * <p>Each replica wrote the rows in another order. They are inserted by key, so that they get the
  * same indexes everywhere.
  */
 final class Format2Reader {
   static final String FILE_NAME = "risk-tables";
+  private static final long MARKER = -1;
 
   /** The risk stage's tables in that version. Further columns are 0, and further tables empty. */
   private static final List<Integer> COLUMN_COUNTS = List.of(5, 4, 2, 3);
@@ -34,7 +36,7 @@ final class Format2Reader {
   void loadTables() throws IOException {
     insertKeys();
     try (StoredFileReader bytes = store.openReader(file)) {
-      PackedLongReader input = skipMarker(bytes);
+      PackedLongReader input = readValues(bytes);
       for (int tableId = 0; tableId < tables.size(); tableId++) {
         input.readLong();
       }
@@ -46,7 +48,7 @@ final class Format2Reader {
     long[][] keys = new long[tables.size()][];
     int[] keyCounts = new int[tables.size()];
     try (StoredFileReader bytes = store.openReader(file)) {
-      PackedLongReader input = skipMarker(bytes);
+      PackedLongReader input = readValues(bytes);
       for (int tableId = 0; tableId < tables.size(); tableId++) {
         keys[tableId] = new long[(int) input.readLong()];
       }
@@ -67,9 +69,13 @@ final class Format2Reader {
     }
   }
 
-  private static PackedLongReader skipMarker(StoredFileReader bytes) throws IOException {
-    bytes.skipNBytes(Long.BYTES);
-    return new PackedLongReader(bytes);
+  private PackedLongReader readValues(StoredFileReader bytes) throws IOException {
+    boolean isPacked;
+    try (StoredFileReader start = store.openReader(file)) {
+      isPacked = start.readLong() == MARKER;
+    }
+    bytes.skipNBytes(isPacked ? Long.BYTES : 0);
+    return new PackedLongReader(bytes, isPacked);
   }
 
   private void readRows(PackedLongReader input, ObjIntConsumer<long[]> consumer)

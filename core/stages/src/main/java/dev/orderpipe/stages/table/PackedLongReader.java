@@ -19,11 +19,18 @@ final class PackedLongReader {
 
   private final Buffer buffer = new Buffer(bytes);
   private final StoredFileReader input;
+  private final boolean isPacked;
   private int count;
   private int nextIndex;
 
   PackedLongReader(StoredFileReader input) {
+    this(input, /* isPacked= */ true);
+  }
+
+  /** A file of format version 1 is not packed: it has 8 bytes per value. */
+  PackedLongReader(StoredFileReader input, boolean isPacked) {
     this.input = input;
+    this.isPacked = isPacked;
   }
 
   boolean hasNext() throws IOException {
@@ -32,6 +39,9 @@ final class PackedLongReader {
 
   long readLong() throws IOException {
     if (nextIndex == count) {
+      if (!isPacked) {
+        return input.readLong();
+      }
       readBlock();
     }
     return values[nextIndex++];

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class DataDirectoryCompatibilityTest {
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {1, 2, 3})
   void opensFormatVersion(int version) throws IOException {
     checkSample(Path.of("src/test/resources/data-format-" + version + ".zip"));
   }

@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.check;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
 import java.util.ArrayList;
@@ -14,6 +15,11 @@ final class PartitionModel {
 
   private final ModelOrders openOrders = new ModelOrders();
 
+  /** Fits the memory below which a risk replica refuses to start, beside as many accounts. */
+  private static final long MIN_MEMORY_LIMIT = 200_000;
+
+  private final long minValidLimit;
+
   // The range of the limits of open orders that were in effect during the run.
   private long lowestLimit;
   private long highestLimit;
@@ -24,12 +30,18 @@ final class PartitionModel {
   private int tradingDay;
 
   PartitionModel(long maxOpenOrders) {
+    minValidLimit = Math.min(maxOpenOrders, MIN_MEMORY_LIMIT);
     lowestLimit = maxOpenOrders;
     highestLimit = maxOpenOrders;
   }
 
   /** The first logged limit replaces the configured one, and later ones widen the range. */
   void observeOpenOrderLimit(long limit) {
+    if (limit < minValidLimit) {
+      throw new PromiseViolationException(
+          Kind.WRONG_DECISION,
+          "the limit of open orders is %d, expected at least %d".formatted(limit, minValidLimit));
+    }
     lowestLimit = hasObservedLimit ? Math.min(lowestLimit, limit) : limit;
     highestLimit = hasObservedLimit ? Math.max(highestLimit, limit) : limit;
     hasObservedLimit = true;

@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.check;
 
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestType;
@@ -141,6 +142,15 @@ class CorruptedHistoryTest {
     setResult(findDuplicate(), Reason.DAY_EXPIRED, 0, false);
 
     assertViolation(Kind.INCONSISTENT_RETRY);
+  }
+
+  @Test
+  void findsALimitOfOpenOrdersThatNoMemoryExplains() {
+    run.checker.observeOpenOrderLimit(0, 200_000);
+    assertThatThrownBy(() -> run.checker.observeOpenOrderLimit(0, 199_999))
+        .hasMessageContaining("expected at least 200000");
+    assertThatThrownBy(() -> new RecordedRun(1, 1, 50).checker.observeOpenOrderLimit(0, 49))
+        .hasMessageContaining("expected at least 50");
   }
 
   @Test

@@ -29,7 +29,7 @@ final class RecordedRun {
   final ReferenceCluster cluster;
   final History history = new History(REQUEST_COUNT, 4 * ROUND_SIZE);
   private final Workload workload;
-  private final HistoryChecker checker;
+  final HistoryChecker checker;
   private final Map<Long, Integer> tradingDaysByKey = new HashMap<>();
 
   RecordedRun(long seed, int partitionCount, long maxOpenOrders) {

@@ -75,6 +75,11 @@ public interface Disk {
   /** Returns the capacity of the file system. */
   long getTotalBytes() throws IOException;
 
+  /** Returns how many files this process can have open. Does not block. */
+  default long getMaxOpenFiles() {
+    return Long.MAX_VALUE;
+  }
+
   /** Leaves the device to other writers for {@code durationNs}. */
   void pause(long durationNs);
 }

@@ -21,6 +21,7 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private Directory directory = new Directory();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+  private long maxOpenFiles = Long.MAX_VALUE;
   private long minLatencyNs = 100_000;
   private long maxLatencyNs = 400_000;
   private boolean stalled;
@@ -46,6 +47,16 @@ public final class SimulatedDisk implements Disk {
   /** While set, every sync and synchronous write throws an {@link IOException}. */
   public void setSyncFailing(boolean syncFailing) {
     this.syncFailing = syncFailing;
+  }
+
+  /** Sets the reported limit, which this disk does not enforce. */
+  public void setMaxOpenFiles(long maxOpenFiles) {
+    this.maxOpenFiles = maxOpenFiles;
+  }
+
+  @Override
+  public long getMaxOpenFiles() {
+    return maxOpenFiles;
   }
 
   /** A write that would grow the files beyond {@code capacityBytes} throws an IOException. */

@@ -20,6 +20,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
 
+  private static final Pattern OPEN_FILES_LIMIT = Pattern.compile("Max open files +([0-9]+)");
+
+  private final long maxOpenFiles = readMaxOpenFiles();
   private final Path directory;
   private final DirectoryLock lock;
   private final Consumer<Closeable> onOpen;
@@ -154,11 +159,26 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
+  public long getMaxOpenFiles() {
+    return maxOpenFiles;
+  }
+
+  @Override
   public void close() throws IOException {
     if (deleter != null) {
       deleter.close();
     }
     lock.close();
+  }
+
+  private static long readMaxOpenFiles() {
+    try {
+      Matcher limit = OPEN_FILES_LIMIT.matcher(Files.readString(Path.of("/proc/self/limits")));
+      return limit.find() ? Long.parseLong(limit.group(1)) : Long.MAX_VALUE;
+    } catch (IOException e) {
+      LOG.debug("The limit of open files is unknown: {}", e.toString());
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Names can come from a peer's manifest, so they must not lead out of the directory. */

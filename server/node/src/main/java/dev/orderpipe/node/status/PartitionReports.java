@@ -2,6 +2,7 @@ package dev.orderpipe.node.status;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
@@ -126,6 +127,11 @@ final class PartitionReports {
 
   private String describeCause() {
     StringJoiner cause = new StringJoiner("; ");
+    nodes.stream()
+        .filter(reports::containsKey)
+        .flatMap(node -> describeFileExcess(node).stream())
+        .findFirst()
+        .ifPresent(cause::add);
     if (assessment.lowDisk() || assessment.stalled()) {
       nodes.stream()
           .filter(reports::containsKey)
@@ -146,6 +152,16 @@ final class PartitionReports {
       cause.add(assessment.cause());
     }
     return cause.toString();
+  }
+
+  private Optional<String> describeFileExcess(NodeConfig node) {
+    long fileCount = getReport(node).getMetric(DiskSpaceMonitor.SNAPSHOT_FILES_METRIC);
+    long maxCount = getReport(node).getMetric(DiskSpaceMonitor.MAX_SNAPSHOT_FILES_METRIC);
+    return fileCount <= maxCount
+        ? Optional.empty()
+        : Optional.of(
+            "%s has %d snapshot files, above its limit of %d: close trading days, or raise its limit of open files"
+                .formatted(node.name(), fileCount, maxCount));
   }
 
   private long getFreeDiskMib(NodeConfig node) {

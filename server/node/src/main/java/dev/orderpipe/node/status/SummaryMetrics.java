@@ -1,5 +1,6 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.protocol.config.TuningConfig;
 import java.util.List;
 
@@ -26,6 +27,8 @@ public final class SummaryMetrics {
           OPEN_ORDERS,
           MAX_OPEN_ORDERS,
           FREE_DISK_BYTES,
+          DiskSpaceMonitor.SNAPSHOT_FILES_METRIC,
+          DiskSpaceMonitor.MAX_SNAPSHOT_FILES_METRIC,
           AUDIT_START_SECONDS,
           AUDIT_COMPLETE,
           AUDIT_REQUIRED_BYTES,

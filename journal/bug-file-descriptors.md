@@ -1,0 +1,14 @@
+# A long day exhausted file descriptors and the manifest
+
+**Found by** a review of the journal and the code (a model), by calculation: after about 7.6 hours at 400,000 requests/s without a close, all order replicas exceed
+65,536 descriptors together, and later no peer can fetch their manifest.
+
+**Cause.** The index keeps each file open, and nothing limited their number.
+
+**Fix.** A replica reports a low disk while its snapshot has more than 20,000 files, or more than a third of its descriptors after 256 reserved ones. Gateways then
+refuse new orders and transfers as `low_disk`. The replica's log and `status` name the file count and the remedy. A reason of its own would have needed the same
+handling in every front end and caller.
+
+**Cost.** The refusals begin at about 10^10 IDs in the kept days, by calculation. Cancels and fills are still taken, and use the remaining margin.
+
+**Test.** `StatusSimulationTest.refusesOrdersBeforeFileDescriptorsRunOut`.

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Continues from the snapshots that commit 4346c72 wrote after these records of account 1: on day 1
@@ -99,6 +101,29 @@ class Format2MigrationTest {
     assertThat(chain.queryAccount(1)).containsExactly(1000L, 391L, 11L, 39L);
     assertDecision(createCancel(2, 1, "C1", "A1"), "ok");
     assertThat(chain.queryAccount(1)).containsExactly(1000L, 391L, 11L, 38L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, ok", "2, 2, unknown_order", "2, 1, ok"})
+  void cancelWithASymbolFindsThatAMigratedOrderIsFilled(
+      int rulesVersion, int fillQuantity, String expected) {
+    assertDecision(LoggedRecord.createSessionOpened(rulesVersion), "ok");
+    assertDecision(createFill(2, 1, "F", "A1", fillQuantity, 4), "ok");
+
+    assertDecision(
+        createCancel(2, 1, "C1", "A1").withClient("").withCondition("BRK.B", Side.BUY), expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Format 2 has the order's quantity only in a hash with its symbol, which a fill lacks",
+      withExceptions = AssertionError.class)
+  void completeFillAtAnotherPriceClosesAMigratedOrder() {
+    assertDecision(LoggedRecord.createSessionOpened(RulesVersion.CURRENT), "ok");
+    assertDecision(createFill(2, 1, "F", "A1", 2, 4), "ok");
+
+    assertDecision(createCancel(2, 1, "C1", "A1"), "unknown_order");
   }
 
   @Test

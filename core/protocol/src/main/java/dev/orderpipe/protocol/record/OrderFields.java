@@ -51,7 +51,11 @@ public final class OrderFields {
         - bodyOffset;
   }
 
-  /** Extends the body of {@code length} bytes from {@link #writeCancel}. Returns its new length. */
+  /**
+   * Extends the body of {@code length} bytes from {@link #writeCancel}. Returns its new length.
+   *
+   * @param sequence is negated if the order's quantity is to be compared with its fills
+   */
   public static int appendOrderEntry(
       long sequence, long fingerprint, long fingerprintKey, BatchWriter output, int length) {
     Buffer target = output.getBuffer();
@@ -112,7 +116,12 @@ public final class OrderFields {
   }
 
   public long getOrderSequence() {
-    return orderSequence;
+    return Math.abs(orderSequence);
+  }
+
+  /** Returns whether a migrated order counts as filled once its fills reach its quantity. */
+  public boolean comparesFilledQuantity() {
+    return orderSequence < 0;
   }
 
   /** Requires a cancel with an instrument and an order's sequence number. */

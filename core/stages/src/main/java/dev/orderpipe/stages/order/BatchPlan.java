@@ -143,6 +143,7 @@ final class BatchPlan {
 
   private void addLookups(RequestReader request, OrderStageState state, PlannedRecord record) {
     record.currentDay = state.tradingDay();
+    record.rulesVersion = state.rulesVersion();
     int day = request.isUndated() ? state.tradingDay() : request.getTradingDay();
     record.lookupIndex = addLookup(record, day, record.keyHigh, record.keyLow);
     record.orderLookupIndex =

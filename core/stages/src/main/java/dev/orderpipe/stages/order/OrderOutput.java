@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.record.OrderLookupEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.RetryEncoder;
+import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.storage.index.Lookup;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +109,11 @@ final class OrderOutput {
     if (order != null) {
       length =
           OrderFields.appendOrderEntry(
-              order.getSequence(), order.getFingerprint(), fingerprintKey, output, length);
+              plan.rulesVersion > RulesVersion.FIRST ? -order.getSequence() : order.getSequence(),
+              order.getFingerprint(),
+              fingerprintKey,
+              output,
+              length);
     }
     output.endRecord(NewCancelEncoder.TEMPLATE_ID, length);
   }

@@ -44,6 +44,8 @@ final class PlannedRecord {
   /** The current day at this record. */
   int currentDay;
 
+  int rulesVersion;
+
   /** Finds the request ID in the request's day, or in the current day if it is undated. */
   int lookupIndex;
 

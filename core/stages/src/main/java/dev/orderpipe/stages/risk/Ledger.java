@@ -60,6 +60,10 @@ final class Ledger {
       output.appendDecision(Reason.ORDER_MISMATCH);
       return;
     }
+    if (isFilledMigratedOrder(key, cancel)) {
+      output.appendDecision(Reason.UNKNOWN_ORDER);
+      return;
+    }
     if (orders.hasFill()) {
       fills.appendCancelAcceptance(key, output);
     } else {
@@ -158,6 +162,15 @@ final class Ledger {
     return orders.getInstrument() == 0
         ? migratedOrderMatcher.matches(orders.getMigratedOriginalValue(), cancel)
         : Instruments.matches(orders.getInstrument(), cancel.getInstrument());
+  }
+
+  /** Only a cancel's symbol, which has matched, reveals the quantity of a migrated order. */
+  private boolean isFilledMigratedOrder(OrderKey key, OrderFields cancel) {
+    return cancel.comparesFilledQuantity()
+        && cancel.getInstrument() != 0
+        && orders.getInstrument() == 0
+        && fills.getQuantity(key, orders.getSequence())
+            >= migratedOrderMatcher.getMatchedQuantity();
   }
 
   /** Returns the product of two positive numbers, or {@link #OVERFLOW}. */

@@ -22,6 +22,7 @@ final class MigratedOrderMatcher {
   private ValueHasher hasher = new ValueHasher(0);
   private long orderValue;
   private long orderFingerprint;
+  private long candidateQuantity;
 
   /** A side without a symbol cannot be checked, and does not match. */
   boolean matches(long originalValue, OrderFields cancel) {
@@ -37,12 +38,18 @@ final class MigratedOrderMatcher {
         : matchesSide(Instruments.getSide(instrument));
   }
 
+  /** Returns the order's quantity, after {@link #matches} has returned true. */
+  long getMatchedQuantity() {
+    return candidateQuantity;
+  }
+
   private boolean matchesSide(Side side) {
     candidate.side(side);
     return divisors.anyMatch(orderValue, quantityPredicate);
   }
 
   private boolean matchesQuantity(long quantity) {
+    candidateQuantity = quantity;
     candidate.quantity(quantity).price(orderValue / quantity);
     return hasher.hashFixedFields(RecordType.ORDER, candidateBody, 0) == orderFingerprint;
   }

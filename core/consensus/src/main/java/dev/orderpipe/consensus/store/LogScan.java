@@ -23,6 +23,9 @@ final class LogScan {
   private long highestIndex;
   private long acknowledgedFrameNumber;
 
+  /** Unlike a torn write, an unreadable block after the end may hold acknowledged entries. */
+  private boolean hasUnreadableTail;
+
   LogScan(Disk disk, StoreSettings settings, BaseFile baseFile) throws IOException {
     this.disk = disk;
     segmentNumbers = SegmentNames.listNumbers(disk);
@@ -67,7 +70,8 @@ final class LogScan {
    * {@code vote} nor a later frame states that a frame after the last intact one was durable.
    */
   LogRank getLostRank(Vote vote) {
-    if (vote.durableFrameNumber() > highestFrameNumber
+    if (hasUnreadableTail
+        || vote.durableFrameNumber() > highestFrameNumber
         || commitIndex > Math.max(end.index(), highestIndex)) {
       return new LogRank(vote.logView(), Long.MAX_VALUE);
     }
@@ -138,6 +142,7 @@ final class LogScan {
         }
         header = reader.findHeader(header.segmentOffset() + Disk.BLOCK_SIZE);
       }
+      hasUnreadableTail |= reader.hasUnreadableBlock();
     }
   }
 }

@@ -1,15 +1,21 @@
 package dev.orderpipe.consensus.store;
 
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The envelope of every record on disk: checksum, magic number, version, type and body length. */
 final class RecordFormat {
   static final int BODY_OFFSET = 20;
   static final int VERSION_OFFSET = 12;
 
+  private static final Logger LOG = LoggerFactory.getLogger(RecordFormat.class);
   private static final short VERSION = 1;
   private static final int MAGIC = 0x474c504f; // "OPLG"
   private static final int MAGIC_OFFSET = 8;
@@ -68,6 +74,36 @@ final class RecordFormat {
 
   /** Returns the first {@code maxBytes} of a file at most, and no bytes if it is missing. */
   static Buffer readFile(Disk disk, String name, int maxBytes) throws IOException {
-    return new Buffer(disk.readFileIfExists(name, maxBytes).orElse(new byte[0]));
+    try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
+      byte[] content = new byte[(int) Math.min(file.getLength(), maxBytes)];
+      readBlocks(file, 0, content, content.length);
+      return new Buffer(content);
+    } catch (NoSuchFileException _) {
+      return new Buffer(0);
+    }
+  }
+
+  /**
+   * Replaces each unreadable block by zeros, so that its records count as corrupt. Returns whether
+   * all blocks were readable.
+   */
+  static boolean readBlocks(DiskFile file, long position, byte[] target, int length) {
+    boolean readable = true;
+    try {
+      file.read(position, target, 0, length);
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot read {} bytes of a log file at offset {}: {}", length, position, e.toString());
+      for (int offset = 0; offset < length; offset += Disk.BLOCK_SIZE) {
+        int blockLength = Math.min(Disk.BLOCK_SIZE, length - offset);
+        try {
+          file.read(position + offset, target, offset, blockLength);
+        } catch (IOException _) {
+          Arrays.fill(target, offset, offset + blockLength, (byte) 0);
+          readable = false;
+        }
+      }
+    }
+    return readable;
   }
 }

@@ -20,6 +20,7 @@ final class SegmentReader implements Closeable {
   private final Buffer window;
   private int windowOffset;
   private int windowLength;
+  private boolean hasUnreadableBlock;
 
   SegmentReader(Disk disk, long segmentNumber) throws IOException {
     this(disk, segmentNumber, Integer.MAX_VALUE, new Buffer(0));
@@ -62,6 +63,10 @@ final class SegmentReader implements Closeable {
     return null;
   }
 
+  boolean hasUnreadableBlock() {
+    return hasUnreadableBlock;
+  }
+
   @Override
   public void close() throws IOException {
     file.close();
@@ -81,11 +86,12 @@ final class SegmentReader implements Closeable {
   }
 
   /** Returns the position of {@code offset} in the window. */
-  private int loadRange(int offset, int length) throws IOException {
+  private int loadRange(int offset, int length) {
     if (offset < windowOffset || offset + length > windowOffset + windowLength) {
       windowOffset = offset;
       windowLength = Math.min(window.capacity(), endOffset - offset);
-      file.read(offset, window.byteArray(), 0, windowLength);
+      hasUnreadableBlock |=
+          !RecordFormat.readBlocks(file, offset, window.byteArray(), windowLength);
     }
     return offset - windowOffset;
   }

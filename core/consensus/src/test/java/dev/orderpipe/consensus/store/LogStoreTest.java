@@ -8,6 +8,7 @@ import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.simulatedio.ReadFailingDisk;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
@@ -199,6 +200,41 @@ class LogStoreTest {
     dataDisk.flipBit(VoteFile.FILE_NAME, (long) copy * Disk.BLOCK_SIZE + 30);
     reopenAfterPowerLoss();
     assertThat(store.getVotes().getVote().view()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void unreadableBlockIsDamageEvenInTheLastFrame(int block) throws IOException {
+    commitEntries(8);
+    process.crash();
+    ReadFailingDisk disk = new ReadFailingDisk(dataDisk);
+    disk.addBadSector(FIRST_SEGMENT, (long) block * Disk.BLOCK_SIZE);
+
+    DiskCheck found = DiskCheck.inspectDisks(disk, proofDisk, SETTINGS);
+
+    assertThat(found.scan().getEnd().index()).isEqualTo(block - 1);
+    assertThat(found.lostRank().index()).isGreaterThanOrEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void voteSurvivesAnUnreadableCopy(int copy) throws IOException {
+    store.getVotes().setVote(store.getVotes().getVote().withView(7));
+    awaitWrites();
+    process.crash();
+    ReadFailingDisk disk = new ReadFailingDisk(dataDisk);
+    disk.addBadSector(VoteFile.FILE_NAME, (long) copy * Disk.BLOCK_SIZE);
+
+    assertThat(DiskCheck.inspectDisks(disk, proofDisk, SETTINGS).vote().view()).isEqualTo(7);
+  }
+
+  @Test
+  void unreadableBaseIsDamage() throws IOException {
+    process.crash();
+    ReadFailingDisk disk = new ReadFailingDisk(dataDisk);
+    disk.addBadSector(BaseFile.FILE_NAME, 0);
+
+    assertThat(DiskCheck.inspectDisks(disk, proofDisk, SETTINGS).isDamaged()).isTrue();
   }
 
   @Test

@@ -19,6 +19,9 @@ final class ProgressTimer {
   private long timeoutNs = MIN_TIMEOUT_NS;
   private long lastProgressNs;
   private long lastDelayNs;
+  private long attemptStartNs;
+  private int responsivePeerCount;
+  private boolean established;
   private long indexSum;
   private boolean wasLeading;
   private boolean expired;
@@ -26,7 +29,7 @@ final class ProgressTimer {
   ProgressTimer(MemberContext context) {
     this.context = context;
     log = context.getLog();
-    context.view().addResetAction(this::restart);
+    context.view().addResetAction(this::startView);
   }
 
   boolean isExpired() {
@@ -45,6 +48,9 @@ final class ProgressTimer {
     }
     wasLeading = leading;
     long nowNs = context.clock().getNowNs();
+    if (!established) {
+      measureViewStart(nowNs);
+    }
     if (nowNs - lastProgressNs > MIN_TIMEOUT_NS) {
       lastDelayNs = nowNs;
     } else if (nowNs - lastDelayNs > timeoutNs) {
@@ -69,6 +75,30 @@ final class ProgressTimer {
 
   private boolean isOnlyPeerWarmingUp(MemberStatus peer, MemberStatus otherPeer) {
     return peer.isWarmingUp() && !context.members().isResponsive(otherPeer);
+  }
+
+  /**
+   * The time that a view took to start, since its members could reach each other, bounds that of a
+   * commit. It replaces a longer timeout, which only an outage has caused.
+   */
+  private void measureViewStart(long nowNs) {
+    int peerCount = context.members().listResponsivePeers().size();
+    if (peerCount > responsivePeerCount) {
+      attemptStartNs = nowNs;
+    }
+    responsivePeerCount = peerCount;
+    established =
+        context.view().getPhase() == Phase.ACTIVE
+            && context.members().hasFollower(context.view().getNumber());
+    if (established) {
+      timeoutNs = Math.clamp(2 * (nowNs - attemptStartNs), MIN_TIMEOUT_NS, timeoutNs);
+    }
+  }
+
+  private void startView() {
+    established = false;
+    attemptStartNs = context.clock().getNowNs();
+    restart();
   }
 
   private void restart() {

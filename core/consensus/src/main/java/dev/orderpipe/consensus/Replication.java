@@ -27,9 +27,10 @@ final class Replication implements AutoCloseable {
     view = context.view();
     requester = new RepairRequester(context);
     responder = new RepairResponder(context);
-    tailMerge = new TailMerge(context, requester);
+    VoterSelection voterSelection = new VoterSelection(context);
+    tailMerge = new TailMerge(context, requester, voterSelection);
     stateTransfer = new StateTransfer(context, matcher);
-    viewStart = new ViewStart(context, matcher, tailMerge, witnesses);
+    viewStart = new ViewStart(context, matcher, tailMerge, voterSelection, witnesses);
   }
 
   void onEntry(int slot, Buffer buffer, int offset) {

@@ -15,9 +15,11 @@ final class TailMerge {
   private final MemberContext context;
   private final LocalLog log;
   private final RepairRequester requester;
+  private final VoterSelection voterSelection;
   private boolean merging;
 
-  TailMerge(MemberContext context, RepairRequester requester) {
+  TailMerge(MemberContext context, RepairRequester requester, VoterSelection voterSelection) {
+    this.voterSelection = voterSelection;
     this.context = context;
     this.requester = requester;
     log = context.getLog();
@@ -57,11 +59,11 @@ final class TailMerge {
     long nextIndex = log.getLastIndex() + 1;
     long lastIndex = Math.max(peer.getLastIndex(), peer.getFields().lastBufferedIndex());
     boolean candidate =
-        peer.isVotingIn(context.view().getNumber())
-            && context.members().isResponsive(peer)
+        voterSelection.isVoter(peer)
             && peer.isReceivingFrom(context.members().getSelf().getSlot())
             && lastIndex >= nextIndex
-            && unavailableIndexes[peer.getSlot()] != nextIndex;
+            && unavailableIndexes[peer.getSlot()] != nextIndex
+            && !voterSelection.omitIfStalled(peer, nextIndex);
     if (candidate) {
       requester.requestEntries(peer.getSlot(), nextIndex, lastIndex);
     }

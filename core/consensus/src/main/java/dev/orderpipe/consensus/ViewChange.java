@@ -1,6 +1,7 @@
 package dev.orderpipe.consensus;
 
 import dev.orderpipe.consensus.codec.Phase;
+import dev.orderpipe.protocol.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,10 +67,28 @@ final class ViewChange {
     }
   }
 
+  /**
+   * A member that has left a working view alone cannot return to it. The leader then starts a still
+   * later view of its own, and its follower waits for that.
+   */
   private void joinLaterView(MemberStatus peer) {
-    if (peer.getView() > view.getNumber()) {
-      String cause = findSuspicionCause();
+    if (peer.getView() <= view.getNumber()) {
+      return;
+    }
+    String cause = findSuspicionCause();
+    MemberStatus other = members.getOtherPeer(peer);
+    boolean viewWorks =
+        cause == null
+            && view.getPhase() == Phase.ACTIVE
+            && peer.getSlot() != view.getLeaderSlot()
+            && members.isFollowing(other, view.getNumber())
+            && !other.isSuspecting(view.getNumber());
+    if (!viewWorks) {
       view.enterView(peer.getView(), cause == null ? "a peer has entered that view" : cause);
+    } else if (view.isLeaderSlot()) {
+      view.enterView(
+          peer.getView() + Math.floorMod(view.getNumber() - peer.getView(), NodeId.GROUP_SIZE),
+          peer + " has promised a later view");
     }
   }
 

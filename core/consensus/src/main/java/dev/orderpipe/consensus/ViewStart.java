@@ -5,7 +5,6 @@ import static dev.orderpipe.io.Invariants.check;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.consensus.store.VoteStore;
-import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +34,7 @@ final class ViewStart {
   private final VoteStore votes;
   private final LogMatcher matcher;
   private final TailMerge tailMerge;
+  private final VoterSelection voterSelection;
   private final WitnessCheck witnesses;
   private List<MemberStatus> voters = List.of();
   private Step step = Step.FINDING_SOURCE;
@@ -42,7 +42,12 @@ final class ViewStart {
   private long targetFrameNumber;
 
   ViewStart(
-      MemberContext context, LogMatcher matcher, TailMerge tailMerge, WitnessCheck witnesses) {
+      MemberContext context,
+      LogMatcher matcher,
+      TailMerge tailMerge,
+      VoterSelection voterSelection,
+      WitnessCheck witnesses) {
+    this.voterSelection = voterSelection;
     this.witnesses = witnesses;
     this.context = context;
     this.matcher = matcher;
@@ -76,18 +81,8 @@ final class ViewStart {
     return step == previousStep ? 0 : 1;
   }
 
-  private List<MemberStatus> listVoters() {
-    List<MemberStatus> members = new ArrayList<>();
-    for (MemberStatus member : context.members().getAll()) {
-      if (member.isVotingIn(view.getNumber()) && context.members().isInContact(member)) {
-        members.add(member);
-      }
-    }
-    return members;
-  }
-
   private Step collectVotes() {
-    voters = listVoters();
+    voters = voterSelection.listVoters();
     if (!voters.contains(context.members().getSelf()) || !LogSelection.isQuorum(voters)) {
       return step;
     }
@@ -134,6 +129,11 @@ final class ViewStart {
       MemberStatus source = matcher.getSource();
       if (source == null || !context.members().isResponsive(source)) {
         view.abdicate("the voter with the best log has failed");
+      } else if (view.isLeaderSlot()
+          && voterSelection.omitIfStalled(source, matcher.getMatchedIndex() + 1)) {
+        matcher.stop();
+        context.reorderBuffer().clear(); // It may hold entries of the omitted log.
+        return Step.FINDING_SOURCE;
       }
       return step;
     }
@@ -157,7 +157,10 @@ final class ViewStart {
       voters.forEach(this::checkLogCovers);
       return startLogSync();
     }
-    return voters.containsAll(listVoters()) ? step : Step.FINDING_SOURCE;
+    if (witnesses.isBlocking()) {
+      voterSelection.readmitVoter();
+    }
+    return voters.containsAll(voterSelection.listVoters()) ? step : Step.FINDING_SOURCE;
   }
 
   private void checkLogCovers(MemberStatus voter) {

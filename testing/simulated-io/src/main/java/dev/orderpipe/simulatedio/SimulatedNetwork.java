@@ -28,6 +28,7 @@ public final class SimulatedNetwork {
     double outboundLossProbability;
     long minOutboundDelayNs;
     long maxOutboundDelayNs;
+    int maxDatagramBytes = Integer.MAX_VALUE;
   }
 
   private final Scheduler scheduler;
@@ -70,6 +71,11 @@ public final class SimulatedNetwork {
     getHost(name).maxOutboundDelayNs = max.toNanos();
   }
 
+  /** Drops the longer datagrams from and to a process, as a switch port with a small MTU does. */
+  public void setMaxDatagramBytes(String name, int maxBytes) {
+    getHost(name).maxDatagramBytes = maxBytes;
+  }
+
   /** Cuts both directions between two processes. */
   public void partition(String firstName, String secondName) {
     setLinkLoss(firstName, secondName, 1);
@@ -91,6 +97,7 @@ public final class SimulatedNetwork {
       host.inboundLossProbability = 0;
       host.outboundLossProbability = 0;
       host.maxOutboundDelayNs = 0;
+      host.maxDatagramBytes = Integer.MAX_VALUE;
       host.linksByTarget.values().forEach(link -> link.lossProbability = 0);
     }
   }
@@ -122,6 +129,8 @@ public final class SimulatedNetwork {
     String sourceName = source.getProcessName();
     String targetName = target.getProcessName();
     if (!filter.acceptDatagram(sourceName, targetName, data)
+        || data.length > getHost(sourceName).maxDatagramBytes
+        || data.length > getHost(targetName).maxDatagramBytes
         || random.nextDouble() >= getDeliveryProbability(sourceName, targetName)) {
       return;
     }

@@ -1,0 +1,65 @@
+package dev.orderpipe.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Members that answer heartbeats, but must not delay the two others. */
+class FailoverTimeTest extends GroupScenario {
+  private static final Duration MAX_FAILOVER_DURATION = Duration.ofSeconds(1);
+
+  @BeforeEach
+  void startGroup() throws IOException {
+    startGroup(TestGroup.NO_SNAPSHOTS);
+    group.useFullSizeEntries();
+  }
+
+  @Test
+  void replacesALeaderThatLosesOnlyFullDatagrams() {
+    // Its vote then reaches the next leader before that of the other follower.
+    third.dataDisk.setLatency(Duration.ofMillis(5), Duration.ofMillis(5));
+
+    assertThat(measureFailoverAfterMtuFault(leader)).isLessThan(MAX_FAILOVER_DURATION);
+    assertThat(group.getCount("log_omitted_voters_total")).isPositive();
+  }
+
+  @Test
+  void failsOverInTimeJustAfterAnOutage() {
+    group.members.forEach(
+        member -> group.network.setMaxDatagramBytes(member.name, TestGroup.MAX_PAYLOAD_BYTES));
+    group.stampEntries(1);
+    third.process.pause();
+    group.runForMillis(20_000);
+    group.network.heal();
+    third.process.resume();
+    group.awaitConvergence();
+
+    assertThat(measureFailoverAfterMtuFault(group.getLeader())).isLessThan(MAX_FAILOVER_DURATION);
+  }
+
+  @Test
+  void memberThatReturnsWithALaterViewDoesNotDeposeTheLeader() {
+    // The next leader enters its view, which the others never learn, while both suspect the leader.
+    group.network.setOutboundLoss(second.name, 1);
+    leader.process.pause();
+    group.runUntil(() -> second.log.getView() > leader.log.getView());
+    leader.process.resume();
+    group.commitEntries(5);
+    assertThat(group.getLeader()).isSameAs(leader);
+
+    group.network.heal();
+
+    assertGroupCommits();
+    assertThat(group.getLeader()).isSameAs(leader);
+  }
+
+  private Duration measureFailoverAfterMtuFault(TestMember faulty) {
+    long lastIndex = group.history.getLastIndex();
+    group.network.setMaxDatagramBytes(faulty.name, TestGroup.MAX_PAYLOAD_BYTES);
+    group.offerEntries(Integer.MAX_VALUE);
+    return group.runUntil(() -> group.history.getLastIndex() > lastIndex);
+  }
+}

@@ -3,17 +3,23 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.PrivateFiles;
 import dev.orderpipe.node.NodeDisks;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
 
 /** The locked directories of one node. */
 final class NodeStorage implements Closeable {
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+  private static final String PROOF_OWNER_FILE = "data-directory";
 
   private final FileDisk dataDisk;
   private final FileDisk proofDisk;
@@ -29,7 +35,11 @@ final class NodeStorage implements Closeable {
       throws IOException {
     FileDisk dataDisk = new FileDisk(dataDirectory);
     try {
-      return new NodeStorage(dataDisk, createProofDirectory(cluster, node));
+      NodeStorage storage = new NodeStorage(dataDisk, createProofDirectory(cluster, node));
+      if (node.id().role() == Role.SEQUENCER) {
+        storage.claimProof(dataDirectory);
+      }
+      return storage;
     } catch (IOException e) {
       dataDisk.close();
       throw e;
@@ -50,10 +60,26 @@ final class NodeStorage implements Closeable {
   public void close() throws IOException {
     try (dataDisk;
         proofDisk) {
-      if (!proofDirectory.startsWith(SHARED_MEMORY) || proofDisk.listFiles().isEmpty()) {
+      if (!proofDirectory.startsWith(SHARED_MEMORY)
+          || proofDisk.listFiles().stream().allMatch(PROOF_OWNER_FILE::equals)) {
         FileTrees.deleteTree(proofDirectory);
       }
     }
+  }
+
+  /**
+   * Discards the proof of another data directory. A copy of the cluster directory has the same
+   * cluster ID, and its proof would mark this log as an old one.
+   */
+  private void claimProof(Path dataDirectory) throws IOException {
+    byte[] path = dataDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8);
+    Optional<byte[]> owner = proofDisk.readFileIfExists(PROOF_OWNER_FILE, path.length + 1);
+    if (owner.isPresent() && !Arrays.equals(owner.get(), path)) {
+      for (String name : proofDisk.listFiles()) {
+        proofDisk.delete(name);
+      }
+    }
+    proofDisk.replaceFile(PROOF_OWNER_FILE, PROOF_OWNER_FILE + ".tmp", path);
   }
 
   /** Without shared memory the directory is new at each start, as it would be after a reboot. */

@@ -1,0 +1,44 @@
+package dev.orderpipe.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeStorageTest {
+  private static final String PROOF_FILE = "log-proof";
+
+  private final ClusterConfig config;
+  private final NodeConfig sequencer;
+
+  NodeStorageTest() throws IOException {
+    config = TemporaryCluster.createConfig(1);
+    sequencer = config.getNodes().getFirst();
+  }
+
+  @AfterEach
+  void deleteProof() throws IOException {
+    FileTrees.deleteTree(NodeStorage.getProofDirectory(config, sequencer));
+  }
+
+  @Test
+  void proofAppliesOnlyToTheDataDirectoryThatWroteIt(@TempDir Path original, @TempDir Path copy)
+      throws IOException {
+    try (NodeStorage storage = NodeStorage.open(copy, config, sequencer)) {
+      storage.getDisks().proof().open(PROOF_FILE, Disk.Mode.WRITE).close();
+    }
+    try (NodeStorage storage = NodeStorage.open(copy, config, sequencer)) {
+      assertThat(storage.getDisks().proof().listFiles()).contains(PROOF_FILE);
+    }
+    try (NodeStorage storage = NodeStorage.open(original, config, sequencer)) {
+      assertThat(storage.getDisks().proof().listFiles()).doesNotContain(PROOF_FILE);
+    }
+  }
+}

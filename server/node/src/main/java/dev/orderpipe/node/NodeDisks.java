@@ -46,6 +46,11 @@ public record NodeDisks(Disk data, Disk proof, UnaryOperator<ClusterConfig> stor
     return data.listFiles(OwnerFile.NAME).isEmpty();
   }
 
+  /** Returns whether the data disk holds more than the name of its owner. */
+  public boolean hasData() throws IOException {
+    return !data.listFiles().stream().allMatch(OwnerFile.NAME::equals);
+  }
+
   /** Fails if the data belongs to another node, or if a setting that is fixed has changed. */
   public void checkOwner(ClusterConfig cluster, NodeConfig node) throws IOException {
     new OwnerFile(data, cluster, node).checkOwner();

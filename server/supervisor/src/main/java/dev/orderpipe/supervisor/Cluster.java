@@ -179,7 +179,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
 
   private boolean hasData(NodeConfig node) throws IOException {
     try (NodeStorage storage = openStorage(node)) {
-      return !storage.getDisks().data().listFiles().isEmpty();
+      return storage.getDisks().hasData();
     }
   }
 }

@@ -108,6 +108,8 @@ abstract class GatewayResendCases extends GatewayCases {
 
     closeTradingDay();
     assertFields(trader.requestReport(markAsResend(order)), "150=A", "58=unknown: day_expired");
+    assertThat(trader.requestReport(createOrder(12, "A", 1)).getString(Text.FIELD))
+        .startsWith("unknown: day_expired: an earlier day has an equal request");
   }
 
   @Test
@@ -174,6 +176,11 @@ abstract class GatewayResendCases extends GatewayCases {
         410);
     assertThat(treasury.getJson("/v1/accounts/14/requests/D", 404).get("error").asText())
         .contains("has no decision on trading day", "were not searched");
+    assertThat(treasury.postJson("/v1/deposits", fields + "}", 410).get("trading_day"))
+        .isEqualTo(expected.get("trading_day"));
+    String arguments = "deposit --account 14 --id D --amount 100";
+    assertThat(fixture.getCluster().runCommand("submit", arguments.split(" ")).errorOutput())
+        .contains("executed nothing", "on day " + expected.get("trading_day"));
     assertThat(treasury.getAccountField(14, "balance")).isEqualTo("100.0000");
   }
 

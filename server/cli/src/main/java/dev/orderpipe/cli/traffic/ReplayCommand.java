@@ -137,5 +137,11 @@ public final class ReplayCommand implements Callable<Integer> {
               + " their results name. Set their trading_day to that day for those decisions, or to"
               + " the next day to execute them again.");
     }
+    if (counts.getCount(Reason.DAY_EXPIRED) > 0) {
+      output.println(
+          "The day_expired rows were not executed now, but may have been accepted on an earlier"
+              + " day, whose decisions are no longer kept. To execute them as new requests, set"
+              + " their trading_day to the current day.");
+    }
   }
 }

@@ -145,7 +145,12 @@ public final class SubmitCommand implements Callable<Integer> {
           "Nothing was executed: this request was decided on the previous day. Pass --trading-day"
               + " %d for that decision, or --trading-day %d to execute it again today.%n",
           day, day + 1);
-    } else if (result.getOutcome() == Outcome.UNKNOWN && result.getReason() != Reason.DAY_EXPIRED) {
+    } else if (result.getReason() == Reason.DAY_EXPIRED) {
+      output.printf(
+          "This attempt executed nothing, but an equal request may have been accepted on day %d,"
+              + " whose decisions are no longer kept. To execute a new one, use another --id.%n",
+          Math.abs(day));
+    } else if (result.getOutcome() == Outcome.UNKNOWN) {
       output.printf(
           "The request may have been applied. Retry with %s and --trading-day=%d.%n",
           hasOption("--id") ? "the same --id" : "--id " + id, day);

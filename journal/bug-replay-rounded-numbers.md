@@ -12,6 +12,9 @@ checked.
 the digits end in 00, as in the documented `5.00000E+03`. An ID in that form is an error. A quoted header with a comma
 and a space also made the reader strip every ID, and no longer does.
 
+Of 66 rewritten versions of one file, one was still misread: it had every whole number with `.0`, which made the IDs new
+ones. Such IDs, and those with grouped digits, are now errors too. `--exact-ids` accepts a file that really has them.
+
 **Not chosen:** Requiring four decimals always would reject the documented example. Digits that a spreadsheet drops
 without an exponent, such as an ID's leading zeros, leave no trace in the file.
 

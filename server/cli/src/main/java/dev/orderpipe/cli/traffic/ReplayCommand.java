@@ -68,6 +68,11 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Additional columns whose values do not change the meaning of a request.")
   private List<String> ignoredColumns = List.of();
 
+  @Option(
+      names = "--exact-ids",
+      description = "Accept IDs that look like reformatted numbers, such as 1234.0 or 1.23E+11.")
+  private boolean hasExactIds;
+
   @Override
   public Integer call() throws IOException {
     ReplaySettings settings =
@@ -115,7 +120,8 @@ public final class ReplayCommand implements Callable<Integer> {
         throw CommandException.forBadInput(
             "--output " + resultFile + " would overwrite the request file");
       }
-      return RequestFile.read(input, gatewayCount, ignoredColumns, progress::onRowValidated);
+      return RequestFile.read(
+          input, gatewayCount, ignoredColumns, hasExactIds, progress::onRowValidated);
     }
   }
 

@@ -19,17 +19,20 @@ final class CellParser {
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
 
-  /** How a spreadsheet shortens a long number. A hexadecimal ID has no plus sign. */
-  private static final Pattern SHORTENED_NUMBER =
-      Pattern.compile("[1-9]([.,][0-9]+)?[eE]\\+[0-9]{2,3}");
+  /** As in 1.23457E+11, 1234.0 or 1,234. A hexadecimal ID has no plus sign. */
+  private static final Pattern REFORMATTED_INTEGER =
+      Pattern.compile(
+          " *([1-9]([.,][0-9]+)?[eE]\\+[0-9]{2,3}|[0-9]+[.,]00?|[1-9][0-9]{0,2}(,[0-9]{3})+) *");
 
   private static final int CENT_DECIMALS = 2;
   private static final BigInteger TWO_ZEROS = BigInteger.valueOf(100);
 
   private final CsvTable table;
+  private final boolean hasExactIds;
 
-  CellParser(CsvTable table) {
+  CellParser(CsvTable table, boolean hasExactIds) {
     this.table = table;
+    this.hasExactIds = hasExactIds;
   }
 
   boolean isBlank(Column column) {
@@ -46,13 +49,13 @@ final class CellParser {
     if (!FieldRules.isValidId(id)) {
       throw createError(column, FieldRules.ID_RULE);
     }
-    if (id.indexOf('+') > 0 && SHORTENED_NUMBER.matcher(id.strip()).matches()) {
+    if (!hasExactIds && isReformattedInteger(id)) {
       throw table.createError(
           column,
           "'"
               + id
-              + "' may be a number that a spreadsheet has rounded; format the column as text, and"
-              + " enter the IDs again");
+              + "' may be a number that a spreadsheet has changed. Format the column as text and"
+              + " enter the IDs again, or pass --exact-ids if they are right");
     }
     return id;
   }
@@ -111,6 +114,11 @@ final class CellParser {
         table.hasColumn(column)
             ? "must be " + rule + ", but is '" + table.getCell(column) + "'"
             : "the row needs this column, but the header lacks it");
+  }
+
+  private static boolean isReformattedInteger(String id) {
+    return (id.indexOf('+') > 0 || id.indexOf('.') > 0 || id.indexOf(',') > 0)
+        && REFORMATTED_INTEGER.matcher(id).matches();
   }
 
   /** Returns the cell with a decimal point instead of a comma, and without grouping or exponent. */

@@ -25,13 +25,19 @@ public final class RequestFile implements Closeable {
    * Reads {@code input} to its end.
    *
    * @param ignoredColumns the names of additional columns that may have values
+   * @param hasExactIds whether an ID may look like a number that a spreadsheet has reformatted
    * @param progress periodically receives the number of rows read so far
    * @throws MalformedFileException at the first row that breaks a rule
    */
   public static RequestFile read(
-      InputStream input, int gatewayCount, List<String> ignoredColumns, LongConsumer progress)
+      InputStream input,
+      int gatewayCount,
+      List<String> ignoredColumns,
+      boolean hasExactIds,
+      LongConsumer progress)
       throws IOException {
-    RowParser parser = new RowParser(new CsvTable(input, ignoredColumns), gatewayCount);
+    RowParser parser =
+        new RowParser(new CsvTable(input, ignoredColumns), gatewayCount, hasExactIds);
     RequestFile file = new RequestFile();
     try {
       file.spoolRows(parser, progress);

@@ -20,9 +20,9 @@ final class RowParser {
   private final int gatewayCount;
   private long rowCount;
 
-  RowParser(CsvTable table, int gatewayCount) {
+  RowParser(CsvTable table, int gatewayCount, boolean hasExactIds) {
     this.table = table;
-    cells = new CellParser(table);
+    cells = new CellParser(table, hasExactIds);
     this.gatewayCount = gatewayCount;
   }
 

@@ -143,6 +143,13 @@ class RequestFileTest {
   }
 
   @Test
+  void keepsAnIdThatLooksReformattedIfIdsAreExact() throws IOException {
+    byte[] bytes = (HEADER + "0,1,mass_cancel,1,17.0").getBytes(UTF_8);
+
+    assertThat(readRows(bytes, /* hasExactIds= */ true).getFirst().id).hasToString("17.0");
+  }
+
+  @Test
   void readsUtf16() throws IOException {
     assertThat(readRows(("\ufeff" + CLEAN).getBytes(UTF_16LE)).getLast().id).hasToString("A-2");
   }
@@ -179,6 +186,8 @@ class RequestFileTest {
           0,1,deposit,1,1.23457E+11,,,,,1,              | id: '1.23457E+11' may be a number
           0,1,deposit,1,"1,23457E+11",,,,,1,            | id: '1,23457E+11' may be a number
           0,1,cancel,1,a,,,,,,1e+15                     | order_id: '1e+15' may be a number
+          0,1,fill,1,a,,,1,1,,1234.0                    | order_id: '1234.0' may be a number
+          0,1,deposit,1,"123,456",,,,,1,                | id: '123,456' may be a number
           0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
           0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
           0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
@@ -223,9 +232,14 @@ class RequestFileTest {
   }
 
   private static List<RequestRow> readRows(byte[] bytes) throws IOException {
+    return readRows(bytes, /* hasExactIds= */ false);
+  }
+
+  private static List<RequestRow> readRows(byte[] bytes, boolean hasExactIds) throws IOException {
     List<RequestRow> rows = new ArrayList<>();
     try (RequestFile file =
-        RequestFile.read(new ByteArrayInputStream(bytes), 20, List.of("trading_desk"), _ -> {})) {
+        RequestFile.read(
+            new ByteArrayInputStream(bytes), 20, List.of("trading_desk"), hasExactIds, _ -> {})) {
       SpoolReader reader = file.openReader();
       while (reader.hasNext()) {
         rows.add(new RequestRow());

@@ -80,7 +80,7 @@ groups:
           or predict_linear(orderpipe_audit_required_bytes[5m], 1800) > orderpipe_audit_max_bytes
         labels: {severity: critical}
         annotations:
-          summary: Node {{ $labels.node }} will soon discard audit records of the current or the previous day
+          summary: Node {{ $labels.node }} will soon have a full audit record, and new orders are refused unless two have room
       - alert: OrderpipeAuditRecordIncomplete
         expr: orderpipe_audit_complete == 0
         for: 30s
@@ -88,10 +88,15 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} lacks audit records of the current or the previous day, so they have fewer than three copies
       - alert: OrderpipeAuditArchiveFailing
-        expr: orderpipe_audit_archive_failing == 1 or increase(orderpipe_audit_unarchived_files_total[1h]) > 0
+        expr: orderpipe_audit_archive_failing == 1
         labels: {severity: critical}
         annotations:
-          summary: Node {{ $labels.node }} cannot archive audit files, and discards them at the record's size limit
+          summary: Node {{ $labels.node }} cannot archive audit files, and keeps them until its audit record is full
+      - alert: OrderpipeAuditRecordAtLimit
+        expr: orderpipe_audit_at_limit == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.node }} has a full, unwritable or lagging audit record, and new orders are refused unless two have room
       - alert: OrderpipeAuditRecordFailing
         expr: increase(orderpipe_audit_failures_total[15m]) > 0
         labels: {severity: warning}

@@ -19,22 +19,27 @@
   </types>
 
   <!-- Sequencer to reply replica: send up to creditBytes of chunks, none before chunkKey. With
-       resend = 1 the replica returns to chunkKey. With urgent = 1 it defers no chunk. -->
+       resend = 1 the replica returns to chunkKey. With urgent = 1 it defers no chunk. The
+       sequencer's audit record is durable through durableIndex. -->
   <sbe:message name="DecisionRequest" id="26">
     <field name="chunkKey" id="1" type="int64"/>
     <field name="creditBytes" id="2" type="int32"/>
     <field name="resend" id="3" type="int8"/>
     <field name="urgent" id="4" type="int8"/>
+    <field name="durableIndex" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Reply replica to sequencer. Consecutive chunks from chunkKey follow, to the end of the
        message. The replica holds the decisions of the batches from firstIndex on, and has
-       released those through releasedIndex. stateNonce changes whenever it loads a state. -->
+       released those through releasedIndex. stateNonce changes whenever it loads a state.
+       halfFull is 1 if the decisions that fewer than two records hold fill half of its memory for
+       them. -->
   <sbe:message name="Decisions" id="27">
     <field name="stateNonce" id="1" type="int64"/>
     <field name="firstIndex" id="2" type="int64"/>
     <field name="releasedIndex" id="3" type="int64"/>
     <field name="chunkKey" id="4" type="int64"/>
+    <field name="halfFull" id="5" type="int8"/>
   </sbe:message>
 
   <!-- Precedes a part of one batch's decisions. digest is the reply stage's output digest. -->

@@ -169,6 +169,8 @@
     <field name="receivedCounts" id="6" type="NodeCounters"/>
     <field name="lostCounts" id="7" type="NodeCounters"/>
     <field name="epochMicros" id="50" type="int64"/>
+    <!-- Its audit record has every row through the stable checkpoint that a peer can supply. -->
+    <field name="holdsAuditRecord" id="60" type="int8"/>
   </sbe:message>
 
   <!-- Leader to an ejected replica, every 20 ms while requests queue: slow your recovery down. -->

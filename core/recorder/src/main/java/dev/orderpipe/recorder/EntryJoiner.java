@@ -5,6 +5,7 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.feed.decisions.DecisionCollector;
 import dev.orderpipe.feed.decisions.DecisionQueue;
 import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.message.ChunkHeaderDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,8 @@ final class EntryJoiner {
   /** The last time at which an entry was joined, or no decided entry was waiting. */
   private long progressNs;
 
+  private long decisionBytes;
+
   EntryJoiner(LogCursor log, DecisionCollector decisions, TradingDayIndex days, EntryRing ring) {
     this.log = log;
     this.decisions = decisions;
@@ -56,6 +59,11 @@ final class EntryJoiner {
     return entryCount;
   }
 
+  /** Returns about how much of a reply replica's memory all joined entries have taken. */
+  long getDecisionBytes() {
+    return decisionBytes;
+  }
+
   /** Returns whether a new decision would reach the ring without delay. */
   boolean isLive(long nowNs) {
     return decisions.getReleasedIndex(nowNs) >= 0 && nowNs - progressNs < STALL_TIMEOUT_NS;
@@ -73,12 +81,17 @@ final class EntryJoiner {
     }
     batch.wrap(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
     batch.next();
-    return ring.tryAppend(
-        DecidedEntry.holdsSecret(batch) ? copyWithoutSecret(entry) : entry,
-        days.advanceTo(index),
-        confirmed,
-        batch.getFirstSequence(),
-        retainedNumber);
+    boolean isJoined =
+        ring.tryAppend(
+            DecidedEntry.holdsSecret(batch) ? copyWithoutSecret(entry) : entry,
+            days.advanceTo(index),
+            confirmed,
+            batch.getFirstSequence(),
+            retainedNumber);
+    if (isJoined) {
+      decisionBytes += ChunkHeaderDecoder.BLOCK_LENGTH + confirmed.getDecisionBytes();
+    }
+    return isJoined;
   }
 
   private Entry copyWithoutSecret(Entry entry) {
@@ -89,8 +102,8 @@ final class EntryJoiner {
   }
 
   /**
-   * The log and the reply replicas drop only what precedes a stable checkpoint, which two other
-   * records hold. So the skipped entries become a gap that the peers fill.
+   * The log and the reply replicas drop only what two other records hold. So the skipped entries
+   * become a gap that the peers fill.
    */
   private void skipUnavailableEntries(long nowNs) {
     long firstIndex =

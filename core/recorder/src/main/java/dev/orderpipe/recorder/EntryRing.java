@@ -38,11 +38,6 @@ final class EntryRing {
     return positions[getSlot(endNumber)] - positions[getSlot(number)];
   }
 
-  /** Returns whether the entries from {@code number} on fill half of the ring. */
-  boolean isHalfFull(long number) {
-    return getBytesFrom(number) > CAPACITY_BYTES / 2 || endNumber - number > MAX_ENTRIES / 2;
-  }
-
   /** Appends an entry, unless that would overwrite the one at {@code retainedNumber}. */
   boolean tryAppend(
       Entry entry,

@@ -1,7 +1,6 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.feed.exchange.FeedEnvelope;
-import dev.orderpipe.feed.format.CorruptBlockException;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
@@ -15,7 +14,6 @@ import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -192,10 +190,10 @@ final class FeedServer implements Network.BulkHandler {
         subscriber.readPosition =
             new SubscriberTable.ReadPosition(file.name(), nextSequence, reader.getPosition());
       } while (reader.getPosition() < file.length() && response.getLength() < RESPONSE_BYTES);
-    } catch (CorruptBlockException | NoSuchFileException e) {
+    } catch (IOException e) {
       LOG.warn("Cannot read sequence number {} from {}: {}", sequence, file.name(), e.toString());
       environment.getMetrics().register(Recorder.FAILURE_METRIC).incrementAndGet();
-      files.excludeCorruptBlocks(file);
+      files.reportSuspectFile(file);
       throw e;
     }
     if (!progress.isIdle()) {

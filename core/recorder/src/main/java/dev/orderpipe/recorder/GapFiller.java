@@ -12,7 +12,9 @@ import dev.orderpipe.recorder.store.RecordAppender;
 import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +33,13 @@ public final class GapFiller {
   private final FeedClient client;
   private final SlotChannel slots;
 
-  private List<RecordStore.Gap> unfilledGaps = List.of();
+  private @Nullable List<RecordStore.Gap> unfilledGaps;
+
+  /**
+   * For each gap of the last attempt, the number of donors that have answered that they lack it.
+   */
+  private final Map<RecordStore.Gap, Integer> absenceCounts = new HashMap<>();
+
   private long retryDelayNs;
   private long retryNs;
   private int donorIndex;
@@ -55,6 +63,8 @@ public final class GapFiller {
     if (isRetry && nowNs < retryNs) {
       return false;
     }
+    unfilledGaps = null;
+    absenceCounts.clear();
     for (RecordStore.Gap gap : gaps) {
       for (int attempt = 0; attempt < donors.size(); attempt++) {
         BlockCursor fetched = fetchEntries(donors.get(donorIndex), gap);
@@ -65,12 +75,17 @@ public final class GapFiller {
         donorIndex = (donorIndex + 1) % donors.size();
       }
     }
+    appender.completeFile();
     unfilledGaps = gaps;
     retryDelayNs =
         Math.clamp(isRetry ? 2 * retryDelayNs : 0, MIN_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS);
     retryNs = nowNs + retryDelayNs;
-    appender.completeFile();
     return false;
+  }
+
+  /** Returns whether every donor has answered in the last attempt that it lacks all of the gap. */
+  public boolean isUnavailable(RecordStore.Gap gap) {
+    return absenceCounts.getOrDefault(gap, 0) == donors.size();
   }
 
   /** Makes what was copied durable. */
@@ -85,6 +100,9 @@ public final class GapFiller {
           client.fetchEntries(slots.getAddress(peer), gap.firstSequence(), 0);
       if (answer.status() == FetchStatus.ABSENT && answer.nextSequence() <= gap.lastSequence()) {
         answer = client.fetchEntries(slots.getAddress(peer), answer.nextSequence(), 0);
+      }
+      if (answer.status() == FetchStatus.ABSENT && answer.nextSequence() > gap.lastSequence()) {
+        absenceCounts.merge(gap, 1, Integer::sum);
       }
       return answer.status() == FetchStatus.FOUND ? answer.entries() : null;
     } catch (IOException e) {

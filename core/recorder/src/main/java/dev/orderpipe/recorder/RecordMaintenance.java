@@ -3,14 +3,14 @@ package dev.orderpipe.recorder;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.recorder.store.RecordLimits;
 import dev.orderpipe.recorder.store.RecordRetention;
 import dev.orderpipe.recorder.store.RecordScrubber;
 import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.UnavailableGaps;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +25,20 @@ final class RecordMaintenance implements Agent, Worker.Job {
 
   private static final long LIMITS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private final Supplier<RecordLimits> limits;
-  private final RecordWriter writer;
+  /** No store has this gap version. */
+  private static final long NO_VERSION = -1;
+
+  /**
+   * The result of a step. Each version is the store's gap version at which its condition held.
+   *
+   * @param refilledVersion the required days had no gap that a peer might fill
+   * @param gaplessVersion the required days had no gap at all
+   */
+  private record Assessment(long refilledVersion, long gaplessVersion) {}
+
+  private final RecorderContext context;
+  private final RecordStore store;
+  private final UnavailableGaps unavailableGaps;
   private final RecordScrubber scrubber;
   private final RecordRetention retention;
   private final GapFiller filler;
@@ -35,29 +47,53 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private final AtomicLong failureCount;
   private long deadlineNs;
   private boolean isFailing;
+  private boolean refusesOrders;
+
+  // A job publishes these before a copy to the archive can block it.
+  private volatile Assessment assessment = new Assessment(NO_VERSION, NO_VERSION);
+  private volatile boolean isFull;
 
   // While a job runs, only it uses these fields.
   private long startNs;
   private long nextLimitsNs;
   private int tradingDay;
-  private boolean isWriterFailing;
+  private boolean mayExceedLimit;
   private boolean hasProgressed;
 
   RecordMaintenance(
-      RecorderContext context,
-      RecordStore store,
-      RecordWriter writer,
-      GapFiller filler,
-      TradingDayIndex days) {
-    this.writer = writer;
+      RecorderContext context, RecordStore store, GapFiller filler, TradingDayIndex days) {
+    this.context = context;
+    this.store = store;
     this.filler = filler;
     this.days = days;
     Environment environment = context.environment();
-    limits = context.currentLimits();
+    unavailableGaps = new UnavailableGaps(store.getDisk());
     retention = new RecordRetention(store, context.limits(), environment.getMetrics());
     scrubber = new RecordScrubber(store, environment.getMetrics());
     worker = environment.createWorker("audit-maintenance", Environment.Priority.BACKGROUND);
     failureCount = environment.getMetrics().register(Recorder.FAILURE_METRIC);
+  }
+
+  /** Returns whether the required days have no gap that a peer might fill. */
+  boolean isRefilled() {
+    return assessment.refilledVersion() == store.getGapVersion();
+  }
+
+  boolean isGapless() {
+    return assessment.gaplessVersion() == store.getGapVersion();
+  }
+
+  boolean isFull() {
+    return isFull;
+  }
+
+  void setRefusesOrders(boolean refusesOrders) {
+    this.refusesOrders = refusesOrders;
+  }
+
+  /** A full record grows only while the peers cannot do without it, and so refuse new orders. */
+  boolean mayGrow() {
+    return !isFull || refusesOrders;
   }
 
   @Override
@@ -68,7 +104,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
     deadlineNs = Long.MAX_VALUE;
     startNs = nowNs;
     tradingDay = days.getCurrentDay();
-    isWriterFailing = writer.isFailing();
+    mayExceedLimit = refusesOrders;
     worker.submit(this);
     return 1;
   }
@@ -83,17 +119,46 @@ final class RecordMaintenance implements Agent, Worker.Job {
     hasProgressed = false;
     if (startNs >= nextLimitsNs) {
       nextLimitsNs = startNs + LIMITS_INTERVAL_NS;
-      retention.setLimits(limits.get());
+      retention.setLimits(context.currentLimits().get());
     }
-    retention.publishCoverage(tradingDay, isWriterFailing);
+    isFull = retention.isFull();
     try {
-      hasProgressed = filler.fillGaps(retention.listRequiredGaps(tradingDay), startNs);
-      if (!hasProgressed) {
-        scrubber.truncateRepairedFiles();
-        scrubber.verifyNextBlocks(startNs);
-      }
+      repairRecord();
     } finally {
+      retention.publishCoverage(tradingDay);
       hasProgressed |= retention.discardOldestFile(tradingDay);
+    }
+  }
+
+  private void repairRecord() throws IOException {
+    scrubber.checkFiles(startNs);
+    hasProgressed =
+        filler.fillGaps(
+            hasRoomForRefill() ? retention.listFillableGaps(tradingDay) : List.of(), startNs);
+    assessGaps();
+    if (!hasProgressed) {
+      scrubber.truncateRepairedFiles();
+      scrubber.verifyNextBlocks(startNs);
+    }
+  }
+
+  /** Beyond the limit, a refill must not take the space that the log needs for cancels. */
+  private boolean hasRoomForRefill() throws IOException {
+    return !isFull
+        || (mayExceedLimit && store.getDisk().getFreeBytes() >= context.minFreeDiskBytes());
+  }
+
+  /** The filler has synced each gap that it has closed. */
+  private void assessGaps() throws IOException {
+    long version = store.getGapVersion();
+    List<RecordStore.Gap> gaps = retention.listRequiredGaps(tradingDay);
+    try {
+      unavailableGaps.updateGaps(gaps, filler::isUnavailable);
+    } finally {
+      assessment =
+          new Assessment(
+              unavailableGaps.containsGaps(gaps) ? version : NO_VERSION,
+              gaps.isEmpty() ? version : NO_VERSION);
     }
   }
 

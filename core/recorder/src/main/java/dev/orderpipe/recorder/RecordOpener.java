@@ -23,6 +23,9 @@ final class RecordOpener {
   private static final Logger LOG = LoggerFactory.getLogger(RecordOpener.class);
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** After this many failed attempts, an unreadable file counts as a corrupt one. */
+  private static final int MAX_STRICT_ATTEMPTS = 4;
+
   private final Environment environment;
   private final Worker worker;
   private final Disk disk;
@@ -31,7 +34,7 @@ final class RecordOpener {
   private @Nullable RecordStore store;
   private long maxIndex = Long.MAX_VALUE;
   private long nextAttemptNs;
-  private boolean isFailing;
+  private int failureCount;
 
   RecordOpener(
       Environment environment, Worker worker, Disk disk, ReplicatedLog log, LogCursor entries) {
@@ -43,7 +46,7 @@ final class RecordOpener {
   }
 
   boolean isFailing() {
-    return isFailing;
+    return store == null && failureCount > 0;
   }
 
   /** Returns the store once it is open and the log has joined its group. */
@@ -73,15 +76,17 @@ final class RecordOpener {
   private void startAttempt() {
     store = null;
     nextAttemptNs = Long.MAX_VALUE;
+    boolean skipsUnreadableFiles = failureCount >= MAX_STRICT_ATTEMPTS;
     worker.submit(
-        () -> RecordStore.open(disk, maxIndex), opened -> store = opened, this::onFailure);
+        () -> RecordStore.open(disk, maxIndex, skipsUnreadableFiles),
+        opened -> store = opened,
+        this::onFailure);
   }
 
   private void onFailure(IOException failure) {
-    if (!isFailing) {
+    if (failureCount++ == 0) {
       LOG.warn("Cannot open the audit record; retrying: {}", failure.toString());
     }
-    isFailing = true;
     environment.getMetrics().register(Recorder.FAILURE_METRIC).incrementAndGet();
     nextAttemptNs = environment.getClock().getMonotonicNs() + RETRY_INTERVAL_NS;
   }

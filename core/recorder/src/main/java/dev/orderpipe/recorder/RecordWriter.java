@@ -38,6 +38,7 @@ final class RecordWriter implements Agent, Worker.Job {
   private long nextJobNs;
   private boolean isRunning;
   private boolean isFailing;
+  private boolean isPaused;
 
   /** A requested sync covers the entries before syncNumber, which end at batch syncIndex. */
   private long syncNumber;
@@ -78,20 +79,22 @@ final class RecordWriter implements Agent, Worker.Job {
     return isFailing;
   }
 
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+  }
+
   /** Syncs the ring's entries, which end at batch {@code lastIndex}, unless a sync is pending. */
-  void requestSync(long lastIndex) {
-    if (!isSyncPending()) {
-      syncIndex = lastIndex;
-      syncNumber = ring.getEndNumber();
+  boolean tryRequestSync(long lastIndex) {
+    if (isSyncPending()) {
+      return false;
     }
+    syncIndex = lastIndex;
+    syncNumber = ring.getEndNumber();
+    return true;
   }
 
   @Override
   public int doWork(long nowNs) {
-    if (isFailing && !isRunning && ring.isHalfFull(retainedNumber)) {
-      // The live feed continues, and the peers fill the gap when the disk works again.
-      retainedNumber = ring.getEndNumber();
-    }
     if (nowNs < getNextDeadlineNs()) {
       return 0;
     }
@@ -108,7 +111,7 @@ final class RecordWriter implements Agent, Worker.Job {
   @Override
   public long getNextDeadlineNs() {
     long pendingBytes = ring.getBytesFrom(retainedNumber);
-    if (isRunning || (pendingBytes == 0 && !isSyncPending())) {
+    if (isRunning || isPaused || (pendingBytes == 0 && !isSyncPending())) {
       return Long.MAX_VALUE;
     }
     boolean isDue = isSyncPending() || pendingBytes >= 4 * RecordAppender.BLOCK_BYTES;

@@ -18,6 +18,7 @@ import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.sequencer.AuditRecord;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class Recorder implements Agent, AuditRecord, MessageHandler {
   static final String FAILURE_METRIC = "audit_failures_total";
 
-  private record OpenRecord(RecordWriter writer, RecordMaintenance maintenance) {}
+  /** An eighth of a reply replica's memory for decisions, which only a sync frees. */
+  private static final long MAX_UNSYNCED_DECISION_BYTES = 4 << 20;
+
+  private record OpenRecord(
+      RecordStore store, RecordWriter writer, RecordMaintenance maintenance) {}
 
   private final EntryRing ring = new EntryRing();
   private final TradingDayIndex days = new TradingDayIndex();
-  private final CheckpointGate gate = new CheckpointGate();
+  private final LagDetector lag = new LagDetector();
   private final RecorderContext context;
   private final ReplicatedLog log;
   private final Worker writerThread;
@@ -41,7 +46,12 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private final FeedProgress progress;
   private final StreamSender streams;
   private final FeedServer server;
+  private final AtomicLong completeGauge;
+  private final AtomicLong limitGauge;
   private @Nullable OpenRecord open;
+  private long storedCheckpointIndex;
+  private long stableIndex;
+  private long syncedDecisionBytes;
 
   /** Also adds the feed to the services of the node's TCP port. */
   public Recorder(RecorderContext context, LogMember log) {
@@ -57,6 +67,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     progress = new FeedProgress(environment);
     streams = new StreamSender(environment);
     server = new FeedServer(context, ring, progress, streams);
+    completeGauge = environment.getMetrics().register("audit_complete");
+    limitGauge = environment.getMetrics().register("audit_at_limit");
     transport.getBulkTransport().addClientService(FeedEnvelope.FORMAT, server);
   }
 
@@ -70,9 +82,44 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     days.restartAfter(index, tradingDay);
   }
 
+  /**
+   * The stages recompute only the decisions after the stable checkpoint. So a checkpoint is
+   * reported only once the record is durable through it, however long that takes.
+   */
   @Override
   public long getStoredCheckpointIndex() {
-    return gate.getReportedIndex();
+    return storedCheckpointIndex;
+  }
+
+  @Override
+  public boolean isRefilled() {
+    return open != null
+        && Math.min(open.writer().getDurableIndex(), open.store().getLastIndex()) >= stableIndex
+        && open.maintenance().isRefilled();
+  }
+
+  @Override
+  public boolean isAtLimit() {
+    return limitGauge.get() != 0;
+  }
+
+  @Override
+  public void onPartitionState(
+      long stableIndex, long commitIndex, boolean isConnected, boolean refusesOrders) {
+    this.stableIndex = stableIndex;
+    if (open == null) {
+      limitGauge.set(opener.isFailing() ? 1 : 0);
+      return;
+    }
+    long nowNs = context.environment().getClock().getMonotonicNs();
+    RecordMaintenance maintenance = open.maintenance();
+    maintenance.setRefusesOrders(refusesOrders);
+    open.writer().setPaused(!maintenance.mayGrow());
+    boolean isFailing = open.writer().isFailing();
+    limitGauge.set(isFailing || maintenance.isFull() || decisions.hasLargeBacklog(nowNs) ? 1 : 0);
+    lag.addSample(commitIndex, nowNs);
+    boolean hasEnd = isConnected && !isFailing && lag.isCurrent(open.store().getLastIndex());
+    completeGauge.set(hasEnd && maintenance.isGapless() ? 1 : 0);
   }
 
   @Override
@@ -83,8 +130,6 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   @Override
   public int doWork(long nowNs) {
     if (open == null) {
-      gate.update(
-          log.getDurableSnapshotIndex(), opener.isFailing(), /* isUndecided= */ false, nowNs);
       RecordStore store = opener.pollStore(nowNs);
       if (store == null) {
         return 0;
@@ -95,7 +140,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
     progress.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
     decisions.setDemand(log.getCommitIndex(), progress.hasLiveSubscriber(nowNs));
-    updateGate(writer, nowNs);
+    requestSyncIfDue(writer);
     if (entryCount > 0) {
       // Requests do not wait for the streams.
       context.transport().flush();
@@ -132,17 +177,23 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
             context.transport().getSlotChannel());
     RecordWriter writer =
         new RecordWriter(environment, writerThread, ring, store, context.limits());
-    return new OpenRecord(writer, new RecordMaintenance(context, store, writer, filler, days));
+    return new OpenRecord(store, writer, new RecordMaintenance(context, store, filler, days));
   }
 
-  private void updateGate(RecordWriter writer, long nowNs) {
+  private void requestSyncIfDue(RecordWriter writer) {
+    long durableIndex = writer.getDurableIndex();
     long snapshotIndex = log.getDurableSnapshotIndex();
-    boolean isDurable = writer.getDurableIndex() >= snapshotIndex;
-    if (!isDurable && decisions.getNextIndex() > snapshotIndex) {
-      writer.requestSync(decisions.getNextIndex() - 1);
+    if (durableIndex >= snapshotIndex) {
+      storedCheckpointIndex = snapshotIndex;
     }
-    long releasedIndex = decisions.getReleasedIndex(nowNs);
-    boolean isUndecided = releasedIndex >= 0 && releasedIndex < snapshotIndex;
-    gate.update(snapshotIndex, isDurable || writer.isFailing(), isUndecided, nowNs);
+    decisions.setDurableIndex(durableIndex);
+    long joinedIndex = decisions.getNextIndex() - 1;
+    boolean isDue =
+        (durableIndex < snapshotIndex && joinedIndex >= snapshotIndex)
+            || (durableIndex < stableIndex && joinedIndex >= stableIndex)
+            || joiner.getDecisionBytes() - syncedDecisionBytes >= MAX_UNSYNCED_DECISION_BYTES;
+    if (isDue && writer.tryRequestSync(joinedIndex)) {
+      syncedDecisionBytes = joiner.getDecisionBytes();
+    }
   }
 }

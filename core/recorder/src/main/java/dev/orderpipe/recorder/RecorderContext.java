@@ -22,5 +22,6 @@ public record RecorderContext(
     TransportSettings transportSettings,
     Key feedKey,
     Disk disk,
+    long minFreeDiskBytes,
     RecordLimits limits,
     Supplier<RecordLimits> currentLimits) {}

@@ -161,7 +161,9 @@ final class RunningStage implements Agent, MessageHandler {
     long startIndex = applier.getIndex();
     long sequenceLimit = applier.getSequence() + getCycleRecordLimit();
     try {
-      while (applier.getSequence() < sequenceLimit && input.tryApplyNextBatch()) {
+      while (applier.getSequence() < sequenceLimit
+          && (decisions == null || decisions.hasRoomForBatch())
+          && input.tryApplyNextBatch()) {
         onBatchApplied();
       }
     } catch (IOException e) {

@@ -54,9 +54,15 @@ final class Announcer {
 
   /** Reports to both peers and to the local monitor, which judges this member like any other. */
   void sendReport(boolean caughtUp, boolean lowDisk) {
+    auditRecord.onPartitionState(
+        committed.getStableCheckpoint().index(),
+        Math.max(log.getCommitIndex(), monitor.getMajorityIndex(Role.SEQUENCER)),
+        caughtUp && !monitor.isIsolated(),
+        monitor.hasLowDisk());
     report
         .recovering(Flags.encode(!caughtUp))
-        .lowDisk(Flags.encode(lowDisk))
+        .lowDisk(Flags.encode(lowDisk || auditRecord.isAtLimit()))
+        .holdsAuditRecord(Flags.encode(caughtUp && auditRecord.isRefilled()))
         .reachableNodes(monitor.getReachableNodes())
         .epochMicros(monitor.getClusterClock().getLocalMicros())
         .commitIndex(log.getCommitIndex())
@@ -67,6 +73,13 @@ final class Announcer {
     }
     sendToGroup(Role.SEQUENCER, MessageType.SEQUENCER_REPORT, reportMessage);
     monitor.onSequencerReport(self, transport.getBootId(), ownReport);
+  }
+
+  /** Returns whether a row may have fewer than two copies because this sequencer lacks it. */
+  boolean isAuditRecordDegraded() {
+    return !auditRecord.isRefilled()
+        && !(monitor.holdsAuditRecord(self.getPeer(0))
+            && monitor.holdsAuditRecord(self.getPeer(1)));
   }
 
   void sendClusterState(boolean available) {

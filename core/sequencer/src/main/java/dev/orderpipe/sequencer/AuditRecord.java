@@ -5,6 +5,26 @@ public interface AuditRecord {
   /** Returns the newest checkpoint that this sequencer may report as stored. */
   long getStoredCheckpointIndex();
 
+  /** Returns whether it durably has every row through the stable checkpoint that a peer has. */
+  default boolean isRefilled() {
+    return true;
+  }
+
+  /** Returns whether it cannot take further orders. That counts like a low disk. */
+  default boolean isAtLimit() {
+    return false;
+  }
+
+  /**
+   * Reports what the sequencer knows about its partition, at each heartbeat.
+   *
+   * @param isConnected whether the sequencer is caught up, and receives a peer's reports
+   * @param commitIndex the highest that it or a majority of its group has reached
+   * @param refusesOrders whether gateways are told to refuse new orders for a low disk
+   */
+  default void onPartitionState(
+      long stableIndex, long commitIndex, boolean isConnected, boolean refusesOrders) {}
+
   /** Reports the trading day that is open after the committed entry at {@code index}. */
   default void onEntry(long index, int tradingDay) {}
 

@@ -232,7 +232,15 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public NodeStatus getStatus() {
-    return new StatusReporter(log, committed, commits, emitter, heartbeat, monitor, stallDetector)
+    return new StatusReporter(
+            log,
+            committed,
+            commits,
+            emitter,
+            heartbeat,
+            monitor,
+            stallDetector,
+            announcer.isAuditRecordDegraded())
         .createStatus();
   }
 }

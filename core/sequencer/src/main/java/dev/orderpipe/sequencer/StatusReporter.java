@@ -25,10 +25,11 @@ record StatusReporter(
     Emitter emitter,
     Heartbeat heartbeat,
     ClusterMonitor monitor,
-    StallDetector stallDetector) {
+    StallDetector stallDetector,
+    boolean isAuditRecordDegraded) {
   NodeStatus createStatus() {
     return new NodeStatus(
-        commits.isCaughtUp(),
+        commits.isCaughtUp() && !isAuditRecordDegraded,
         log.isLeader(),
         heartbeat.isAvailable(),
         log.getView(),
@@ -113,7 +114,7 @@ record StatusReporter(
         }
         yield emitter.isReplaying()
             ? "replaying batch " + emitter.getNextIndex() + " of " + log.getCommitIndex()
-            : "";
+            : isAuditRecordDegraded ? "completing the audit record" : "";
       }
     };
   }

@@ -71,6 +71,7 @@ record ServiceFactory(
         cluster.getTransportSettings(node.partition()),
         identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey(),
         disks.data(),
+        settings.sequencer().minFreeDiskBytes(),
         budget.computeLimits(cluster),
         () -> budget.computeLimits(disks.storedSlotTables().apply(cluster)));
   }

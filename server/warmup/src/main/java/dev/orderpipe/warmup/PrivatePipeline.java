@@ -50,7 +50,7 @@ final class PrivatePipeline implements Agent, Closeable {
           /* indexMemoryMib= */ 64,
           /* checkpointIntervalRequests= */ 10_000,
           /* ringMib= */ 16,
-          /* auditRecordMib= */ 16);
+          /* auditRecordMib= */ 64);
 
   /** Newest first. A warm-up of bounded length opens a few thousand files. */
   private final Deque<Closeable> resources = new ConcurrentLinkedDeque<>();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,6 +27,7 @@ public final class SimulatedDisk implements Disk {
   private long maxLatencyNs = 400_000;
   private boolean stalled;
   private boolean syncFailing;
+  private Predicate<String> isUnwritable = _ -> false;
   private long pauseCount;
 
   SimulatedDisk(Scheduler scheduler) {
@@ -57,6 +59,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public long getMaxOpenFiles() {
     return maxOpenFiles;
+  }
+
+  /** Makes each write to a file whose name matches {@code isUnwritable} throw an IOException. */
+  public void setUnwritableFiles(Predicate<String> isUnwritable) {
+    this.isUnwritable = isUnwritable;
   }
 
   /** A write that would grow the files beyond {@code capacityBytes} throws an IOException. */
@@ -114,7 +121,7 @@ public final class SimulatedDisk implements Disk {
       beginMutation();
       directory.createFile(name);
     }
-    return new SimulatedFile(this, directory.getFile(name), mode);
+    return new SimulatedFile(this, name, directory.getFile(name), mode);
   }
 
   @Override
@@ -154,6 +161,12 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void pause(long durationNs) {
     pauseCount++;
+  }
+
+  void checkWritable(String name) throws IOException {
+    if (isUnwritable.test(name)) {
+      throw new IOException("Input/output error");
+    }
   }
 
   boolean isStalled() {

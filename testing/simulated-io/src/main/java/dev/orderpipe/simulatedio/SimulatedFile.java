@@ -10,12 +10,14 @@ import java.nio.channels.ClosedChannelException;
 /** An open file of a {@link SimulatedDisk}. */
 final class SimulatedFile implements DiskFile {
   private final SimulatedDisk disk;
+  private final String name;
   private final FileContent content;
   private final Disk.Mode mode;
   private boolean closed;
 
-  SimulatedFile(SimulatedDisk disk, FileContent content, Disk.Mode mode) {
+  SimulatedFile(SimulatedDisk disk, String name, FileContent content, Disk.Mode mode) {
     this.disk = disk;
+    this.name = name;
     this.content = content;
     this.mode = mode;
   }
@@ -48,6 +50,7 @@ final class SimulatedFile implements DiskFile {
   @Override
   public void write(long position, byte[] source, int offset, int length) throws IOException {
     beginMutation();
+    disk.checkWritable(name);
     long growthBytes = position + length - content.getLength();
     if (growthBytes > 0 && growthBytes > disk.getFreeBytes()) {
       throw new IOException("No space left on device");

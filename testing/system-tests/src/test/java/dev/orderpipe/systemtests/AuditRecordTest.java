@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.node.status.ServiceState;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -84,11 +85,13 @@ class AuditRecordTest {
     Files.createDirectory(clusterPath.resolve("archive"));
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
+    runCommand("bench --rate 2500 --seconds 2 --warmup 0 --traffic long-ids", 0);
+    closeTwoDays();
     for (int number = 1; number <= NodeId.GROUP_SIZE; number++) {
-      runLoadWhileExists("data/sequencer-" + number + "/" + FIRST_FILE);
+      Path file = clusterPath.resolve("data/sequencer-" + number + "/" + FIRST_FILE);
+      assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> !Files.exists(file))).isTrue();
     }
     assertThat(runCommand("follow --from 1", 1).errorOutput()).contains("no longer retained");
-    runCommand("end-of-day", 0);
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
     runCommand("down", 0);
     List<Path> dataFiles = FileTrees.listTree(clusterPath.resolve("data"));
@@ -104,9 +107,9 @@ class AuditRecordTest {
     }
     assertThat(runCommand("audit --id FIRST", 0).output()).contains(",FIRST,");
     FileTrees.deleteTree(clusterPath.resolve("archive"));
-    assertThat(runCommand("audit --id FIRST", 1).errorOutput())
+    assertThat(runCommand("audit --from 1 --id FIRST", 1).errorOutput())
         .contains("lacks sequence numbers 1 to");
-    assertThat(runCommand("audit --trading-day 2", 0).output()).hasLineCount(2).contains(",LAST,");
+    assertThat(runCommand("audit --trading-day 3", 0).output()).hasLineCount(2).contains(",LAST,");
   }
 
   @Test
@@ -145,21 +148,40 @@ class AuditRecordTest {
   }
 
   @Test
-  void keepsTheLimitAndReportsTheLossIfTheArchiveFails() throws Exception {
+  void refusesOrdersAtTheLimitUntilTheArchiveHasTheEarlierDays() throws Exception {
     setLimit("audit_record_mib", 1);
-    Files.createSymbolicLink(
-        clusterPath.resolve("archive"), clusterPath.resolve("unmounted/archive"));
+    Path archive = clusterPath.resolve("unmounted/archive");
+    Files.createSymbolicLink(clusterPath.resolve("archive"), archive);
     runCommand("up --no-restart --warm-up 0", 0);
-    runLoadWhileExists("data/sequencer-1/" + FIRST_FILE);
+    runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
+    for (int run = 0; run < 20 && !isRefusingOrders(); run++) {
+      fixture.runCommand(
+          "bench", "--rate=10000", "--seconds=3", "--warmup=0", "--traffic=long-ids");
+    }
 
-    assertThat(runCommand("status", 0).output())
-        .contains("cannot archive its audit files", "discarded without being archived");
-    assertThat(runCommand("audit --sequencer sequencer-1 --id NONE", 1).errorOutput())
-        .contains("lacks sequence numbers 1 to");
-    List<Path> files = FileTrees.listFiles(clusterPath.resolve("data/sequencer-1"), "audit-*");
-    Polling.Condition isWithinLimit =
-        () -> files.stream().mapToLong(file -> file.toFile().length()).sum() <= 1 << 20;
-    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, isWithinLimit)).isTrue();
+    assertThat(runCommand("submit deposit --account 7 --amount 1 --id REFUSED", 1).output())
+        .contains("low_disk");
+    runCommand("submit cancel --account 7 --id CANCEL --order-id NONE", 0);
+    closeTwoDays();
+    fixture.awaitStatus(status -> hasWarning(status, "cannot archive its audit files"));
+    assertThat(runCommand("status", 1).output()).contains("the audit record is full");
+    assertThat(runCommand("audit --from 1 --account 7", 0).output())
+        .containsSubsequence(",FIRST,", ",CANCEL,");
+
+    Files.createDirectories(archive);
+    fixture.awaitStatus(ClusterStatus::isAvailable);
+    runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
+    assertThat(runCommand("audit --from 1 --account 7", 0).output())
+        .containsSubsequence(",FIRST,", ",CANCEL,", ",LAST,");
+  }
+
+  private boolean isRefusingOrders() throws IOException {
+    return fixture.openCluster().queryStatus().getState() == ServiceState.LOW_DISK;
+  }
+
+  private void closeTwoDays() throws Exception {
+    runCommand("end-of-day --trading-day 1", 0);
+    runCommand("end-of-day --trading-day 2", 0);
   }
 
   private static boolean hasWarning(ClusterStatus status, String text) {

@@ -14,6 +14,14 @@ public interface ClusterHealth {
 
   StoredCheckpoint getStoredCheckpoint(NodeId node);
 
+  /**
+   * Returns whether {@code sequencer} responds, and its audit record durably has every required row
+   * through the stable checkpoint that a peer can supply.
+   */
+  default boolean holdsAuditRecord(NodeId sequencer) {
+    return false;
+  }
+
   /** Returns the number of open orders that the node last reported memory for, or 0. */
   default long getOpenOrderCapacity(NodeId node) {
     return 0;

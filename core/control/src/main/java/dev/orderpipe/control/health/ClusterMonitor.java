@@ -31,6 +31,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final ObserverClock clock;
   private final ClusterClock clusterClock;
   private final long[] openOrderCapacities = new long[NodeId.COUNT];
+  private final boolean[] holdsAuditRecordBySlot = new boolean[NodeId.GROUP_SIZE];
   private final TrackerTable trackers = new TrackerTable();
   private final LossMatrix losses = new LossMatrix();
   private final DigestTable digests = new DigestTable(this::applyVerdict);
@@ -104,6 +105,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     recordReport(
         node, /* inCurrentEpoch= */ true, state, report.commitIndex(), report.lowDisk() != 0);
     reachability.setReachableNodes(node, report.reachableNodes());
+    holdsAuditRecordBySlot[node.slot()] = report.holdsAuditRecord() != 0;
     clusterClock.recordSample(node.slot(), report.epochMicros());
     losses
         .getNodeCounters(node)
@@ -169,6 +171,12 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   @Override
   public long getOpenOrderCapacity(NodeId node) {
     return openOrderCapacities[node.index()];
+  }
+
+  @Override
+  public boolean holdsAuditRecord(NodeId sequencer) {
+    return trackers.getTracker(sequencer).isResponsive(nowNs)
+        && holdsAuditRecordBySlot[sequencer.slot()];
   }
 
   @Override

@@ -13,8 +13,18 @@ import java.util.Map;
 public final class FakeHealth implements ClusterHealth {
   public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
   final Map<NodeId, Long> openOrderCapacities = new HashMap<>();
+  private final Map<NodeId, Boolean> auditRecordStates = new HashMap<>();
   final Map<NodeId, EjectionCause> faults = new HashMap<>();
   public final Map<NodeId, StoredCheckpoint> checkpoints = new HashMap<>();
+
+  public void setHoldsAuditRecord(NodeId sequencer, boolean holdsRecord) {
+    auditRecordStates.put(sequencer, holdsRecord);
+  }
+
+  @Override
+  public boolean holdsAuditRecord(NodeId sequencer) {
+    return auditRecordStates.getOrDefault(sequencer, true);
+  }
 
   public void setSilent(NodeId node) {
     conditions.put(node, NodeCondition.UNRESPONSIVE);

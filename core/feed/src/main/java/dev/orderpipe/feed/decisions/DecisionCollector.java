@@ -24,6 +24,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
   private final Clock clock;
   private boolean isBusy;
   private boolean isUrgent;
+  private long durableIndex;
 
   public DecisionCollector(Transport transport, Clock clock) {
     this.clock = clock;
@@ -71,6 +72,20 @@ public final class DecisionCollector implements Agent, MessageHandler {
         getLastIndex(0, nowNs), getLastIndex(1, nowNs), getLastIndex(2, nowNs));
   }
 
+  /** Returns whether two replicas have used half of their memory for unrecorded decisions. */
+  public boolean hasLargeBacklog(long nowNs) {
+    int replicaCount = 0;
+    for (DecisionSource source : sources) {
+      replicaCount += source.isHalfFull(nowNs) ? 1 : 0;
+    }
+    return replicaCount >= NodeId.MAJORITY;
+  }
+
+  /** Tells the replicas that this sequencer's record is durable through {@code index}. */
+  public void setDurableIndex(long index) {
+    durableIndex = index;
+  }
+
   /** With {@code urgent}, the replicas send each round's decisions at once. */
   public void setDemand(long commitIndex, boolean urgent) {
     isBusy = commitIndex >= getNextIndex();
@@ -91,7 +106,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
     int requestCount = 0;
     for (DecisionSource source : sources) {
       if (nowNs >= source.getRequestDeadlineNs(isBusy, isUrgent)) {
-        source.sendRequest(isUrgent, nowNs);
+        source.sendRequest(isUrgent, durableIndex, nowNs);
         requestCount++;
       }
     }

@@ -7,12 +7,19 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import java.util.ArrayDeque;
 
-/** The chunks of a reply replica's newest decisions, in at most 32 MiB that is taken as needed. */
+/**
+ * The chunks of a reply replica's newest decisions, in at most 32 MiB that is taken as needed. It
+ * overwrites only those that two audit records hold.
+ */
 final class DecisionRing {
   static final int MAX_CHUNK_BYTES = 512;
 
   private static final int PAGE_BYTES = 8 << 10;
   private static final int MAX_PAGES = 4096;
+
+  /** Exceeds the pages for the decisions of the largest batch. */
+  private static final int RESERVED_PAGES = 64;
+
   private static final int HEADER_BYTES = ChunkHeaderEncoder.BLOCK_LENGTH;
 
   private static final class Page {
@@ -29,6 +36,12 @@ final class DecisionRing {
 
   private long firstPageNumber;
   private long lastPageNumber;
+
+  /** Two audit records hold the batches through this index. */
+  private long recordedIndex;
+
+  /** No earlier page holds a batch after recordedIndex. */
+  private long unrecordedPageNumber;
 
   /** The key of the incomplete chunk, which extends from the last page's length to chunkEnd. */
   private long endKey;
@@ -57,6 +70,36 @@ final class DecisionRing {
     releasedIndex = index;
   }
 
+  /** Permits overwriting the batches through {@code index}. */
+  void markRecorded(long index) {
+    recordedIndex = Math.max(recordedIndex, index);
+  }
+
+  /** Must be true before the first decision of each batch is appended. */
+  boolean hasRoomForBatch() {
+    return countUnrecordedPages() < MAX_PAGES - RESERVED_PAGES;
+  }
+
+  boolean isHalfFull() {
+    return countUnrecordedPages() >= MAX_PAGES / 2;
+  }
+
+  private long countUnrecordedPages() {
+    unrecordedPageNumber =
+        findLastPageAtOrBefore(recordedIndex + 1, Math.max(unrecordedPageNumber, firstPageNumber));
+    return lastPageNumber - unrecordedPageNumber + 1;
+  }
+
+  /** Returns the page in which the batch at {@code index} starts, from {@code startNumber} on. */
+  private long findLastPageAtOrBefore(long index, long startNumber) {
+    long number = startNumber;
+    while (number < lastPageNumber
+        && getPage(number + 1).firstKey <= ChunkKeys.getFirstKey(index)) {
+      number++;
+    }
+    return number;
+  }
+
   void appendDecision(long digest, byte reasonCode, long originalSequence) {
     if (chunkEnd + DecisionCodec.MAX_BYTES > getPage(lastPageNumber).length + MAX_CHUNK_BYTES) {
       endChunk(digest, /* endsBatch= */ false);
@@ -72,8 +115,8 @@ final class DecisionRing {
 
   /** Drops the pages that hold only batches before {@code index}. */
   void dropBefore(long index) {
-    while (firstPageNumber < lastPageNumber
-        && getPage(firstPageNumber + 1).firstKey <= ChunkKeys.getFirstKey(index)) {
+    long keptNumber = findLastPageAtOrBefore(index, firstPageNumber);
+    while (firstPageNumber < keptNumber) {
       freePages.push(getPage(firstPageNumber++));
     }
   }

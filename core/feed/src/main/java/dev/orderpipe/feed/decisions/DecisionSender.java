@@ -4,6 +4,7 @@ import dev.orderpipe.feed.message.DecisionRequestDecoder;
 import dev.orderpipe.feed.message.DecisionsEncoder;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends the decisions of one loaded state of a reply replica to the sequencers that request them.
- * It never waits for a sequencer. Polling thread only.
+ * It never waits for a single sequencer. Polling thread only.
  */
 public final class DecisionSender implements Agent, MessageHandler {
   /** Without a live subscriber, a sequencer gets many rounds in one burst. */
@@ -30,6 +31,7 @@ public final class DecisionSender implements Agent, MessageHandler {
   private final class Receiver {
     final DecisionRing.Cursor cursor = ring.new Cursor();
     final Outbox outbox;
+    long durableIndex;
     int creditBytes;
     boolean isUrgent;
     boolean isAnswerDue;
@@ -64,6 +66,11 @@ public final class DecisionSender implements Agent, MessageHandler {
         receivers, slot -> new Receiver(transport.getOutbox(NodeId.of(Role.SEQUENCER, slot))));
   }
 
+  /** Returns false while another batch would displace decisions that two records do not hold. */
+  public boolean hasRoomForBatch() {
+    return ring.hasRoomForBatch();
+  }
+
   /** Takes the reply stage's {@code output} for the next batch, and its digest. */
   public void addBatch(BatchWriter output, long digest) {
     replies.wrap(output.getBuffer(), 0, output.getLength());
@@ -86,6 +93,7 @@ public final class DecisionSender implements Agent, MessageHandler {
   /** Drops the decisions before the previous stable checkpoint, which two records hold. */
   public void setStableIndex(long index) {
     if (index > stableIndex) {
+      ring.markRecorded(index);
       ring.dropBefore(stableIndex);
       stableIndex = index;
     }
@@ -111,6 +119,10 @@ public final class DecisionSender implements Agent, MessageHandler {
     receiver.creditBytes = Math.min(request.creditBytes(), DecisionSource.MAX_CREDIT_BYTES);
     receiver.isUrgent = request.urgent() != 0;
     receiver.isAnswerDue = true;
+    receiver.durableIndex = request.durableIndex();
+    ring.markRecorded(
+        NodeId.getMajorityMark(
+            receivers[0].durableIndex, receivers[1].durableIndex, receivers[2].durableIndex));
   }
 
   @Override
@@ -160,6 +172,7 @@ public final class DecisionSender implements Agent, MessageHandler {
         .stateNonce(stateNonce)
         .firstIndex(ring.getFirstIndex())
         .releasedIndex(ring.getReleasedIndex())
+        .halfFull(Flags.encode(ring.isHalfFull()))
         .chunkKey(receiver.cursor.getKey());
     int chunkBytes = receiver.cursor.copyChunks(outbox.getBuffer(), header.limit(), maxChunkBytes);
     outbox.truncate(HEADER_BYTES + chunkBytes);

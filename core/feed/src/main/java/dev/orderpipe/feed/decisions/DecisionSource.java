@@ -32,6 +32,7 @@ final class DecisionSource {
   private long requestNs = -IDLE_INTERVAL_NS;
   private int creditBytes;
   private boolean hasGap;
+  private boolean isHalfFull;
   private boolean isUrgent;
 
   DecisionSource(Outbox outbox) {
@@ -55,6 +56,10 @@ final class DecisionSource {
     return releasedIndex;
   }
 
+  boolean isHalfFull(long nowNs) {
+    return isHalfFull && isResponsive(nowNs);
+  }
+
   /** Takes a message whose chunks end at {@code endOffset}. */
   void onDecisions(DecisionsDecoder message, int endOffset, long nowNs) {
     if (message.stateNonce() != stateNonce) {
@@ -65,6 +70,7 @@ final class DecisionSource {
     }
     firstIndex = message.firstIndex();
     releasedIndex = message.releasedIndex();
+    isHalfFull = message.halfFull() != 0;
     silenceDeadlineNs = nowNs + SILENCE_TIMEOUT_NS;
     creditBytes -= endOffset - message.limit();
 
@@ -92,13 +98,14 @@ final class DecisionSource {
     return requestNs + (isBusy ? BUSY_INTERVAL_NS : IDLE_INTERVAL_NS);
   }
 
-  void sendRequest(boolean urgent, long nowNs) {
+  void sendRequest(boolean urgent, long durableIndex, long nowNs) {
     creditBytes = computeCredit();
     int offset = outbox.claim(MessageType.DECISION_REQUEST, DecisionRequestEncoder.BLOCK_LENGTH);
     request
         .wrap(outbox.getBuffer(), offset)
         .chunkKey(queue.getNextKey())
         .creditBytes(creditBytes)
+        .durableIndex(durableIndex)
         .resend(Flags.encode(hasGap))
         .urgent(Flags.encode(urgent));
     requestNs = nowNs;

@@ -4,7 +4,6 @@ import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,10 @@ public final class RecordAppender {
   private final RecordStore store;
   private final long maxFileBytes;
   private @Nullable OpenFile current;
+  private long syncedLength;
+
+  /** After a failure, the system may take unsynced blocks for written although they are not. */
+  private boolean hasFailed;
 
   private record OpenFile(RecordFile description, DiskFile file) {}
 
@@ -45,25 +48,19 @@ public final class RecordAppender {
 
   /** Appends {@code header} and the body that follows it, whose entries the store lacks. */
   public void copyBlock(RecordBlockHeaderDecoder header) throws IOException {
-    int length = RecordBlocks.HEADER_BYTES + header.bodyBytes();
-    if (current != null && !canContinue(current.description(), header)) {
+    if (current != null && (hasFailed || !canContinue(current.description(), header))) {
       completeFile();
     }
     OpenFile target = current == null ? createFile(header) : current;
-    long start = target.description().length();
-    long end = start + length;
-    current = null;
-    try {
-      target.file().write(start, header.buffer().byteArray(), header.offset(), length);
-    } catch (IOException e) {
-      target.file().close();
-      if (start == 0) {
-        store.getDisk().delete(target.description().name());
-      }
-      throw e;
+    RecordFile extended = tryAppendBlock(target, header);
+    if (extended == null) {
+      completeFile();
+      copyBlock(header);
+      return;
     }
-    current = new OpenFile(target.description().withEnd(header, end), target.file());
-    store.putFile(current.description());
+    current = new OpenFile(extended, target.file());
+    long start = target.description().length();
+    long end = extended.length();
     for (long unit = start / WRITE_BACK_BYTES; unit < end / WRITE_BACK_BYTES; unit++) {
       target.file().writeBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
     }
@@ -75,33 +72,52 @@ public final class RecordAppender {
 
   /** Makes all appended blocks durable. */
   public void sync() throws IOException {
-    if (current != null) {
-      current.file().sync();
-      store.getDisk().syncDirectory();
+    if (current == null) {
+      return;
     }
+    if (hasFailed) {
+      store.rewriteBlocks(current.description(), current.file(), syncedLength);
+    }
+    hasFailed = true;
+    current.file().sync();
+    store.getDisk().syncDirectory();
+    hasFailed = false;
+    syncedLength = current.description().length();
   }
 
   /** Makes all appended blocks durable, and ends the current file. */
   public void completeFile() throws IOException {
+    sync();
     OpenFile completed = current;
     current = null;
     if (completed != null) {
       try (DiskFile file = completed.file()) {
-        store.completeFile(completed.description(), file);
+        store.writeFooter(completed.description(), file);
       }
     }
   }
 
-  /** The store lacks {@code file} if a reader found it corrupt, or if it was discarded. */
+  private @Nullable RecordFile tryAppendBlock(OpenFile target, RecordBlockHeaderDecoder header)
+      throws IOException {
+    try {
+      return store.tryAppendBlock(target.description(), target.file(), header);
+    } catch (IOException e) {
+      hasFailed = current != null;
+      if (current == null) {
+        target.file().close();
+        store.deleteEmptyFile(target.description().name());
+      }
+      throw e;
+    }
+  }
+
   private boolean canContinue(RecordFile file, RecordBlockHeaderDecoder header) {
-    return file.length() < maxFileBytes
-        && header.firstSequence() == file.lastSequence() + 1
-        && store.containsFile(file);
+    return file.length() < maxFileBytes && header.firstSequence() == file.lastSequence() + 1;
   }
 
   private OpenFile createFile(RecordBlockHeaderDecoder first) throws IOException {
     String name = RecordFile.formatName(first.firstSequence());
-    return new OpenFile(
-        RecordFile.createEmpty(name, first), store.getDisk().open(name, Disk.Mode.WRITE));
+    syncedLength = 0;
+    return new OpenFile(RecordFile.createEmpty(name, first), store.createFile(name));
   }
 }

@@ -9,6 +9,7 @@ import dev.orderpipe.io.DiskFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over the blocks of a record file. Blocking; it changes nothing. */
@@ -31,7 +32,20 @@ public final class RecordFileReader implements Closeable {
     this.name = name;
     this.window = window;
     window.clear();
-    file = disk.open(name, Disk.Mode.READ);
+    try {
+      file = disk.open(name, Disk.Mode.READ);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UnreadableFileException(name, e);
+    }
+  }
+
+  /** Returns whether {@code failure} means that a file is corrupt, missing or unreadable. */
+  public static boolean indicatesDamage(IOException failure) {
+    return failure instanceof CorruptBlockException
+        || failure instanceof NoSuchFileException
+        || failure instanceof UnreadableFileException;
   }
 
   /** Returns null if the first block is not intact. Reads every block only without a footer. */
@@ -59,7 +73,7 @@ public final class RecordFileReader implements Closeable {
     position = 0;
     try {
       for (var header = readBlock(block);
-          header.bodyBytes() > 0 && header.lastIndex() <= maxIndex;
+          header.lastIndex() <= maxIndex;
           header = readBlock(block)) {
         result =
             (result == null ? RecordFile.createEmpty(name, header) : result)
@@ -110,9 +124,12 @@ public final class RecordFileReader implements Closeable {
    */
   public RecordBlockHeaderDecoder readBlock(BulkMessage target) throws IOException {
     int headerOffset = loadWindow(RecordBlocks.HEADER_BYTES);
-    int length =
-        RecordBlocks.HEADER_BYTES
-            + RecordBlocks.decodeHeader(window.getArray(), headerOffset).bodyBytes();
+    int bodyBytes = RecordBlocks.decodeHeader(window.getArray(), headerOffset).bodyBytes();
+    if (bodyBytes == 0) {
+      throw new CorruptBlockException(
+          name + " has a footer instead of a block at byte " + position);
+    }
+    int length = RecordBlocks.HEADER_BYTES + bodyBytes;
     int windowOffset = loadWindow(length);
     int offset = target.claim(length);
     System.arraycopy(window.getArray(), windowOffset, target.getArray(), offset, length);
@@ -135,7 +152,13 @@ public final class RecordFileReader implements Closeable {
       window.clear();
       window.claim(windowBytes);
       windowPosition = Long.MAX_VALUE;
-      readBytes(position, window.getArray(), 0, windowBytes);
+      try {
+        readBytes(position, window.getArray(), 0, windowBytes);
+      } catch (UnreadableFileException _) {
+        // The unreadable sector may belong to a later block.
+        window.trim(0, windowBytes - length);
+        readBytes(position, window.getArray(), 0, length);
+      }
       windowPosition = position;
     }
     return (int) (position - windowPosition);
@@ -152,6 +175,8 @@ public final class RecordFileReader implements Closeable {
       file.read(start, target, offset, length);
     } catch (EOFException _) {
       throw new CorruptBlockException(name + " ends within the block at byte " + start);
+    } catch (IOException e) {
+      throw new UnreadableFileException(name, e);
     }
   }
 }

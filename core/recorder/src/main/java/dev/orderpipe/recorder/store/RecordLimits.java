@@ -5,7 +5,7 @@ package dev.orderpipe.recorder.store;
  *
  * @param retentionBytes days before the previous one are kept while the record is at most this
  *     large
- * @param maxBytes beyond this size the oldest files are discarded, whatever their day
+ * @param maxBytes at this size the record counts as full, unless it can discard an earlier day
  */
 public record RecordLimits(long retentionBytes, long maxBytes) {
   private static final long MAX_FILE_BYTES = 32 << 20;

@@ -8,7 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Discards a record's oldest files, and publishes what the rest covers. Blocking. */
+/**
+ * Discards a record's files from before the previous trading day, and publishes what the rest
+ * covers. A file stays until its archive copy, if it needs one, has succeeded. Blocking.
+ */
 public final class RecordRetention {
   private static final Logger LOG = LoggerFactory.getLogger(RecordRetention.class);
   private static final double WARNING_FRACTION = 0.8;
@@ -16,7 +19,6 @@ public final class RecordRetention {
   private final RecordStore store;
   private final Metrics metrics;
   private final AtomicLong archiveFailing;
-  private final AtomicLong unarchivedFileCount;
   private RecordLimits limits;
   private long discardedSequence;
   private boolean isNearLimit;
@@ -26,7 +28,6 @@ public final class RecordRetention {
     this.limits = limits;
     this.metrics = metrics;
     archiveFailing = metrics.register("audit_archive_failing");
-    unarchivedFileCount = metrics.register("audit_unarchived_files_total");
   }
 
   public void setLimits(RecordLimits limits) {
@@ -36,47 +37,51 @@ public final class RecordRetention {
   /** Discards the oldest file if the limits demand that, and returns whether it did. */
   public boolean discardOldestFile(int tradingDay) throws IOException {
     List<RecordFile> files = store.listFiles();
-    if (files.size() < 2) {
+    if (!canDiscardOldestFile(files, tradingDay)) {
+      archiveFailing.set(0);
       return false;
     }
-    long usedBytes = sumLengths(files);
-    boolean isExpired = precedesRequiredDays(files.get(1), tradingDay);
-    // The margin is for what is written until the next call.
-    boolean isFull = usedBytes + limits.getFileBytes() > limits.maxBytes();
-    if (!isFull && !(isExpired && usedBytes > limits.retentionBytes())) {
-      return false;
+    try {
+      store.deleteFile(files.getFirst());
+    } catch (IOException e) {
+      archiveFailing.set(1);
+      throw e;
     }
-    deleteFile(files.getFirst(), usedBytes);
+    archiveFailing.set(0);
     discardedSequence = files.getFirst().lastSequence();
-    if (!isExpired) {
-      LOG.warn(
-          "The audit record reached its limit of {} bytes; discarded sequence numbers through {}",
-          limits.maxBytes(),
-          discardedSequence);
-    }
     return true;
   }
 
-  /** Returns the gaps to fill, newest first. They exclude what this retention has discarded. */
+  /** Returns whether the record has reached its limit, which leaves room for one file. */
+  public boolean isFull() {
+    return sumLengths(store.listFiles()) + limits.getFileBytes() > limits.maxBytes();
+  }
+
+  /** Returns the gaps in the current and the previous day, newest first. */
   public List<RecordStore.Gap> listRequiredGaps(int tradingDay) {
     List<RecordStore.Gap> gaps = store.listGaps();
-    if (!gaps.isEmpty() && gaps.getLast().firstSequence() == 1) {
-      long lastSequence = gaps.removeLast().lastSequence();
-      if (lastSequence > discardedSequence && needsOlderEntries(tradingDay)) {
-        gaps.add(new RecordStore.Gap(discardedSequence + 1, lastSequence));
-      }
-    }
+    gaps.removeIf(gap -> isExpired(gap, tradingDay));
+    gaps.replaceAll(
+        gap ->
+            gap.firstSequence() == 1 && gap.lastSequence() > discardedSequence
+                ? new RecordStore.Gap(discardedSequence + 1, gap.lastSequence())
+                : gap);
     return gaps;
   }
 
-  /** While {@code isWriterFailing}, the record lacks its newest entries. */
-  public void publishCoverage(int tradingDay, boolean isWriterFailing) {
-    long lastSequence = store.getLastSequence();
+  /** Returns the gaps to fill: the required ones, and then those between files of earlier days. */
+  public List<RecordStore.Gap> listFillableGaps(int tradingDay) {
+    List<RecordStore.Gap> gaps = listRequiredGaps(tradingDay);
+    store.listGaps().stream()
+        .filter(gap -> gap.firstSequence() > 1 && isExpired(gap, tradingDay))
+        .forEach(gaps::add);
+    return gaps;
+  }
+
+  public void publishCoverage(int tradingDay) {
     List<RecordFile> files = store.listFiles();
     metrics.register("audit_max_bytes").set(limits.maxBytes());
-    AtomicLong complete = metrics.register("audit_complete");
     if (files.isEmpty()) {
-      complete.set(0);
       return;
     }
     int gapless = files.size() - 1;
@@ -85,11 +90,8 @@ public final class RecordRetention {
       gapless--;
     }
     RecordFile first = files.get(gapless);
-    boolean hasEnd = !isWriterFailing && files.getLast().lastSequence() >= lastSequence;
-    boolean hasStart = first.firstSequence() == 1 || precedesRequiredDays(first, tradingDay);
     metrics.register("audit_first_sequence").set(first.firstSequence());
     metrics.register("audit_last_sequence").set(files.getLast().lastSequence());
-    complete.set(hasStart && hasEnd ? 1 : 0);
     metrics
         .register("audit_start_timestamp_seconds")
         .set(TimeUnit.MICROSECONDS.toSeconds(first.startMicros()));
@@ -101,32 +103,18 @@ public final class RecordRetention {
     publishRequiredBytes(sumLengths(files.subList(required, files.size())));
   }
 
-  /** A failing archive may use up half of the margin. Beyond that, the size limit prevails. */
-  private void deleteFile(RecordFile file, long usedBytes) throws IOException {
-    try {
-      store.deleteFile(file);
-      archiveFailing.set(0);
-    } catch (IOException e) {
-      archiveFailing.set(1);
-      if (usedBytes + limits.getFileBytes() / 2 <= limits.maxBytes()) {
-        throw e;
-      }
-      store.deleteWithoutArchiving(file);
-      unarchivedFileCount.incrementAndGet();
-      LOG.error(
-          "Discarded sequence numbers {} to {} at the audit record's limit without archiving them:"
-              + " {}",
-          file.firstSequence(),
-          file.lastSequence(),
-          e.toString());
-    }
+  /** It starts two files below the limit, so that a record with earlier days does not get full. */
+  private boolean canDiscardOldestFile(List<RecordFile> files, int tradingDay) {
+    long maxBytes =
+        Math.min(limits.retentionBytes(), limits.maxBytes() - 2 * limits.getFileBytes());
+    return files.size() >= 2
+        && precedesRequiredDays(files.get(1), tradingDay)
+        && sumLengths(files) > maxBytes;
   }
 
-  /** Returns whether entries before the oldest file are required, and the limit has room. */
-  private boolean needsOlderEntries(int tradingDay) {
-    List<RecordFile> files = store.listFiles();
-    return (files.isEmpty() || !precedesRequiredDays(files.getFirst(), tradingDay))
-        && sumLengths(files) < WARNING_FRACTION * limits.maxBytes();
+  private boolean isExpired(RecordStore.Gap gap, int tradingDay) {
+    RecordFile next = store.findFile(gap.lastSequence() + 1);
+    return next != null && precedesRequiredDays(next, tradingDay);
   }
 
   private void publishRequiredBytes(long requiredBytes) {

@@ -1,10 +1,9 @@
 package dev.orderpipe.recorder.store;
 
-import dev.orderpipe.feed.format.CorruptBlockException;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Metrics;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,8 +22,11 @@ public final class RecordScrubber {
   private static final int STEP_BYTES = 256 << 10;
   private static final long MIN_PASS_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
 
-  /** A read error counts as damage once it has persisted for this many consecutive steps. */
-  private static final int MAX_READ_ATTEMPTS = 240;
+  /** The interval of the search for deleted files, and for files that are readable again. */
+  private static final long FILE_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The store has only {@code intactPart} of {@code file}, whose rest could not be read. */
+  private record UnreadableFile(RecordFile file, @Nullable RecordFile intactPart) {}
 
   private final BulkMessage window = new BulkMessage();
   private final BulkMessage block = new BulkMessage();
@@ -32,19 +34,36 @@ public final class RecordScrubber {
   /** The intact parts of the files that still end with a damaged one; at most one per file. */
   private final Set<RecordFile> damagedFiles = new LinkedHashSet<>();
 
+  /** At most one per file, until its gap is filled. */
+  private final ArrayDeque<UnreadableFile> unreadableFiles = new ArrayDeque<>();
+
   private final RecordStore store;
   private final AtomicLong passCount;
   private long nextPassNs = Long.MIN_VALUE;
-  private int failedReadCount;
+  private long nextFileCheckNs = Long.MIN_VALUE;
 
   /** The first sequence number of the file being verified, or Long.MAX_VALUE between passes. */
   private long fileSequence = Long.MAX_VALUE;
 
   private @Nullable RecordFile verifiedPart;
+  private long gapVersion;
 
   public RecordScrubber(RecordStore store, Metrics metrics) {
     this.store = store;
     passCount = metrics.register("audit_scrub_passes_total");
+  }
+
+  /** Excludes the damaged part of {@code file} at once, because a read of it has failed. */
+  private void verifyFile(RecordFile file) throws IOException {
+    RecordFile intactPart = null;
+    try (RecordFileReader reader = new RecordFileReader(store.getDisk(), file.name(), window)) {
+      while (reader.getPosition() < file.length()) {
+        block.clear();
+        intactPart = file.withEnd(reader.readBlock(block), reader.getPosition());
+      }
+    } catch (IOException e) {
+      excludeDamagedPart(file, intactPart, e);
+    }
   }
 
   /** Verifies the next blocks. If it throws because one is damaged, the store has a new gap. */
@@ -56,6 +75,11 @@ public final class RecordScrubber {
       nextPassNs = nowNs + MIN_PASS_INTERVAL_NS;
       fileSequence = store.getNextFileSequence(0);
     }
+    if (gapVersion != store.getGapVersion()) {
+      // A refill may have replaced the file.
+      gapVersion = store.getGapVersion();
+      verifiedPart = null;
+    }
     RecordFile file = store.findFile(fileSequence);
     if (file == null || file.firstSequence() != fileSequence) {
       selectNextFile();
@@ -63,15 +87,38 @@ public final class RecordScrubber {
     }
     try {
       readBlocks(file);
-      failedReadCount = 0;
     } catch (IOException e) {
-      if (e instanceof CorruptBlockException
-          || e instanceof NoSuchFileException
-          || ++failedReadCount == MAX_READ_ATTEMPTS) {
-        LOG.warn("{} is damaged; copying it from a peer: {}", file.name(), e.toString());
-        excludeUnverifiedPart(file);
-      }
+      RecordFile intactPart = verifiedPart;
+      selectNextFile();
+      excludeDamagedPart(file, intactPart, e);
       throw e;
+    }
+  }
+
+  /**
+   * Turns deleted files and damage that a reader found into gaps, and takes back one file that can
+   * be read again.
+   */
+  public void checkFiles(long nowNs) throws IOException {
+    RecordFile suspect = store.pollSuspectFile();
+    if (suspect != null) {
+      verifyFile(suspect);
+    }
+    if (nowNs < nextFileCheckNs) {
+      return;
+    }
+    nextFileCheckNs = nowNs + FILE_CHECK_INTERVAL_NS;
+    List<RecordFile> files = store.listFiles();
+    Set<String> names = Set.copyOf(store.getDisk().listFiles(RecordFile.PREFIX));
+    for (RecordFile file : files) {
+      if (!names.contains(file.name())) {
+        LOG.warn("{} is missing; copying it from a peer", file.name());
+        store.excludeRest(file, null);
+      }
+    }
+    UnreadableFile unreadable = unreadableFiles.poll();
+    if (unreadable != null && overlapsGap(unreadable.file())) {
+      retryFile(unreadable);
     }
   }
 
@@ -83,6 +130,21 @@ public final class RecordScrubber {
         damagedFiles.remove(file);
         store.truncateFile(file);
       }
+    }
+  }
+
+  private boolean overlapsGap(RecordFile file) {
+    return store.listGaps().stream().anyMatch(gap -> gap.overlapsFile(file));
+  }
+
+  private void retryFile(UnreadableFile unreadable) throws IOException {
+    RecordFile file = unreadable.file();
+    try (RecordFileReader reader = new RecordFileReader(store.getDisk(), file.name(), window)) {
+      if (file.equals(reader.scanBlocks(file.lastIndex()))) {
+        store.restoreFile(file, unreadable.intactPart());
+      }
+    } catch (UnreadableFileException _) {
+      unreadableFiles.add(unreadable);
     }
   }
 
@@ -101,18 +163,28 @@ public final class RecordScrubber {
     }
   }
 
-  private void excludeUnverifiedPart(RecordFile file) throws IOException {
-    RecordFile intactPart = verifiedPart;
-    selectNextFile();
-    store.keepIntactPart(file, intactPart);
+  private void excludeDamagedPart(
+      RecordFile file, @Nullable RecordFile intactPart, IOException cause) throws IOException {
+    if (!RecordFileReader.indicatesDamage(cause)) {
+      throw cause;
+    }
+    LOG.warn("{} is damaged; copying it from a peer: {}", file.name(), cause.toString());
+    RecordFile excluded = store.excludeRest(file, intactPart);
+    if (excluded == null) {
+      return;
+    }
     if (intactPart != null) {
       damagedFiles.add(intactPart);
+    }
+    if (cause instanceof UnreadableFileException) {
+      unreadableFiles.add(new UnreadableFile(excluded, intactPart));
+    } else if (intactPart == null) {
+      store.quarantineFile(file.name());
     }
   }
 
   private void selectNextFile() {
     verifiedPart = null;
-    failedReadCount = 0;
     fileSequence = store.getNextFileSequence(fileSequence);
     if (fileSequence == Long.MAX_VALUE) {
       passCount.incrementAndGet();

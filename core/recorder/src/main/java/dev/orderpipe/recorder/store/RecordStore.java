@@ -1,6 +1,10 @@
 package dev.orderpipe.recorder.store;
 
 import dev.orderpipe.feed.format.BlockEncoder;
+import dev.orderpipe.feed.format.CorruptBlockException;
+import dev.orderpipe.feed.format.RecordBlocks;
+import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
+import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.io.IOException;
@@ -12,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +34,11 @@ public final class RecordStore {
   private static final String DISCARDED_NAME = RecordFile.PREFIX + "discarded.tmp";
 
   /** Sequence numbers that the record lacks; both bounds are inclusive. */
-  public record Gap(long firstSequence, long lastSequence) {}
+  public record Gap(long firstSequence, long lastSequence) {
+    boolean overlapsFile(RecordFile file) {
+      return firstSequence <= file.lastSequence() && lastSequence >= file.firstSequence();
+    }
+  }
 
   private final ConcurrentNavigableMap<Long, RecordFile> filesBySequence =
       new ConcurrentSkipListMap<>();
@@ -38,6 +47,9 @@ public final class RecordStore {
   private final ConcurrentNavigableMap<Long, Long> seekPoints = new ConcurrentSkipListMap<>();
 
   private final AtomicLong lastSequence = new AtomicLong();
+  private final AtomicLong lastIndex = new AtomicLong();
+  private final AtomicLong gapVersion = new AtomicLong();
+  private final AtomicReference<@Nullable RecordFile> suspectFile = new AtomicReference<>();
   private final Disk disk;
 
   private RecordStore(Disk disk) {
@@ -49,10 +61,27 @@ public final class RecordStore {
    * entry {@code maxIndex}.
    */
   public static RecordStore open(Disk disk, long maxIndex) throws IOException {
+    return open(disk, maxIndex, /* skipsUnreadableFiles= */ false);
+  }
+
+  /** With {@code skipsUnreadableFiles}, a file that cannot be read becomes a gap. */
+  public static RecordStore open(Disk disk, long maxIndex, boolean skipsUnreadableFiles)
+      throws IOException {
     RecordStore store = new RecordStore(disk);
     for (String name : disk.listFiles(RecordFile.PREFIX)) {
-      if (RecordFile.isRecordFile(name)) {
-        store.recoverFile(name, maxIndex);
+      try {
+        if (RecordFile.isRecordFile(name)) {
+          store.recoverFile(name, maxIndex);
+        }
+      } catch (UnreadableFileException e) {
+        if (!skipsUnreadableFiles) {
+          throw e;
+        }
+        LOG.warn("{}; copying its rows from a peer", e.getMessage());
+        if (maxIndex != Long.MAX_VALUE) {
+          // It may hold entries that the log has lost.
+          store.quarantineFile(name);
+        }
       }
     }
     return store;
@@ -65,6 +94,16 @@ public final class RecordStore {
   /** Returns the newest sequence number that any file has held. */
   public long getLastSequence() {
     return lastSequence.get();
+  }
+
+  /** Returns the newest log entry that any file has held. */
+  public long getLastIndex() {
+    return lastIndex.get();
+  }
+
+  /** Returns a number that changes with each new gap, and before {@link #getLastIndex} does. */
+  public long getGapVersion() {
+    return gapVersion.get();
   }
 
   /** Returns the files, oldest first. */
@@ -111,29 +150,105 @@ public final class RecordStore {
   }
 
   /** Turns the part of {@code file} from its first corrupt block on into a gap. */
-  public synchronized void excludeCorruptBlocks(RecordFile file) throws IOException {
+  public void excludeCorruptBlocks(RecordFile file) throws IOException {
+    RecordFile intactPart = null;
     try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
-      keepIntactPart(file, reader.scanBlocks(file.lastIndex()));
+      intactPart = reader.scanBlocks(file.lastIndex());
     } catch (NoSuchFileException _) {
-      keepIntactPart(file, null);
+      // The whole file becomes a gap.
+    }
+    if (!file.equals(intactPart)) {
+      keepIntactPart(file, intactPart);
     }
   }
 
-  /** Turns the rest of {@code file} into a gap, unless the file has changed meanwhile. */
+  /** Reports that a read of {@code file} has failed. Only the latest report is kept. */
+  public void reportSuspectFile(RecordFile file) {
+    suspectFile.set(file);
+  }
+
+  @Nullable RecordFile pollSuspectFile() {
+    RecordFile file = suspectFile.getAndSet(null);
+    return file == null ? null : filesBySequence.get(file.firstSequence());
+  }
+
+  /** Turns the rest of {@code file} into a gap, and renames it if no part is intact. */
   synchronized void keepIntactPart(RecordFile file, @Nullable RecordFile intactPart)
       throws IOException {
-    seekPoints.clear();
-    if (intactPart != null) {
-      filesBySequence.replace(file.firstSequence(), file, intactPart);
-    } else if (filesBySequence.remove(file.firstSequence(), file)
-        && disk.listFiles(file.name()).contains(file.name())) {
+    if (excludeRest(file, intactPart) != null && intactPart == null) {
       quarantineFile(file.name());
     }
   }
 
-  void putFile(RecordFile file) {
+  /**
+   * Turns what follows {@code intactPart} in {@code file}, which may have grown, into a gap.
+   * Changes nothing on the disk.
+   *
+   * @return the previous description, or null if the store had no more than {@code intactPart}
+   */
+  synchronized @Nullable RecordFile excludeRest(RecordFile file, @Nullable RecordFile intactPart) {
+    RecordFile current = filesBySequence.get(file.firstSequence());
+    if (current == null || (intactPart != null && current.length() <= intactPart.length())) {
+      return null;
+    }
+    seekPoints.clear();
+    filesBySequence.compute(file.firstSequence(), (_, _) -> intactPart);
+    gapVersion.incrementAndGet();
+    return current;
+  }
+
+  /** Reverts {@link #excludeRest}, unless another file has taken the name. */
+  synchronized void restoreFile(RecordFile file, @Nullable RecordFile intactPart) {
+    if (Objects.equals(filesBySequence.get(file.firstSequence()), intactPart)) {
+      putFile(file);
+    }
+  }
+
+  /** Opens a new file. One that has its name was excluded, and is renamed first. */
+  DiskFile createFile(String name) throws IOException {
+    quarantineFile(name);
+    return disk.open(name, Disk.Mode.WRITE);
+  }
+
+  /**
+   * Appends {@code header} and its body to {@code file}, and returns the new description. Returns
+   * null if a part of {@code description} has become a gap.
+   */
+  synchronized @Nullable RecordFile tryAppendBlock(
+      RecordFile description, DiskFile file, RecordBlockHeaderDecoder header) throws IOException {
+    if (description.length() > 0 && !containsFile(description)) {
+      return null;
+    }
+    int length = RecordBlocks.HEADER_BYTES + header.bodyBytes();
+    file.write(description.length(), header.buffer().byteArray(), header.offset(), length);
+    RecordFile extended = description.withEnd(header, description.length() + length);
+    putFile(extended);
+    return extended;
+  }
+
+  /** Writes the blocks from {@code startPosition} on again, or turns damaged ones into a gap. */
+  synchronized void rewriteBlocks(RecordFile description, DiskFile file, long startPosition)
+      throws IOException {
+    BulkMessage block = new BulkMessage();
+    try (RecordFileReader reader = new RecordFileReader(disk, description.name())) {
+      reader.setPosition(startPosition);
+      while (containsFile(description) && reader.getPosition() < description.length()) {
+        long position = reader.getPosition();
+        block.clear();
+        reader.readBlock(block);
+        file.write(position, block.getArray(), block.getOffset(), block.getLength());
+      }
+    } catch (CorruptBlockException | NoSuchFileException _) {
+      excludeCorruptBlocks(description);
+    }
+  }
+
+  private void putFile(RecordFile file) {
     filesBySequence.put(file.firstSequence(), file);
-    lastSequence.accumulateAndGet(file.lastSequence(), Math::max);
+    if (file.firstSequence() > lastSequence.getAndAccumulate(file.lastSequence(), Math::max) + 1) {
+      gapVersion.incrementAndGet();
+    }
+    lastIndex.accumulateAndGet(file.lastIndex(), Math::max);
   }
 
   void addSeekPoint(long firstSequence, long position) {
@@ -152,30 +267,40 @@ public final class RecordStore {
     filesBySequence.remove(file.firstSequence());
   }
 
-  /** A disk with an archive copies only files that have the name of a record file. */
-  void deleteWithoutArchiving(RecordFile file) throws IOException {
-    disk.rename(file.name(), DISCARDED_NAME);
-    filesBySequence.remove(file.firstSequence());
+  /** Deletes a file without a block. An archive gets only files with the name of a record file. */
+  void deleteEmptyFile(String name) throws IOException {
+    disk.rename(name, DISCARDED_NAME);
     disk.delete(DISCARDED_NAME);
   }
 
   /** Makes {@code part} the whole content of its file. */
   void truncateFile(RecordFile part) throws IOException {
     try (DiskFile file = disk.open(part.name(), Disk.Mode.WRITE)) {
-      completeFile(part, file);
+      file.truncate(part.length());
+      file.sync();
+      disk.syncDirectory();
+      writeFooter(part, file);
     }
   }
 
-  /** Syncs the blocks before it writes the footer, which declares them durable. */
-  void completeFile(RecordFile description, DiskFile file) throws IOException {
-    file.truncate(description.length());
-    file.sync();
-    disk.syncDirectory();
+  /**
+   * Declares the blocks of {@code description}, which must be synced, the whole file. Does nothing
+   * if some have become a gap. A file without a footer is only slower to open.
+   */
+  synchronized void writeFooter(RecordFile description, DiskFile file) {
+    if (!containsFile(description)) {
+      return;
+    }
     byte[] footer =
         new BlockEncoder()
             .createFooter(
                 description.lastSequence(), description.lastIndex(), description.lastDigest());
-    file.write(description.length(), footer, 0, footer.length);
+    try {
+      file.truncate(description.length());
+      file.write(description.length(), footer, 0, footer.length);
+    } catch (IOException e) {
+      LOG.warn("Cannot write the footer of {}: {}", description.name(), e.toString());
+    }
   }
 
   private void recoverFile(String name, long maxIndex) throws IOException {
@@ -190,13 +315,15 @@ public final class RecordStore {
         quarantineFile(name);
         return;
       }
-      truncateFile(intactPart);
       putFile(intactPart);
+      truncateFile(intactPart);
     }
   }
 
-  private void quarantineFile(String name) throws IOException {
-    LOG.warn("{} starts with no valid block; renaming it to {}.invalid", name, name);
-    disk.rename(name, name + ".invalid");
+  void quarantineFile(String name) throws IOException {
+    if (disk.listFiles(name).contains(name)) {
+      LOG.warn("{} is damaged; renaming it to {}.invalid", name, name);
+      disk.rename(name, name + ".invalid");
+    }
   }
 }

@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,27 +93,39 @@ class RecordStoreTest {
   @Test
   void discardsOlderDaysOnlyBeyondTheRetention() throws IOException {
     RecordStore store = createFourDays();
-
     applyRetention(store, new RecordLimits(UNLIMITED, UNLIMITED));
     assertThat(metrics.getValues()).containsEntry("audit_first_sequence", 1L);
 
-    applyRetention(store, new RecordLimits(0, UNLIMITED));
-    assertThat(metrics.getValues())
-        .containsEntry("audit_first_sequence", 40L)
-        .containsEntry("audit_complete", 1L);
+    RecordRetention retention = applyRetention(store, new RecordLimits(0, UNLIMITED));
+    assertThat(metrics.getValues()).containsEntry("audit_first_sequence", 40L);
+    assertThat(retention.listRequiredGaps(4)).isEmpty();
+    assertThat(retention.isFull()).isFalse();
   }
 
   @Test
-  void reportsRequiredDaysThatExceedTheLimit() throws IOException {
+  void keepsRequiredDaysThatExceedTheLimit() throws IOException {
     RecordStore store = createFourDays();
     long maxBytes = 30 * store.listFiles().getFirst().length();
-
     RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, maxBytes));
 
-    assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
-    assertThat(metrics.getValues().get("audit_required_bytes"))
-        .isBetween(maxBytes * 4 / 5, maxBytes);
-    assertThat(retention.listRequiredGaps(4)).isEmpty();
+    assertThat(store.listGaps()).containsExactly(new RecordStore.Gap(1, 39));
+    assertThat(metrics.getValues().get("audit_required_bytes")).isGreaterThan(maxBytes);
+    assertThat(retention.isFull()).isTrue();
+  }
+
+  @Test
+  void keepsAFileWhoseArchiveCopyFailsBeyondTheLimit() throws IOException {
+    createFourDays();
+    FaultyDisk archivingDisk = new FaultyDisk(disk);
+    RecordStore store = RecordStore.open(archivingDisk, UNLIMITED);
+    RecordRetention retention = new RecordRetention(store, new RecordLimits(0, 1000), metrics);
+    archivingDisk.failsDeletions = true;
+
+    assertThatThrownBy(() -> retention.discardOldestFile(4)).isInstanceOf(IOException.class);
+
+    assertThat(RecordStore.open(disk, UNLIMITED).listGaps()).isEmpty();
+    assertThat(metrics.getValues()).containsEntry("audit_archive_failing", 1L);
+    assertThat(retention.isFull()).isTrue();
   }
 
   @Test
@@ -126,16 +139,92 @@ class RecordStoreTest {
   }
 
   @Test
-  void isIncompleteWithoutItsNewestEntries() throws IOException {
+  void requiresALostLastFileButNoGapOfAnEarlierDay() throws IOException {
     RecordStore store = createFourDays();
-    RecordRetention retention = applyRetention(store, new RecordLimits(0, UNLIMITED));
-
-    retention.publishCoverage(4, /* isWriterFailing= */ true);
-    assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
+    RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, UNLIMITED));
+    long gapVersion = store.getGapVersion();
 
     store.keepIntactPart(store.listFiles().getLast(), null);
-    retention.publishCoverage(4, /* isWriterFailing= */ false);
-    assertThat(metrics.getValues()).containsEntry("audit_complete", 0L);
+    store.keepIntactPart(store.listFiles().get(4), null);
+
+    assertThat(store.getGapVersion()).isNotEqualTo(gapVersion);
+    assertThat(retention.listRequiredGaps(4)).containsExactly(new RecordStore.Gap(80, 80));
+    assertThat(retention.listFillableGaps(4))
+        .containsExactly(new RecordStore.Gap(80, 80), new RecordStore.Gap(5, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void syncsTheBlocksBeforeAFailedWrite(long seed) throws IOException {
+    SimulatedDisk lossyDisk = new Simulation(seed).createDisk();
+    RecordAppender appender = new RecordAppender(RecordStore.open(lossyDisk, UNLIMITED), UNLIMITED);
+    appendEntries(appender, 1, 100, 1);
+    lossyDisk.setCapacityBytes(0);
+    assertThatThrownBy(() -> appendEntries(appender, 101, 101, 1)).isInstanceOf(IOException.class);
+    lossyDisk.setCapacityBytes(UNLIMITED);
+    appendEntries(appender, 101, 110, 1);
+    appender.sync();
+
+    lossyDisk.losePower();
+
+    RecordStore store = RecordStore.open(lossyDisk, UNLIMITED);
+    assertThat(store.listGaps()).isEmpty();
+    assertThat(store.getLastSequence()).isEqualTo(110);
+  }
+
+  @Test
+  void writesBlocksAgainAfterAFailedSync() throws IOException {
+    FaultyDisk countingDisk = new FaultyDisk(disk);
+    RecordStore store = RecordStore.open(countingDisk, UNLIMITED);
+    RecordAppender appender = new RecordAppender(store, UNLIMITED);
+    appendEntries(appender, 1, 4, 1);
+    appender.sync();
+    appendEntries(appender, 5, 7, 1);
+    disk.setSyncFailing(true);
+    assertThatThrownBy(appender::sync).isInstanceOf(IOException.class);
+    disk.setSyncFailing(false);
+    countingDisk.writeCount = 0;
+
+    appender.sync();
+
+    assertThat(countingDisk.writeCount).isEqualTo(3);
+    disk.losePower();
+    assertThat(RecordStore.open(disk, UNLIMITED).listFiles()).isEqualTo(store.listFiles());
+  }
+
+  @Test
+  void opensWithAGapForAnUnreadableFileAndReplacesIt() throws IOException {
+    String name = createFourDays().listFiles().get(4).name();
+    FaultyDisk faultyDisk = new FaultyDisk(disk);
+    faultyDisk.unreadablePositions.put(name, 0L);
+    assertThatThrownBy(() -> RecordStore.open(faultyDisk, UNLIMITED))
+        .isInstanceOf(UnreadableFileException.class);
+
+    RecordStore store =
+        RecordStore.open(faultyDisk, Long.MAX_VALUE, /* skipsUnreadableFiles= */ true);
+
+    assertThat(store.listGaps()).containsExactly(new RecordStore.Gap(5, 5));
+    assertThat(disk.listFiles()).contains(name);
+    appendEntries(new RecordAppender(store, UNLIMITED), 5, 5, 1);
+    assertThat(RecordStore.open(faultyDisk, UNLIMITED).listGaps()).isEmpty();
+  }
+
+  @Test
+  void remembersUnavailableGapsUntilTheyChange() throws IOException {
+    List<RecordStore.Gap> gaps = List.of(new RecordStore.Gap(1, 9));
+    UnavailableGaps original = new UnavailableGaps(disk);
+    original.updateGaps(gaps, _ -> false);
+    assertThat(original.containsGaps(gaps)).isFalse();
+    original.updateGaps(gaps, _ -> true);
+    disk.losePower();
+
+    UnavailableGaps restarted = new UnavailableGaps(disk);
+    restarted.updateGaps(gaps, _ -> false);
+    assertThat(restarted.containsGaps(gaps)).isTrue();
+
+    restarted.updateGaps(List.of(), _ -> false);
+    assertThat(restarted.containsGaps(gaps)).isFalse();
+    assertThat(disk.listFiles()).isEmpty();
   }
 
   /** Each day has 20 files of one entry. */
@@ -152,7 +241,7 @@ class RecordStoreTest {
       throws IOException {
     RecordRetention retention = new RecordRetention(store, limits, metrics);
     do {
-      retention.publishCoverage(4, /* isWriterFailing= */ false);
+      retention.publishCoverage(4);
     } while (retention.discardOldestFile(4));
     return retention;
   }

@@ -41,9 +41,11 @@ public record AuditCoverage(Instant start, List<String> warnings) {
     if (sumMetric(reports, SummaryMetrics.AUDIT_ARCHIVE_FAILING) > 0) {
       warnings.add("a sequencer cannot archive its audit files");
     }
-    long unarchivedCount = sumMetric(reports, SummaryMetrics.AUDIT_UNARCHIVED_FILES);
-    if (unarchivedCount > 0) {
-      warnings.add("audit files discarded without being archived: " + unarchivedCount);
+    long limitedCount = sumMetric(reports, SummaryMetrics.AUDIT_AT_LIMIT);
+    if (limitedCount > 0) {
+      warnings.add(
+          "the audit record is full, unwritable or far behind on %d of %d sequencers"
+              .formatted(limitedCount, NodeId.GROUP_SIZE));
     }
     return warnings;
   }

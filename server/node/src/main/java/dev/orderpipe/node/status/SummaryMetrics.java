@@ -17,7 +17,7 @@ public final class SummaryMetrics {
   public static final String AUDIT_REQUIRED_BYTES = "audit_required_bytes";
   public static final String AUDIT_MAX_BYTES = "audit_max_bytes";
   public static final String AUDIT_ARCHIVE_FAILING = "audit_archive_failing";
-  public static final String AUDIT_UNARCHIVED_FILES = "audit_unarchived_files_total";
+  public static final String AUDIT_AT_LIMIT = "audit_at_limit";
 
   static final List<String> NAMES =
       List.of(
@@ -34,7 +34,7 @@ public final class SummaryMetrics {
           AUDIT_REQUIRED_BYTES,
           AUDIT_MAX_BYTES,
           AUDIT_ARCHIVE_FAILING,
-          AUDIT_UNARCHIVED_FILES,
+          AUDIT_AT_LIMIT,
           getProfileMetric(TuningConfig.ProfileName.DEDICATED),
           getProfileMetric(TuningConfig.ProfileName.SHARED));
 

@@ -1,12 +1,8 @@
 package dev.orderpipe.simulator.check;
 
 import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ReplyDecoder;
-import java.util.HashSet;
-import java.util.Set;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -17,7 +13,6 @@ public final class FeedChecker {
   /** By sequence number - 1: the original's sequence number or 0, followed by the reason's byte. */
   private final LongArrayList decisions = new LongArrayList();
 
-  private final Set<NodeId> damagedNodes = new HashSet<>();
   private final LogChecker log;
   private final ConfirmationChecker confirmation;
 
@@ -44,21 +39,6 @@ public final class FeedChecker {
         != packDecision(entry.getReasonCode(), entry.getOriginalSequence())) {
       throw createFailure("a wrong decision at sequence " + sequence);
     }
-  }
-
-  /** Reports that the disk of {@code node} was erased, reverted or corrupted. */
-  public void recordDiskDamage(NodeId node) {
-    damagedNodes.add(node);
-  }
-
-  /**
-   * Two sequencers hold each part of the audit record, so it survives the loss of only one disk.
-   */
-  public boolean mayHaveLostRecords() {
-    return NodeId.getGroup(Role.SEQUENCER).stream()
-            .filter(node -> damagedNodes.contains(node) || log.getGeneration(node) > 0)
-            .count()
-        >= NodeId.MAJORITY;
   }
 
   /** Takes the output of a reply replica whose state is not tainted. */

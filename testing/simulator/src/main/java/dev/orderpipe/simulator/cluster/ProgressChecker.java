@@ -104,12 +104,7 @@ public final class ProgressChecker {
   }
 
   private boolean hasCompleteRecord(SimulatedNode sequencer) {
-    return sequencer.getProcess().getMetrics().register("audit_complete").get() == 1
-        || cluster
-            .getCheckers()
-            .get(sequencer.getConfig().partition())
-            .getFeedChecker()
-            .mayHaveLostRecords();
+    return sequencer.getProcess().getMetrics().register("audit_complete").get() == 1;
   }
 
   private static boolean isActive(SimulatedNode node, long sequence) {

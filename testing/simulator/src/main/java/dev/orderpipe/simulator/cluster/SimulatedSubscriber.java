@@ -1,6 +1,5 @@
 package dev.orderpipe.simulator.cluster;
 
-import dev.orderpipe.feed.PositionGoneException;
 import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.exchange.FeedReader;
 import dev.orderpipe.io.Agent;
@@ -84,11 +83,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
 
   @Override
   public void complete(@Nullable IOException failure) {
-    if (failure instanceof PositionGoneException gone
-        && getCheckers().getFeedChecker().mayHaveLostRecords()) {
-      lastSequence = gone.getNextRetainedSequence() - 1;
-      reader = createReader();
-    } else if (failure != null) {
+    if (failure != null) {
       throw new CheckFailure(FeedChecker.class, failure.toString());
     }
     if (reader.getOutageCause() != null && !readerAddresses.equals(listAddresses())) {

@@ -1,7 +1,6 @@
 package dev.orderpipe.simulator.fault;
 
 import dev.orderpipe.protocol.NodeStatus;
-import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulator.cluster.Draws;
@@ -82,8 +81,6 @@ final class DataLossFaults {
     SimulatedNode node =
         cluster.getGroup(candidate).stream().filter(this::isDamaged).findFirst().orElse(candidate);
     damagedProcesses.put(node.getName(), node.getProcess());
-    NodeConfig config = node.getConfig();
-    cluster.getCheckers().get(config.partition()).getFeedChecker().recordDiskDamage(config.id());
     return node;
   }
 

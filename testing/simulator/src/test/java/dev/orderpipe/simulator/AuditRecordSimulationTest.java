@@ -1,0 +1,178 @@
+package dev.orderpipe.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ResourceLimits;
+import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
+import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Faults after which a new subscriber must still read every row, with its right decision. */
+class AuditRecordSimulationTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** At 1,000 requests/s. The log and the reply replicas then lack the rows from before. */
+  private static final Duration THREE_CHECKPOINTS = Duration.ofSeconds(7);
+
+  private final Simulation simulation = new Simulation(1);
+
+  @Test
+  void losesNoRowIfEachDiskIsErasedOnceThePreviousSequencerIsActive() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
+    ProgressChecker progress = new ProgressChecker(cluster);
+    simulation.runFor(THREE_CHECKPOINTS);
+
+    for (SimulatedNode sequencer : listSequencers(cluster)) {
+      sequencer.losePower();
+      sequencer.getDataDisk().erase();
+      sequencer.startIfDown();
+      progress.awaitCondition(sequencer + " is active", () -> isActive(sequencer), TIMEOUT);
+    }
+
+    progress.finishRun();
+    progress.awaitCompleteRecords(List.of());
+  }
+
+  @Test
+  void keepsTheLogAndRefusesOnlyNewOrdersWhileNoRecordCanBeWritten() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
+    ProgressChecker progress = new ProgressChecker(cluster);
+    List<SimulatedNode> sequencers = listSequencers(cluster);
+    sequencers.forEach(node -> node.getDataDisk().setUnwritableFiles(RecordFile::isRecordFile));
+    simulation.runFor(THREE_CHECKPOINTS);
+    boolean hasRefusedOrders = refusesOrders(cluster);
+    assertDecidesRequests(cluster);
+
+    sequencers.forEach(SimulatedNode::crash);
+    sequencers.forEach(node -> node.getDataDisk().setUnwritableFiles(_ -> false));
+    sequencers.forEach(SimulatedNode::startIfDown);
+
+    progress.awaitFullMembership();
+    progress.finishRun();
+    progress.awaitCompleteRecords(List.of());
+    assertThat(hasRefusedOrders).isTrue();
+    assertThat(refusesOrders(cluster)).isFalse();
+  }
+
+  @Test
+  void takesOrdersWhileOneRecordCannotBeWritten() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
+    ProgressChecker progress = new ProgressChecker(cluster);
+    SimulatedNode faulty = listSequencers(cluster).getFirst();
+    faulty.getDataDisk().setUnwritableFiles(RecordFile::isRecordFile);
+
+    simulation.runFor(THREE_CHECKPOINTS);
+
+    assertThat(refusesOrders(cluster)).isFalse();
+    assertThat(getMetric(faulty, "audit_complete")).isZero();
+
+    faulty.getDataDisk().setUnwritableFiles(_ -> false);
+    progress.finishRun();
+    progress.awaitCompleteRecords(List.of());
+  }
+
+  @Test
+  void refusesNewOrdersInsteadOfDiscardingRowsAtTheSizeLimit() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 5000, /* auditRecordMib= */ 1);
+    ProgressChecker progress = new ProgressChecker(cluster);
+
+    progress.awaitCondition("orders are refused", () -> refusesOrders(cluster), TIMEOUT);
+    assertDecidesRequests(cluster);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(refusesOrders(cluster)).isTrue();
+    cluster.getLoad().stop();
+    cluster.getProber().stopQueries();
+    progress.awaitCompleteRecords(List.of());
+  }
+
+  @Test
+  void isIncompleteWhileTheSequencerIsCutOff() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
+    SimulatedNode isolated = listSequencers(cluster).getLast();
+    new ProgressChecker(cluster)
+        .awaitCondition(
+            "the record is complete", () -> getMetric(isolated, "audit_complete") == 1, TIMEOUT);
+
+    simulation.getNetwork().isolate(isolated.getName());
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(getMetric(isolated, "audit_complete")).isZero();
+  }
+
+  @Test
+  void isIncompleteWhileTheSequencerReceivesNoDecisions() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
+    SimulatedNode stalled = listSequencers(cluster).getLast();
+
+    simulation
+        .getNetwork()
+        .setFilter(
+            (source, target, _) ->
+                !(source.startsWith("reply") && target.equals(stalled.getName())));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(listSequencers(cluster))
+        .extracting(node -> getMetric(node, "audit_complete"))
+        .containsExactly(1L, 1L, 0L);
+  }
+
+  private SimulatedCluster startCluster(int rate, long auditRecordMib) throws IOException {
+    ClusterSpec spec = ClusterSpec.createDefault();
+    ResourceLimits defaults = spec.config().limits();
+    ResourceLimits limits =
+        new ResourceLimits(
+            defaults.maxOpenOrders(),
+            defaults.logRetentionMib(),
+            defaults.minFreeDiskMib(),
+            defaults.indexMemoryMib(),
+            defaults.checkpointIntervalRequests(),
+            defaults.ringMib(),
+            auditRecordMib);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            simulation,
+            new ClusterSpec(spec.config().withLimits(limits), spec.settingsByPartition())
+                .withTinySettings(simulation.createRandom()),
+            GatewaySettings.DEFAULT,
+            Scenario.drawLoadPlan(simulation.createRandom(), rate));
+    ProgressChecker progress = new ProgressChecker(cluster);
+    progress.awaitLoadStart();
+    progress.awaitFullMembership();
+    return cluster;
+  }
+
+  /** The load includes cancels. */
+  private static void assertDecidesRequests(SimulatedCluster cluster) {
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    long decidedCount = cluster.getLoad().getDecidedCount();
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getLoad().getDecidedCount()).isGreaterThan(decidedCount);
+  }
+
+  private static boolean refusesOrders(SimulatedCluster cluster) {
+    return cluster.findLeader(0).orElseThrow().getStatus().orElseThrow().assessment().lowDisk();
+  }
+
+  private static boolean isActive(SimulatedNode node) {
+    return node.getStatus().filter(NodeStatus::caughtUp).isPresent();
+  }
+
+  private static long getMetric(SimulatedNode node, String name) {
+    return node.getProcess().getMetrics().register(name).get();
+  }
+
+  private static List<SimulatedNode> listSequencers(SimulatedCluster cluster) {
+    return cluster.getGroup(0, Role.SEQUENCER);
+  }
+}

@@ -47,13 +47,30 @@ public final class LogAudit {
    * Reads the segments of several disks as one log. They may overlap, and their numbers may repeat.
    */
   public static Summary readEntries(List<Disk> disks, Consumer<Entry> handler) throws IOException {
+    return readSegments(listSegments(disks), handler).createSummary();
+  }
+
+  /**
+   * Passes the intact entries of the two newest segments to {@code handler}, in index order and
+   * including those whose commit is unknown. Returns the last index that is recorded as committed.
+   */
+  public static long readTail(Disk disk, Consumer<Entry> handler) throws IOException {
+    List<Segment> segments = listSegments(List.of(disk));
+    LogAudit audit =
+        readSegments(segments.subList(Math.max(0, segments.size() - 2), segments.size()), handler);
+    audit.unconfirmedEntries.forEach(handler);
+    return audit.commitIndex;
+  }
+
+  private static LogAudit readSegments(List<Segment> segments, Consumer<Entry> handler)
+      throws IOException {
     LogAudit audit = new LogAudit(handler);
-    for (Segment segment : listSegments(disks)) {
+    for (Segment segment : segments) {
       try (SegmentReader reader = new SegmentReader(segment.disk(), segment.number())) {
         audit.readSegment(reader);
       }
     }
-    return audit.createSummary();
+    return audit;
   }
 
   private static List<Segment> listSegments(List<Disk> disks) throws IOException {

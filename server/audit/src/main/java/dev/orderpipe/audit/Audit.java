@@ -1,5 +1,6 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.subscriber.FeedHandler;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -12,10 +13,12 @@ import java.util.Optional;
 /** Exports requests with their decisions from the files on this machine. */
 public final class Audit {
   private final List<LocalFiles> partitions = new ArrayList<>();
+  private final Cluster cluster;
   private final AuditQuery query;
 
   /** Throws {@link CommandException} if {@code query} is invalid or selects no local file. */
   public Audit(Cluster cluster, AuditQuery query) throws IOException {
+    this.cluster = cluster;
     this.query = query;
     int partitionCount = cluster.config().getPartitionCount();
     boolean hasFiles = false;
@@ -39,7 +42,7 @@ public final class Audit {
     }
   }
 
-  /** Writes all rows that it finds, and then fails if less was covered than was asked for. */
+  /** Writes all rows that it finds, and then fails unless they are proved to be all. */
   public void writeRows(RowWriter output, PrintWriter report) throws IOException {
     List<String> shortfalls = new ArrayList<>();
     FeedHandler filter =
@@ -48,20 +51,23 @@ public final class Audit {
             output.writeRow(event);
           }
         };
+    List<NodeSummary> nodes =
+        LiveEnd.queryNodes(cluster, partitions.stream().map(LocalFiles::partition).toList());
     for (LocalFiles files : partitions) {
       Optional<String> shortfall =
           files.isEmpty()
               ? Optional.of("this machine has no sequencer of it")
               : new PartitionAudit(files, query.range(), report)
-                  .exportEvents(query.createRecordFilter(), filter);
+                  .exportEvents(
+                      LiveEnd.awaitRecorded(files, nodes), query.createRecordFilter(), filter);
       shortfall.ifPresent(text -> shortfalls.add("partition " + files.partition() + ": " + text));
     }
     if (!shortfalls.isEmpty()) {
       throw CommandException.forFailure(
           "the export is incomplete ("
               + String.join("; ", shortfalls)
-              + "). Run it on another sequencer's machine, or ask for less with --partition,"
-              + " --trading-day, --from or --to");
+              + "). Run it on another sequencer's machine or while the cluster runs, or ask for"
+              + " less with --partition, --trading-day, --from or --to");
     }
   }
 }

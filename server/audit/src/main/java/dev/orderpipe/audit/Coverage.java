@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,8 +103,18 @@ final class Coverage {
                 missing);
   }
 
-  /** Returns in which way less is covered than was asked for, if that is so. */
-  Optional<String> findShortfall() {
+  /** Returns in which way less is covered than was asked for, if that is or may be so. */
+  Optional<String> findShortfall(PartitionEnd end) {
+    String openEnd =
+        isFinished() || end.uncertainty() == null
+            ? null
+            : "requests from sequence number %d on may be missing, because %s"
+                .formatted(nextSequence, end.uncertainty());
+    return Stream.concat(findMissingRecords().stream(), Stream.ofNullable(openEnd))
+        .reduce((first, second) -> first + ", and " + second);
+  }
+
+  private Optional<String> findMissingRecords() {
     boolean hasStart = range.fromSequence().isPresent() || range.tradingDay().isPresent();
     List<Gap> required =
         gaps.stream().filter(gap -> hasStart || closeCount - gap.closeCount() < 2).toList();

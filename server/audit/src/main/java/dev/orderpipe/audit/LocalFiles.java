@@ -11,7 +11,6 @@ import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -19,6 +18,9 @@ import java.util.function.Predicate;
 public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
   private static final String RECORD_GLOB = RecordFile.PREFIX + "*" + RecordFile.SUFFIX;
   private static final String SEGMENT_GLOB = "*.segment";
+
+  /** A log has no segment before its first start. */
+  private static final String LOG_GLOB = "log-*";
 
   /** Selects the sequencers that {@code filter} accepts. */
   static LocalFiles of(Cluster cluster, int partition, Predicate<NodeConfig> filter) {
@@ -29,7 +31,8 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
   boolean isEmpty() throws IOException {
     return listRecordFiles().isEmpty()
         && listPreUpgradeSegments().isEmpty()
-        && listCurrentSegments().isEmpty()
+        && listByDirectory(sequencers.stream().map(this::getDataDirectory).toList(), SEGMENT_GLOB)
+            .isEmpty()
         && listRunningSequencers().isEmpty();
   }
 
@@ -53,15 +56,31 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
     return listByDirectory(directories, RECORD_GLOB);
   }
 
-  /**
-   * Returns at most one group: if no sequencer runs, the segments of the log that this release
-   * wrote last.
-   */
-  List<List<Path>> listCurrentSegments() throws IOException {
-    return listNewestLog(PreUpgradeFiles::isUpgraded);
+  /** Returns the sequencers, selected or not, that have a log here and do not run. */
+  List<NodeConfig> listStoppedSequencers() throws IOException {
+    List<NodeConfig> stopped = new ArrayList<>();
+    for (NodeConfig node : listNodes(Role.SEQUENCER)) {
+      if (!isRunning(node) && !FileTrees.listFiles(getDataDirectory(node), LOG_GLOB).isEmpty()) {
+        stopped.add(node);
+      }
+    }
+    return stopped;
   }
 
-  /** Returns the log segments of earlier releases, grouped by directory. */
+  List<Path> listSegments(NodeConfig sequencer) throws IOException {
+    return FileTrees.listFiles(getDataDirectory(sequencer), SEGMENT_GLOB);
+  }
+
+  /** Returns false while only a release without an audit record has written the node's log. */
+  boolean isUpgraded(NodeConfig sequencer) {
+    return PreUpgradeFiles.isUpgraded(getDataDirectory(sequencer));
+  }
+
+  boolean isCurrentOccupant(NodeConfig node) {
+    return node.generation() == cluster.config().getNode(partition, node.id()).generation();
+  }
+
+  /** Returns the set-aside log segments of earlier releases, grouped by directory. */
   List<List<Path>> listPreUpgradeSegments() throws IOException {
     List<Path> directories = new ArrayList<>();
     for (NodeConfig node : sequencers) {
@@ -70,21 +89,7 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
       directories.addAll(FileTrees.listFiles(archive, node.getFileName() + "{,-until-*}"));
       directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
     }
-    List<List<Path>> segments = listByDirectory(directories, SEGMENT_GLOB);
-    segments.addAll(listNewestLog(directory -> !PreUpgradeFiles.isUpgraded(directory)));
-    return segments;
-  }
-
-  private List<List<Path>> listNewestLog(Predicate<Path> filter) throws IOException {
-    if (!listRunningSequencers().isEmpty()) {
-      return List.of();
-    }
-    List<Path> directories =
-        sequencers.stream().map(this::getDataDirectory).filter(filter).toList();
-    return listByDirectory(directories, SEGMENT_GLOB).stream()
-        .max(Comparator.comparingLong(LocalFiles::getLastModifiedMs))
-        .stream()
-        .toList();
+    return listByDirectory(directories, SEGMENT_GLOB);
   }
 
   /**
@@ -122,10 +127,6 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
 
   private Path getDataDirectory(NodeConfig node) {
     return cluster.directory().getDataDirectory(node);
-  }
-
-  private static long getLastModifiedMs(List<Path> files) {
-    return files.stream().mapToLong(file -> file.toFile().lastModified()).max().orElseThrow();
   }
 
   private static List<List<Path>> listByDirectory(List<Path> directories, String glob)

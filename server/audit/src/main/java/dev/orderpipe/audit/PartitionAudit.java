@@ -4,6 +4,7 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.subscriber.EventDecoder;
@@ -11,8 +12,12 @@ import dev.orderpipe.subscriber.FeedHandler;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,11 +28,11 @@ import java.util.stream.Stream;
 final class PartitionAudit {
   private static final long PROGRESS_INTERVAL_NS = 5_000_000_000L;
 
+  private final Set<Path> linkedFiles = new HashSet<>();
   private final LocalFiles files;
   private final AuditRange range;
   private final Coverage coverage;
   private final PrintWriter report;
-  private long lastIntactIndex;
   private long lastProgressNs = System.nanoTime();
 
   PartitionAudit(LocalFiles files, AuditRange range, PrintWriter report) {
@@ -38,53 +43,80 @@ final class PartitionAudit {
   }
 
   /** Returns in which way less was covered than was asked for, if that is so. */
-  Optional<String> exportEvents(Predicate<BatchReader> filter, FeedHandler handler)
-      throws IOException {
-    long liveSequence = LiveEnd.awaitRecorded(files);
+  Optional<String> exportEvents(
+      PartitionEnd liveEnd, Predicate<BatchReader> filter, FeedHandler handler) throws IOException {
     try (WorkDirectory work = new WorkDirectory();
-        RecordCursor cursor =
-            new RecordCursor(work.createDisks(files.listRecordFiles()), this::printLine)) {
+        RecordCursor cursor = new RecordCursor(() -> linkNewRecordFiles(work), this::printLine)) {
       cursor.seek(range);
-      long recordedIndex = cursor.getLastIndex();
+      boolean replaysLog = files.listRunningSequencers().isEmpty();
+      StoppedLogs logs = new StoppedLogs(files, work, this::printLine);
+      PartitionEnd end = selectEnd(liveEnd, logs.findEnd(cursor.getLastIndex()));
       EventDecoder decoder =
           new EventDecoder(files.cluster().config().clusterId(), files.partition());
       EventMerger merger = new EventMerger(cursor, filter, decoder, coverage, handler);
-      ReplayEnd end = replayLog(work, merger);
+      List<List<Path>> olderSegments = new ArrayList<>(files.listPreUpgradeSegments());
+      List<List<Path>> currentSegments = new ArrayList<>();
+      if (replaysLog) {
+        addLongestLog(logs, /* isUpgraded= */ false, olderSegments);
+        addLongestLog(logs, /* isUpgraded= */ true, currentSegments);
+      }
+      long replayedSequence =
+          replayLog(
+              work, work.createDisks(olderSegments), work.createDisks(currentSegments), merger);
       merger.exportRecordedBefore(Long.MAX_VALUE);
-      coverage.skipThrough(Math.max(liveSequence, end.lastRequestSequence()));
-
-      printLine(coverage.describeSelection());
-      if (end.log().lastIndex() + end.log().unconfirmedCount()
-          > Math.max(recordedIndex, end.log().lastIndex())) {
-        printLine(
-            "the log ends with entries whose commit this disk does not record; they appear after"
-                + " the next start");
-      }
-      if (!coverage.isFinished()
-          && end.log().lastIndex() > Math.max(recordedIndex, lastIntactIndex)) {
-        return Optional.of("the last entries of the log are corrupt or missing");
-      }
-      if (coverage.findShortfall().isEmpty()) {
-        printLine(
-            "the hash chain is intact"
-                + (merger.getComparedCount() == 0
-                    ? ""
-                    : ", and a replay reproduced "
-                        + merger.getComparedCount()
-                        + " recorded decisions"));
-      }
-      return coverage.findShortfall();
+      coverage.skipThrough(Math.max(end.sequence(), replayedSequence));
+      return reportCoverage(end, merger.getComparedCount());
     }
   }
 
-  private record ReplayEnd(LogAudit.Summary log, long lastRequestSequence) {}
+  private static PartitionEnd selectEnd(PartitionEnd liveEnd, PartitionEnd loggedEnd) {
+    if (liveEnd.uncertainty() == null) {
+      return liveEnd;
+    }
+    return new PartitionEnd(
+        Math.max(liveEnd.sequence(), loggedEnd.sequence()),
+        loggedEnd.uncertainty() == null
+            ? null
+            : liveEnd.uncertainty() + " and " + loggedEnd.uncertainty());
+  }
 
-  private ReplayEnd replayLog(WorkDirectory work, EventMerger merger) throws IOException {
-    List<Disk> olderDisks = work.createDisks(files.listPreUpgradeSegments());
-    List<Disk> currentDisks = work.createDisks(files.listCurrentSegments());
+  private Optional<String> reportCoverage(PartitionEnd end, long comparedCount) {
+    printLine(coverage.describeSelection());
+    Optional<String> shortfall = coverage.findShortfall(end);
+    if (shortfall.isEmpty()) {
+      printLine(
+          "the hash chain is intact"
+              + (comparedCount == 0
+                  ? ""
+                  : ", and a replay reproduced " + comparedCount + " recorded decisions"));
+    }
+    return shortfall;
+  }
+
+  /** Returns the record files that no earlier call has returned. */
+  private List<Disk> linkNewRecordFiles(WorkDirectory work) throws IOException {
+    return work.createDisks(
+        files.listRecordFiles().stream()
+            .map(group -> group.stream().filter(linkedFiles::add).toList())
+            .filter(group -> !group.isEmpty())
+            .toList());
+  }
+
+  private void addLongestLog(StoppedLogs logs, boolean isUpgraded, List<List<Path>> segments)
+      throws IOException {
+    Optional<NodeConfig> node = logs.findLongestLog(log -> files.isUpgraded(log) == isUpgraded);
+    if (node.isPresent()) {
+      segments.add(files.listSegments(node.get()));
+    }
+  }
+
+  /** Returns the sequence number of the last committed request. */
+  private long replayLog(
+      WorkDirectory work, List<Disk> olderDisks, List<Disk> currentDisks, EventMerger merger)
+      throws IOException {
     List<Disk> disks = Stream.concat(olderDisks.stream(), currentDisks.stream()).toList();
     if (disks.isEmpty()) {
-      return new ReplayEnd(new LogAudit.Summary(0, 0, 0, 0), 0);
+      return 0;
     }
     LoggedCheckpoints checkpoints = new LoggedCheckpoints();
     LogAudit.Summary olderLog = LogAudit.readEntries(olderDisks, checkpoints::addEntry);
@@ -98,14 +130,13 @@ final class PartitionAudit {
         stages.addStage(role, work.createDisk(files.listSnapshotFiles(role)), CheckpointId.INITIAL);
       }
       LogReplay replay = new LogReplay(stages, checkpoints, olderLog.lastIndex(), merger);
-      LogAudit.Summary log = LogAudit.readEntries(disks, entry -> replayEntry(replay, entry));
+      LogAudit.readEntries(disks, entry -> replayEntry(replay, entry));
       replay.findOmissionCause().ifPresent(this::printLine);
-      return new ReplayEnd(log, replay.getLastRequestSequence());
+      return replay.getLastRequestSequence();
     }
   }
 
   private void replayEntry(LogReplay replay, Entry entry) {
-    lastIntactIndex = entry.getIndex();
     if (coverage.isFinished()) {
       return;
     }

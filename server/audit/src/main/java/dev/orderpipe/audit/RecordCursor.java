@@ -1,7 +1,6 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.feed.format.BlockCursor;
-import dev.orderpipe.feed.format.CorruptBlockException;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
@@ -21,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * from a file in which that is intact, skips what all lack, and verifies the log's hash chain.
  */
 final class RecordCursor implements Closeable {
+  /** Returns disks with the record files that have appeared since the last call. */
+  interface FileLister {
+    List<Disk> listNewFiles() throws IOException;
+  }
+
   /** A file, of which only the part from {@code firstSequence} on is still of use. */
   private record Source(Disk disk, RecordFile file, long firstSequence) {}
 
@@ -28,6 +32,7 @@ final class RecordCursor implements Closeable {
       new PriorityQueue<>(Comparator.comparingLong(Source::firstSequence));
   private final BulkMessage block = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
+  private final FileLister lister;
   private final Consumer<String> warnings;
   private @Nullable Source source;
   private @Nullable RecordFileReader reader;
@@ -39,13 +44,10 @@ final class RecordCursor implements Closeable {
   private long previousIndex;
   private long previousDigest;
 
-  RecordCursor(List<Disk> disks, Consumer<String> warnings) throws IOException {
+  RecordCursor(FileLister lister, Consumer<String> warnings) throws IOException {
+    this.lister = lister;
     this.warnings = warnings;
-    for (Disk disk : disks) {
-      for (String name : disk.listFiles()) {
-        addSource(disk, name);
-      }
-    }
+    addNewSources();
   }
 
   /** Returns the index of the last entry. Must precede the first {@link #nextRecord}. */
@@ -88,7 +90,23 @@ final class RecordCursor implements Closeable {
     }
   }
 
-  private void addSource(Disk disk, String name) throws IOException {
+  /**
+   * A running sequencer removes a file only after it has copied it to the archive, and a damaged
+   * part only after it has refilled it. So a new listing follows each failure.
+   */
+  private void addNewSources() throws IOException {
+    boolean hasFailed;
+    do {
+      hasFailed = false;
+      for (Disk disk : lister.listNewFiles()) {
+        for (String name : disk.listFiles()) {
+          hasFailed |= !tryAddSource(disk, name);
+        }
+      }
+    } while (hasFailed);
+  }
+
+  private boolean tryAddSource(Disk disk, String name) throws IOException {
     try (RecordFileReader candidate = new RecordFileReader(disk, name)) {
       RecordFile file = candidate.describeFile();
       if (file != null) {
@@ -96,9 +114,21 @@ final class RecordCursor implements Closeable {
       } else {
         warnings.accept(name + " starts with no intact block");
       }
-    } catch (NoSuchFileException _) {
-      warnings.accept(name + " was discarded during the audit");
+      return true;
+    } catch (IOException e) {
+      reportDamage(name, e);
+      return false;
     }
+  }
+
+  private void reportDamage(String name, IOException failure) throws IOException {
+    if (!RecordFileReader.indicatesDamage(failure)) {
+      throw failure;
+    }
+    warnings.accept(
+        failure instanceof NoSuchFileException
+            ? name + " was archived or discarded during the audit"
+            : "cannot read one copy of " + name + ": " + failure.getMessage());
   }
 
   private void verifyChain(DecidedEntry next) throws IOException {
@@ -131,15 +161,16 @@ final class RecordCursor implements Closeable {
       long blockEnd = reader.peekHeader().lastSequence() + 1;
       try {
         reader.readBlock(block);
-      } catch (CorruptBlockException e) {
+      } catch (IOException e) {
         sources.add(new Source(current.disk(), current.file(), blockEnd));
         throw e;
       }
       nextSequence = blockEnd;
       entries.wrap(block);
       return true;
-    } catch (CorruptBlockException | NoSuchFileException e) {
-      warnings.accept("cannot read one copy of " + current.file().name() + ": " + e.getMessage());
+    } catch (IOException e) {
+      reportDamage(current.file().name(), e);
+      addNewSources();
       return false;
     }
   }

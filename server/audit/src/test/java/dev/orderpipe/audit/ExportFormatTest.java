@@ -8,10 +8,12 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.subscriber.EventDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -22,30 +24,62 @@ class ExportFormatTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"=1+1", "+A1", "-A1", "@SUM(A1)", " =A1", "00123", "1E5", "MAR-1", "TRUE", "'a"})
-  void protectsConvertibleTextInCsvOnly(String cause) throws IOException {
-    String jsonLine = formatEvent(ExportFormat.JSONL, cause);
+  void protectsConvertibleTextInCsvOnly(String text) throws IOException {
+    BatchWriter cancel = encodeCancel(text);
+    BatchWriter command = encodeEndOfDay(text);
 
-    assertThat(readCauseFromCsv(cause)).isEqualTo("'" + cause);
-    assertThat(new ObjectMapper().readTree(jsonLine).get("cause").asText()).isEqualTo(cause);
+    for (String column : List.of("id", "order_id", "operator", "cause")) {
+      BatchWriter batch = column.endsWith("id") ? cancel : command;
+      String jsonLine = formatEvent(ExportFormat.JSONL, batch);
+      assertThat(readCsvCell(batch, column)).as(column).isEqualTo("'" + text);
+      assertThat(new ObjectMapper().readTree(jsonLine).get(column).asText()).isEqualTo(text);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A-1", "a,\"b\""})
+  void keepsOtherIds(String id) throws IOException {
+    assertThat(readCsvCell(encodeCancel(id), "id")).isEqualTo(id);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"A-1", "a,\"b\"", "line\nbreak"})
   void keepsOtherText(String cause) throws IOException {
-    assertThat(readCauseFromCsv(cause)).isEqualTo(cause);
+    assertThat(readCsvCell(encodeEndOfDay(cause), "cause")).isEqualTo(cause);
   }
 
-  private static String formatEvent(ExportFormat format, String cause) throws IOException {
-    BatchWriter batch = new BatchWriter(1000);
-    batch.beginBatch(1, 0);
-    batch.beginRun(Sessions.FIRST_OPERATOR, 0, 0);
+  private static BatchWriter encodeCancel(String id) {
+    BatchWriter batch = beginBatch(/* sessionId= */ 1);
+    CancelEncoder cancel =
+        new CancelEncoder()
+            .wrap(batch.getBuffer(), batch.getBodyOffset())
+            .account(1)
+            .id(id)
+            .orderId(id);
+    batch.endRecord(CancelEncoder.TEMPLATE_ID, cancel.encodedLength());
+    return batch;
+  }
+
+  private static BatchWriter encodeEndOfDay(String text) {
+    BatchWriter batch = beginBatch(Sessions.FIRST_OPERATOR);
     EndOfDayEncoder command =
         new EndOfDayEncoder()
             .wrap(batch.getBuffer(), batch.getBodyOffset())
             .tradingDay(1)
-            .operator("alice")
-            .cause(cause);
+            .operator(text)
+            .cause(text);
     batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, command.encodedLength());
+    return batch;
+  }
+
+  private static BatchWriter beginBatch(int sessionId) {
+    BatchWriter batch = new BatchWriter(1000);
+    batch.beginBatch(1, 0);
+    batch.beginRun(sessionId, 0, 0);
+    return batch;
+  }
+
+  private static String formatEvent(ExportFormat format, BatchWriter batch) throws IOException {
     BatchReader record = new BatchReader().wrap(batch.getBuffer(), 0, batch.getLength());
     record.next();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -56,11 +90,11 @@ class ExportFormatTest {
     return output.toString(UTF_8);
   }
 
-  private static String readCauseFromCsv(String cause) throws IOException {
-    String text = formatEvent(ExportFormat.CSV, cause);
+  private static String readCsvCell(BatchWriter batch, String column) throws IOException {
+    String text = formatEvent(ExportFormat.CSV, batch);
     return CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get())
         .getRecords()
         .getFirst()
-        .get("cause");
+        .get(column);
   }
 }

@@ -2,6 +2,8 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
@@ -13,6 +15,7 @@ import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -173,6 +176,53 @@ class AuditRecordTest {
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
     assertThat(runCommand("audit --from 1 --account 7", 0).output())
         .containsSubsequence(",FIRST,", ",CANCEL,", ",LAST,");
+  }
+
+  @Test
+  void succeedsOnlyIfTheExportIsProvedComplete() throws Exception {
+    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
+    runCommand("audit --sequencer sequencer-3", 0);
+    fixture.killNodes(List.of(fixture.openCluster().selectNode("sequencer-3")));
+    runCommand("submit deposit --account 7 --amount 1 --id SECOND", 0);
+    runCommand("end-of-day --trading-day 1", 0);
+
+    for (String range : List.of("", " --trading-day 1")) {
+      CommandProcess.Result stale = runCommand("audit --sequencer sequencer-3" + range, 1);
+      assertThat(stale.output()).contains(",FIRST,");
+      assertThat(stale.errorOutput()).contains("lacks sequence numbers");
+    }
+
+    long lastSequence;
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1)) {
+      lastSequence =
+          client
+              .submit(new Request().setDeposit(7, "LAST", 1).setTradingDay(2))
+              .join()
+              .getSequence();
+      fixture.killNodes(
+          fixture.openCluster().config().getNodes().stream()
+              .filter(node -> !node.name().equals("sequencer-3"))
+              .toList());
+    }
+    for (Path file : FileTrees.listTree(clusterPath.resolve("data"))) {
+      if (file.toString().endsWith(".record")) {
+        Files.delete(file);
+      } else if (file.toString().contains("sequencer-3")) {
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+      }
+    }
+    // A checkpoint may have followed the last deposit, and have recorded its commit.
+    CommandProcess.Result crashed = fixture.runCommand("audit");
+    assertThat(crashed.output()).contains(",SECOND,");
+    if (!crashed.output().contains(",LAST,")) {
+      assertThat(crashed.assertExitCode(1).errorOutput()).contains(" to " + lastSequence + ")");
+    }
+
+    FileTrees.deleteTree(clusterPath.resolve("data/sequencer-1"));
+    FileTrees.deleteTree(clusterPath.resolve("data/sequencer-2"));
+    assertThat(runCommand("audit", 1).errorOutput()).contains("may be missing");
+    runCommand("audit --to 1", 0);
   }
 
   private boolean isRefusingOrders() throws IOException {

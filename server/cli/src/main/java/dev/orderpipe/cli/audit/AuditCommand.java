@@ -24,8 +24,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "audit",
     description =
-        "Verify this machine's audit record, and export requests with their decisions. Fails if it"
-            + " covers less than is asked for: by default the current and the previous day.",
+        "Verify this machine's audit record, and export requests with their decisions. Fails unless"
+            + " it can prove that it has covered all that is asked for: by default the current and"
+            + " the previous day.",
     sortOptions = false)
 public final class AuditCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

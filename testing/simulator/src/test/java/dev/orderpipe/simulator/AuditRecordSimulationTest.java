@@ -100,9 +100,7 @@ class AuditRecordSimulationTest {
   void isIncompleteWhileTheSequencerIsCutOff() throws IOException {
     SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
     SimulatedNode isolated = listSequencers(cluster).getLast();
-    new ProgressChecker(cluster)
-        .awaitCondition(
-            "the record is complete", () -> getMetric(isolated, "audit_complete") == 1, TIMEOUT);
+    awaitCompleteRecord(cluster, isolated);
 
     simulation.getNetwork().isolate(isolated.getName());
     simulation.runFor(Duration.ofSeconds(1));
@@ -114,6 +112,7 @@ class AuditRecordSimulationTest {
   void isIncompleteWhileTheSequencerReceivesNoDecisions() throws IOException {
     SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
     SimulatedNode stalled = listSequencers(cluster).getLast();
+    awaitCompleteRecord(cluster, stalled);
 
     simulation
         .getNetwork()
@@ -150,6 +149,12 @@ class AuditRecordSimulationTest {
     progress.awaitLoadStart();
     progress.awaitFullMembership();
     return cluster;
+  }
+
+  private static void awaitCompleteRecord(SimulatedCluster cluster, SimulatedNode sequencer) {
+    new ProgressChecker(cluster)
+        .awaitCondition(
+            "the record is complete", () -> getMetric(sequencer, "audit_complete") == 1, TIMEOUT);
   }
 
   /** The load includes cancels. */

@@ -94,6 +94,8 @@ class AuditRecordTest {
       Path file = clusterPath.resolve("data/sequencer-" + number + "/" + FIRST_FILE);
       assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> !Files.exists(file))).isTrue();
     }
+    runCommand("down", 0); // The sequencers still have the newest rows in memory.
+    runCommand("up --no-restart --warm-up 0", 0);
     assertThat(runCommand("follow --from 1", 1).errorOutput()).contains("no longer retained");
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
     runCommand("down", 0);

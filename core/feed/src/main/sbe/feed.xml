@@ -77,14 +77,17 @@
     <field name="lastDigest" id="12" type="int64"/>
   </sbe:message>
 
-  <!-- Subscriber to sequencer, over TCP. subscriberId is random. -->
+  <!-- Subscriber to sequencer, over TCP. subscriberId is random. A sequencer accepts each ticket
+       once, and then the next higher one. With ticket 0, the answer's body is only a new ticket. -->
   <sbe:message name="FetchRequest" id="203">
     <field name="subscriberId" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="maxWaitMs" id="3" type="uint16"/>
+    <field name="ticket" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- lastSequence is the sequencer's newest confirmed decision. The addresses are the sequencers'
+  <!-- With FOUND and without a wait, nextSequence is the start of the record's next gap, or 0.
+       lastSequence is the sequencer's newest confirmed decision. The addresses are the sequencers'
        in the slot table of slotTableVersion. -->
   <sbe:message name="FetchResponse" id="204">
     <field name="status" id="1" type="FetchStatus"/>

@@ -56,7 +56,10 @@ public final class FeedSubscriber implements AutoCloseable {
     return new FeedSubscriber(access, position);
   }
 
-  /** Starts at the oldest retained event. Fails unless two sequencers answer within 10 seconds. */
+  /**
+   * Starts at the oldest retained event that no gap follows. Fails unless two sequencers answer
+   * within 10 seconds.
+   */
   public static FeedSubscriber openAtOldest(FeedAccess access, int partition) throws IOException {
     FeedSubscriber subscriber = new FeedSubscriber(access, access.getPosition(partition, 0));
     long startNs = System.nanoTime();

@@ -1,6 +1,7 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.feed.exchange.FeedEnvelope;
+import dev.orderpipe.feed.exchange.TicketTable;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
@@ -44,6 +45,7 @@ final class FeedServer implements Network.BulkHandler {
       BulkMessage interimMessage) {}
 
   private final SubscriberTable subscribers = new SubscriberTable();
+  private final TicketTable tickets;
   private final Environment environment;
   private final SlotChannel slots;
   private final EntryRing ring;
@@ -60,6 +62,7 @@ final class FeedServer implements Network.BulkHandler {
     this.ring = ring;
     this.streams = streams;
     environment = context.environment();
+    tickets = new TicketTable(environment.getRandom().nextLong());
     slots = context.transport().getSlotChannel();
     AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
     scratch =
@@ -82,6 +85,11 @@ final class FeedServer implements Network.BulkHandler {
   @Override
   public void handle(byte[] bytes, BulkMessage response) throws IOException {
     FetchRequestDecoder request = openRequest(bytes);
+    if (request.ticket() == TicketTable.NO_TICKET) {
+      scratch.get().encoder.encodeTicket(response, tickets);
+      return;
+    }
+    tickets.redeemTicket(request.ticket());
     RecordStore files = store;
     if (files == null) {
       throw new IOException("this sequencer has not opened its audit record yet");
@@ -99,7 +107,7 @@ final class FeedServer implements Network.BulkHandler {
     if (sink != null && maxWaitMs > 0 && backlog > 0 && backlog <= MAX_LIVE_BACKLOG) {
       sequence = streamEntries(sink, sequence, maxWaitMs);
     }
-    encodeResponse(files, sequence, subscriber, response);
+    encodeResponse(files, sequence, subscriber, /* namesNextGap= */ maxWaitMs == 0, response);
   }
 
   private FetchRequestDecoder openRequest(byte[] bytes) throws IOException {
@@ -138,7 +146,11 @@ final class FeedServer implements Network.BulkHandler {
   }
 
   private void encodeResponse(
-      RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response)
+      RecordStore files,
+      long sequence,
+      SubscriberTable.Subscriber subscriber,
+      boolean namesNextGap,
+      BulkMessage response)
       throws IOException {
     ResponseEncoder encoder = scratch.get().encoder;
     encoder.beginAnswer(response);
@@ -151,11 +163,21 @@ final class FeedServer implements Network.BulkHandler {
     } else {
       status = FetchStatus.ABSENT;
     }
-    encoder.finishAnswer(
-        response,
-        status,
-        status == FetchStatus.ABSENT ? findNextSequence(files, sequence) : 0,
-        getLastSequence(files));
+    long nextSequence = 0;
+    if (status == FetchStatus.ABSENT) {
+      nextSequence = findNextSequence(files, sequence);
+    } else if (status == FetchStatus.FOUND && namesNextGap) {
+      nextSequence = findNextGap(files, sequence);
+    }
+    encoder.finishAnswer(response, status, nextSequence, getLastSequence(files));
+  }
+
+  private static long findNextGap(RecordStore files, long sequence) {
+    return files.listGaps().stream()
+        .mapToLong(RecordStore.Gap::firstSequence)
+        .filter(first -> first > sequence)
+        .min()
+        .orElse(0);
   }
 
   private long getLastSequence(RecordStore files) {

@@ -1,6 +1,7 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.feed.exchange.FeedEnvelope;
+import dev.orderpipe.feed.exchange.TicketTable;
 import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.FetchResponseEncoder;
@@ -11,6 +12,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.SlotChannel;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -49,6 +51,15 @@ final class ResponseEncoder {
               0,
               Addresses.LENGTH);
     }
+  }
+
+  /** Answers a request for a ticket. */
+  void encodeTicket(BulkMessage message, TicketTable tickets) throws IOException {
+    long ticket = tickets.issueTicket(nextNonce);
+    envelope.beginMessage(message, nextNonce);
+    int offset = message.claim(Long.BYTES);
+    new Buffer(message.getArray()).putLong(offset, ticket);
+    envelope.signMessage(message);
   }
 
   void beginAnswer(BulkMessage message) {

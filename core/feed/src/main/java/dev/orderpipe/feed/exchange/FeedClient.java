@@ -14,9 +14,12 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,8 @@ public final class FeedClient {
   /**
    * One sequencer's answer.
    *
-   * @param nextSequence where its record resumes, if the status is {@code ABSENT}
+   * @param nextSequence where its record resumes, if the status is {@code ABSENT}. With {@code
+   *     FOUND} and without a wait, where its next gap starts, or 0.
    * @param lastSequence its newest confirmed decision
    * @param entries may start before the requested sequence number; valid until the next fetch
    */
@@ -37,6 +41,7 @@ public final class FeedClient {
 
   private final BulkMessage response = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
+  private final Map<InetSocketAddress, Long> ticketsBySequencer = new HashMap<>();
   private final Environment environment;
   private final FeedEnvelope requests;
   private final FeedEnvelope responses;
@@ -91,6 +96,32 @@ public final class FeedClient {
    */
   public Answer fetchEntries(InetSocketAddress sequencer, long sequence, int maxWaitMs)
       throws IOException {
+    Long ticket = ticketsBySequencer.remove(sequencer);
+    if (ticket != null) {
+      try {
+        return fetchWithTicket(sequencer, sequence, maxWaitMs, ticket);
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException _) {
+        // The sequencer may have restarted, or evicted the ticket.
+      }
+    }
+    sendRequest(sequencer, sequence, maxWaitMs, TicketTable.NO_TICKET);
+    readResponse();
+    long newTicket = new Buffer(response.getArray()).getLong(response.getOffset());
+    return fetchWithTicket(sequencer, sequence, maxWaitMs, newTicket);
+  }
+
+  private Answer fetchWithTicket(
+      InetSocketAddress sequencer, long sequence, int maxWaitMs, long ticket) throws IOException {
+    sendRequest(sequencer, sequence, maxWaitMs, ticket);
+    Answer answer = readAnswer();
+    ticketsBySequencer.put(sequencer, ticket + 1);
+    return answer;
+  }
+
+  private void sendRequest(InetSocketAddress sequencer, long sequence, int maxWaitMs, long ticket)
+      throws IOException {
     closeStream();
     nextNonce = environment.getRandom().nextLong();
     BulkMessage request = new BulkMessage();
@@ -100,10 +131,10 @@ public final class FeedClient {
         .wrap(new Buffer(request.getArray()), offset)
         .subscriberId(subscriberId)
         .sequence(sequence)
-        .maxWaitMs(maxWaitMs);
+        .maxWaitMs(maxWaitMs)
+        .ticket(ticket);
     requests.signMessage(request);
     stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
-    return readAnswer();
   }
 
   boolean isStreaming() {
@@ -116,6 +147,11 @@ public final class FeedClient {
 
   /** Waits for the next answer of the stream. A failure ends the stream. */
   Answer readAnswer() throws IOException {
+    readResponse();
+    return decodeAnswer();
+  }
+
+  private void readResponse() throws IOException {
     try {
       if (!Objects.requireNonNull(stream).readMessage(response)) {
         stream = null;
@@ -127,7 +163,6 @@ public final class FeedClient {
       closeStream();
       throw e;
     }
-    return decodeAnswer();
   }
 
   void closeStream() throws IOException {

@@ -9,8 +9,8 @@ import java.io.IOException;
 
 /**
  * Authenticates the feed's messages in one direction. A message is {@link #FORMAT}, a nonce, the
- * body and a tag. The nonces of the answers count up from that of their request. A request can be
- * replayed, so it only reads. Not thread-safe.
+ * body and a tag. The nonces of the answers count up from that of their request. {@link
+ * TicketTable} rejects a replayed request. Not thread-safe.
  */
 public final class FeedEnvelope {
   /** Differs from the first byte of every exchange between nodes. */

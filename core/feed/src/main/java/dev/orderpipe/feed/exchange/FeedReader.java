@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class FeedReader implements Closeable {
   /** Whether a handler has thrown, so that a stream would continue too far ahead. */
   private boolean hasUnpassedRecords;
 
+  private boolean followsRetention;
   private @Nullable String outageCause;
   private boolean usesLiveReceivers;
   private @Nullable LiveReceivers receivers;
@@ -132,6 +134,7 @@ public final class FeedReader implements Closeable {
   private void passRecords(BlockCursor entries, RecordHandler handler) throws IOException {
     hasUnpassedRecords = true;
     for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
+      followsRetention = false;
       Invariants.check(
           entry.getFirstSequence() <= nextSequence,
           "the feed has no gap",
@@ -148,23 +151,52 @@ public final class FeedReader implements Closeable {
   }
 
   /**
-   * Moves to the oldest record that a majority's answers name; returns false without a majority.
+   * Moves to the oldest record from which the sequencers together have no gap, and returns false
+   * without a majority's answers. Until a record is passed, it also follows their retention.
    */
   public boolean trySkipToRetainedRecord() {
-    List<String> causes = new ArrayList<>();
-    long oldestSequence = Long.MAX_VALUE;
-    for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
-      Answer answer = tryFetch(0, causes);
-      if (answer != null) {
-        oldestSequence = Math.min(oldestSequence, Math.max(nextSequence, answer.nextSequence()));
+    long startSequence = nextSequence;
+    for (long sequence = startSequence; ; ) {
+      List<String> causes = new ArrayList<>();
+      List<Answer> answers = fetchFromAll(sequence, causes);
+      if (answers.size() < NodeId.MAJORITY) {
+        outageCause = String.join("; ", causes);
+        return false;
+      }
+      LongSummaryStatistics gapStarts = summarizeNextSequences(answers, FetchStatus.FOUND);
+      LongSummaryStatistics gapEnds = summarizeNextSequences(answers, FetchStatus.ABSENT);
+      if (gapStarts.getCount() > 0 && gapStarts.getMin() > 0) {
+        sequence = gapStarts.getMax();
+      } else if (gapStarts.getCount() == 0
+          && gapEnds.getMin() < Long.MAX_VALUE
+          && (sequence == startSequence || causes.isEmpty())) {
+        sequence = gapEnds.getMin();
+        startSequence = sequence;
+      } else {
+        nextSequence = startSequence;
+        followsRetention = true;
+        return true;
       }
     }
-    if (NodeId.GROUP_SIZE - causes.size() < NodeId.MAJORITY) {
-      outageCause = String.join("; ", causes);
-      return false;
+  }
+
+  private List<Answer> fetchFromAll(long sequence, List<String> causes) {
+    List<Answer> answers = new ArrayList<>();
+    for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
+      Answer answer = tryFetch(sequence, 0, causes);
+      if (answer != null) {
+        answers.add(answer);
+      }
     }
-    nextSequence = oldestSequence;
-    return true;
+    return answers;
+  }
+
+  private static LongSummaryStatistics summarizeNextSequences(
+      List<Answer> answers, FetchStatus status) {
+    return answers.stream()
+        .filter(answer -> answer.status() == status)
+        .mapToLong(Answer::nextSequence)
+        .summaryStatistics();
   }
 
   private @Nullable BlockCursor fetchEntries(int maxWaitMs) throws PositionGoneException {
@@ -174,7 +206,7 @@ public final class FeedReader implements Closeable {
     client.setTimeoutMs(
         outageCause == null ? maxWaitMs + FAILOVER_TIMEOUT_MS : Network.BULK_TIMEOUT_MS);
     for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
-      Answer answer = tryFetch(maxWaitMs, causes);
+      Answer answer = tryFetch(nextSequence, maxWaitMs, causes);
       if (answer == null) {
         continue;
       }
@@ -188,19 +220,23 @@ public final class FeedReader implements Closeable {
               "lacks sequence numbers " + nextSequence + " to " + (answer.nextSequence() - 1)));
     }
     if (retainedSequences.size() == NodeId.GROUP_SIZE) {
-      throw new PositionGoneException(nextSequence, Collections.min(retainedSequences));
+      long retainedSequence = Collections.min(retainedSequences);
+      if (!followsRetention || retainedSequence == Long.MAX_VALUE) {
+        throw new PositionGoneException(nextSequence, retainedSequence);
+      }
+      nextSequence = retainedSequence;
     }
     outageCause = String.join("; ", causes);
     return null;
   }
 
   /** Returns null, and adds to {@code causes}, if the current sequencer has no usable answer. */
-  private @Nullable Answer tryFetch(int maxWaitMs, List<String> causes) {
+  private @Nullable Answer tryFetch(long sequence, int maxWaitMs, List<String> causes) {
     try {
       Answer answer =
           client.isStreaming() && !hasUnpassedRecords
               ? client.readAnswer()
-              : client.fetchEntries(client.getAddress(slot), nextSequence, maxWaitMs);
+              : client.fetchEntries(client.getAddress(slot), sequence, maxWaitMs);
       lastKnownSequence = Math.max(lastKnownSequence, answer.lastSequence());
       if (answer.status() == FetchStatus.BEHIND) {
         causes.add(describeCause("receives no confirmed decisions"));

@@ -26,6 +26,11 @@ final class FakeSequencer implements Network.BulkHandler {
   volatile long lastSequence;
   volatile boolean isFailing;
 
+  /** It also has the sequence numbers through this one, which a gap follows. */
+  volatile long lastOldSequence;
+
+  volatile TicketTable tickets = new TicketTable(1);
+
   private final Key key;
   private final TransportSettings settings;
 
@@ -42,9 +47,24 @@ final class FakeSequencer implements Network.BulkHandler {
     long sequence =
         new Buffer(request)
             .getLong(message.getOffset() + FetchRequestDecoder.sequenceEncodingOffset());
+    long ticket =
+        new Buffer(request)
+            .getLong(message.getOffset() + FetchRequestDecoder.ticketEncodingOffset());
+    boolean waits =
+        new Buffer(request)
+                .getShort(message.getOffset() + FetchRequestDecoder.maxWaitMsEncodingOffset())
+            != 0;
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     FeedEnvelope envelope = FeedEnvelope.forResponses(key, settings);
-    boolean isSent = true;
+    if (ticket == TicketTable.NO_TICKET) {
+      envelope.beginMessage(response, nonce);
+      int offset = response.claim(Long.BYTES);
+      new Buffer(response.getArray()).putLong(offset, tickets.issueTicket(nonce));
+      envelope.signMessage(response);
+      return;
+    }
+    tickets.redeemTicket(ticket);
+    boolean isSent = waits;
     while (isSent && sequence <= lastSequence && sequence >= firstSequence) {
       encodeAnswer(envelope, nonce++, sequence, message);
       isSent = response.getInterimSink().sendMessage(message);
@@ -60,8 +80,12 @@ final class FakeSequencer implements Network.BulkHandler {
     }
     long decidedSequence = lastSequence;
     FetchStatus status = sequence > decidedSequence ? FetchStatus.NOT_DECIDED : FetchStatus.FOUND;
-    if (sequence < firstSequence) {
+    long nextSequence = 0;
+    if (sequence <= lastOldSequence) {
+      nextSequence = lastOldSequence + 1;
+    } else if (sequence < firstSequence) {
       status = FetchStatus.ABSENT;
+      nextSequence = firstSequence;
     }
     envelope.beginMessage(message, nonce);
     int offset = message.claim(FetchResponseEncoder.BLOCK_LENGTH);
@@ -69,7 +93,7 @@ final class FakeSequencer implements Network.BulkHandler {
         .wrap(new Buffer(message.getArray()), offset)
         .status(status)
         .slotTableVersion(0)
-        .nextSequence(firstSequence)
+        .nextSequence(nextSequence)
         .lastSequence(decidedSequence);
     if (status == FetchStatus.FOUND) {
       message.append(createBlock(getEntryStart(sequence)));

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.orderpipe.feed.PositionGoneException;
 import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.NodeId;
@@ -32,6 +33,7 @@ class LiveReceiversTest {
   private final List<FakeSequencer> sequencers = new ArrayList<>();
   private final List<Closeable> listeners = new ArrayList<>();
   private SystemEnvironment environment;
+  private FeedClient client;
   private FeedReader reader;
   private int maxWaitMs = LONG_WAIT_MS;
   private long receivedSequence;
@@ -47,7 +49,8 @@ class LiveReceiversTest {
     Key key = Key.generate(environment.getRandom());
     TransportSettings settings = new TransportSettings(42, 0, addresses, 1472);
     listeners.forEach(_ -> sequencers.add(new FakeSequencer(key, settings)));
-    reader = new FeedReader(new FeedClient(environment, settings, key), 1, 0);
+    client = new FeedClient(environment, settings, key);
+    reader = new FeedReader(client, 1, 0);
     reader.enableLiveReceivers();
     readThrough(decideEntries(1, sequencers));
   }
@@ -120,6 +123,59 @@ class LiveReceiversTest {
 
     assertThatThrownBy(() -> readThrough(decideEntries(3, sequencers)))
         .isInstanceOf(PositionGoneException.class);
+  }
+
+  @Test
+  void continuesWithNewTicketsAfterARestartOfAllSequencers() throws IOException {
+    FeedClient other = client.createCopy();
+    other.fetchEntries(other.getAddress(0), 1, 0);
+    sequencers.forEach(sequencer -> sequencer.tickets = new TicketTable(-1000));
+
+    assertThat(other.fetchEntries(other.getAddress(0), 1, 0).status()).isEqualTo(FetchStatus.FOUND);
+    readThrough(decideEntries(3, sequencers));
+  }
+
+  @Test
+  void startsAtARetainedRecordAlthoughOneSequencerIsEmpty() throws IOException {
+    List<FakeSequencer> intact = sequencers.subList(1, NodeId.GROUP_SIZE);
+    decideEntries(5, intact);
+    intact.forEach(sequencer -> sequencer.firstSequence = 2001);
+    sequencers.getFirst().lastSequence = 0;
+
+    assertThat(openAtOldest().getNextSequence()).isEqualTo(2001);
+  }
+
+  @Test
+  void startsAfterOldRecordsOnlyIfAllSequencersLackTheirSuccessors() throws IOException {
+    decideEntries(5, sequencers);
+    sequencers.forEach(sequencer -> sequencer.firstSequence = 3001);
+    sequencers.getFirst().lastOldSequence = 1000;
+    assertThat(openAtOldest().getNextSequence()).isEqualTo(3001);
+
+    sequencers.getLast().firstSequence = 1001;
+    assertThat(openAtOldest().getNextSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void followsTheRetentionOnlyUntilTheFirstRecord() throws IOException {
+    decideEntries(5, sequencers);
+    FeedReader oldest = openAtOldest();
+    sequencers.forEach(sequencer -> sequencer.firstSequence = 2001);
+    List<Long> sequences = new ArrayList<>();
+    while (sequences.isEmpty()) {
+      oldest.pollRecords(0, entry -> sequences.add(entry.getRecord().getSequence()));
+    }
+    assertThat(sequences).startsWith(2001L);
+
+    sequencers.forEach(sequencer -> sequencer.firstSequence = 5001);
+    assertThatThrownBy(() -> oldest.pollRecords(0, _ -> {}))
+        .isInstanceOf(PositionGoneException.class);
+  }
+
+  private FeedReader openAtOldest() {
+    FeedReader oldest = new FeedReader(client.createCopy(), 1, 0);
+    assertThat(oldest.trySkipToRetainedRecord()).isTrue();
+    return oldest;
   }
 
   private InetSocketAddress startListener(int slot) throws IOException {

@@ -93,6 +93,41 @@ class RouterTest {
             ",1,10.0000,,B2,accepted,late_fill,,,,,,2");
   }
 
+  @Test
+  void reportsOldFillsOnceAndContinuesAfterAnOverflow() throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Path clusterPath = fixture.openCluster().directory().path();
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1)) {
+      submitAccepted(client, new Request().setDeposit(1, "D", Money.parse("1000")));
+      long sequence = submitOrder(client, 1, "REPORTED", Side.BUY).getSequence();
+      submitAccepted(client, new Request().setDeposit(1, "EXEC-" + sequence, 1));
+      routeFromStart(clusterPath, client);
+      submitOrder(client, 1, "UNREPORTED", Side.BUY);
+      submitAccepted(client, new Request().setDeposit(2, "D", Money.parse("1000")));
+      submitOrder(client, 2, "OVERFLOWING", Side.BUY);
+      for (int day = 1; day <= 3; day++) {
+        fixture.runCommand("end-of-day", "--trading-day=" + day).assertExitCode(0);
+      }
+      submitAccepted(client, new Request().setFill(2, "F", "OTHER", 1, Long.MAX_VALUE, 1));
+
+      for (int run = 0; run < 2; run++) {
+        routeFromStart(clusterPath, client);
+        assertThat(submitAccepted(client, new Request().setAccountQuery(1)).getExposure())
+            .isEqualTo(2 * PRICE);
+      }
+    }
+    assertThat(directory.resolve("router/errors")).content().contains("OVERFLOWING", "overflow");
+  }
+
+  private void routeFromStart(Path clusterPath, GatewayClient client) throws IOException {
+    Files.deleteIfExists(directory.resolve("router/position"));
+    try (RouterProcess router = startRouter(clusterPath)) {
+      router.awaitRouted(submitAccepted(client, new Request().setAccountQuery(1)).getSequence());
+    }
+  }
+
   private RouterProcess startRouter(Path clusterPath) throws IOException {
     return new RouterProcess(clusterPath, directory.resolve("router"), 2, 0);
   }

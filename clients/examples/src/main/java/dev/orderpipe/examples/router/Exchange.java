@@ -12,7 +12,8 @@ public interface Exchange {
   /**
    * A trade of the order ({@code orderDay}, {@code account}, {@code orderId}).
    *
-   * @param id becomes the fill's request ID, so no other trade of the account has it
+   * @param id becomes the fill's request ID, so no other trade of the account has it. It has at
+   *     most 60 characters, and no {@code ~}.
    */
   record Execution(
       String id, int orderDay, long account, String orderId, long quantity, long price) {}
@@ -28,6 +29,9 @@ public interface Exchange {
   /** Cancels all orders, which have expired with the trading day. */
   void cancelAllOrders(FeedEvent endOfDay);
 
-  /** Returns the trades since the last call. */
+  /**
+   * Returns the trades since the last call. A restarted router must get those of its predecessor's
+   * last call again, with its first call or when it repeats their orders.
+   */
   List<Execution> pollExecutions();
 }

@@ -15,18 +15,49 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Follows one partition's feed, passes accepted orders to an exchange, and reports their fills. */
 public final class Router {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  /**
+   * One attempt to report a fill. It is dated on its order's day, and on the next day only once
+   * that is known not to have executed it. So a restarted router makes the same attempts, and the
+   * fill counts once.
+   *
+   * @param conflictCount how often a client of the account has used the ID, which then gets a
+   *     suffix
+   */
+  private record Attempt(Execution execution, int tradingDay, int conflictCount) {
+    Attempt moveToNextDay() {
+      return new Attempt(execution, tradingDay + 1, conflictCount);
+    }
+
+    Request createRequest() {
+      String id = conflictCount == 0 ? execution.id() : execution.id() + "~" + conflictCount;
+      return new Request()
+          .setFill(
+              execution.account(),
+              id,
+              execution.orderId(),
+              execution.quantity(),
+              execution.price(),
+              execution.orderDay())
+          .setTradingDay(tradingDay);
+    }
+  }
+
+  private final FillHistory history;
   private final FeedSubscriber feed;
   private final GatewayClient client;
   private final Exchange exchange;
 
-  public Router(FeedSubscriber feed, GatewayClient client, Exchange exchange) {
+  public Router(FeedAccess access, FeedSubscriber feed, GatewayClient client, Exchange exchange) {
+    history = new FillHistory(access);
     this.feed = feed;
     this.client = client;
     this.exchange = exchange;
@@ -40,13 +71,14 @@ public final class Router {
     Path directory = Path.of(args[0]);
     Path positionFile = Path.of(args[3]);
     FeedAccess access = FeedAccess.read(directory);
-    FeedPosition position =
-        Files.exists(positionFile)
-            ? FeedPosition.parse(Files.readString(positionFile).strip())
-            : access.getPosition(Integer.parseInt(args[2]), 0);
-    try (FeedSubscriber feed = FeedSubscriber.openAfter(access, position);
+    try (FeedSubscriber feed =
+            Files.exists(positionFile)
+                ? FeedSubscriber.openAfter(
+                    access, FeedPosition.parse(Files.readString(positionFile).strip()))
+                : FeedSubscriber.openAtOldest(access, Integer.parseInt(args[2]));
         GatewayClient client = GatewayClient.connect(directory, Integer.parseInt(args[1]))) {
-      Router router = new Router(feed, client, new DemoExchange(System.out));
+      Router router = new Router(access, feed, client, new DemoExchange(System.out));
+      FeedPosition position = feed.getPosition();
       while (true) {
         router.routeEvents();
         if (!feed.getPosition().equals(position)) {
@@ -59,14 +91,23 @@ public final class Router {
 
   /** Handles the next events. On return their fills are decided, so the position may be saved. */
   public void routeEvents() throws IOException, InterruptedException {
+    FeedPosition start = feed.getPosition();
     feed.poll(this::routeEvent);
-    List<Execution> executions = exchange.pollExecutions();
-    List<CompletableFuture<Result>> results =
-        executions.stream()
-            .map(execution -> submitFill(execution, execution.orderDay(), 0))
+    List<Attempt> attempts =
+        exchange.pollExecutions().stream()
+            .map(execution -> new Attempt(execution, execution.orderDay(), 0))
             .toList();
-    for (int i = 0; i < executions.size(); i++) {
-      awaitAcceptance(executions.get(i), results.get(i).join());
+    while (!attempts.isEmpty()) {
+      List<CompletableFuture<Result>> results =
+          attempts.stream().map(attempt -> client.submit(attempt.createRequest())).toList();
+      List<Attempt> nextAttempts = new ArrayList<>();
+      for (int i = 0; i < attempts.size(); i++) {
+        findNextAttempt(attempts.get(i), results.get(i).join(), start).ifPresent(nextAttempts::add);
+      }
+      if (results.stream().anyMatch(result -> isTemporaryFailure(result.join()))) {
+        Thread.sleep(RETRY_DELAY);
+      }
+      attempts = nextAttempts;
     }
   }
 
@@ -84,40 +125,51 @@ public final class Router {
     }
   }
 
-  /**
-   * A fill is dated on its order's day, and on the next day only once that is known to be closed.
-   * So a restarted router makes the same attempts, and the fill counts once.
-   */
-  private void awaitAcceptance(Execution execution, Result firstResult)
-      throws InterruptedException {
-    int tradingDay = execution.orderDay();
-    int conflictCount = 0;
-    for (Result result = firstResult;
-        result.getOutcome() != Outcome.ACCEPTED;
-        result = submitFill(execution, tradingDay, conflictCount).join()) {
-      switch (result.getReason()) {
-        case DAY_CLOSED -> tradingDay++;
-        case ID_CONFLICT -> conflictCount++;
-        case TIMEOUT, SESSION_LOST, UNAVAILABLE, OVERLOADED, LOW_DISK -> Thread.sleep(RETRY_DELAY);
-        default -> throw new IllegalStateException("cannot report " + execution + ": " + result);
-      }
+  /** Any earlier report of the fill follows {@code start} in the feed. */
+  private Optional<Attempt> findNextAttempt(Attempt attempt, Result result, FeedPosition start)
+      throws IOException, InterruptedException {
+    Execution execution = attempt.execution();
+    if (result.getOutcome() == Outcome.ACCEPTED) {
+      return Optional.empty();
+    } else if (isTemporaryFailure(result)) {
+      return Optional.of(attempt);
     }
+    return switch (result.getReason()) {
+      case DAY_CLOSED -> Optional.of(attempt.moveToNextDay());
+      case ID_CONFLICT ->
+          Optional.of(new Attempt(execution, attempt.tradingDay(), attempt.conflictCount() + 1));
+      case DAY_EXPIRED ->
+          isReported(attempt, start) ? Optional.empty() : Optional.of(attempt.moveToNextDay());
+      case OVERFLOW -> {
+        // The decision is final, and the other accounts' orders must still be routed.
+        System.err.println("reconcile the rejected fill " + execution + ": " + result);
+        yield Optional.empty();
+      }
+      default -> throw new IllegalStateException("cannot report " + execution + ": " + result);
+    };
   }
 
-  /** A client of the account may have used the ID. That stays so, and so does the suffix. */
-  private CompletableFuture<Result> submitFill(
-      Execution execution, int tradingDay, int conflictCount) {
-    String id = conflictCount == 0 ? execution.id() : execution.id() + "~" + conflictCount;
-    return client.submit(
-        new Request()
-            .setFill(
-                execution.account(),
-                id,
-                execution.orderId(),
-                execution.quantity(),
-                execution.price(),
-                execution.orderDay())
-            .setTradingDay(tradingDay));
+  private boolean isReported(Attempt attempt, FeedPosition start)
+      throws IOException, InterruptedException {
+    while (!history.coversDay(attempt.tradingDay())) {
+      Result end =
+          client.submit(new Request().setAccountQuery(attempt.execution().account())).join();
+      if (end.getOutcome().isDecision()) {
+        history.searchFeed(start, end.getSequence(), end.getTradingDay());
+      } else if (isTemporaryFailure(end)) {
+        Thread.sleep(RETRY_DELAY);
+      } else {
+        throw new IllegalStateException("cannot query the trading day: " + end);
+      }
+    }
+    return history.containsExecution(attempt.execution());
+  }
+
+  private static boolean isTemporaryFailure(Result result) {
+    return switch (result.getReason()) {
+      case TIMEOUT, SESSION_LOST, UNAVAILABLE, OVERLOADED, LOW_DISK -> true;
+      default -> false;
+    };
   }
 
   private static void savePosition(FeedPosition position, Path file) throws IOException {

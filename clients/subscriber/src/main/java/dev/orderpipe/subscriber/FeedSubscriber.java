@@ -57,8 +57,9 @@ public final class FeedSubscriber implements AutoCloseable {
   }
 
   /**
-   * Starts at the oldest retained event that no gap follows. Fails unless two sequencers answer
-   * within 10 seconds.
+   * Starts at the oldest retained event that no gap follows.
+   *
+   * @throws FeedUnavailableException unless two sequencers answer within 10 seconds
    */
   public static FeedSubscriber openAtOldest(FeedAccess access, int partition) throws IOException {
     FeedSubscriber subscriber = new FeedSubscriber(access, access.getPosition(partition, 0));
@@ -66,7 +67,7 @@ public final class FeedSubscriber implements AutoCloseable {
     try {
       while (!subscriber.reader.trySkipToRetainedRecord()) {
         if (System.nanoTime() - startNs > OPEN_TIMEOUT.toNanos()) {
-          throw new IOException(
+          throw new FeedUnavailableException(
               "the feed of partition "
                   + partition
                   + " is unavailable: "

@@ -3,6 +3,7 @@ package dev.orderpipe.audit;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedSubscriber;
+import dev.orderpipe.subscriber.FeedUnavailableException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -48,7 +49,7 @@ public record FeedPrinter(
         range.fromSequence().isPresent()
             ? FeedSubscriber.openAfter(
                 access, access.getPosition(partition, range.getFirstSequence() - 1))
-            : FeedSubscriber.openAtOldest(access, partition)) {
+            : openWhenAvailable(partition)) {
       while (feed.getPosition().sequence() < range.getLastSequence()) {
         pollUntilServed(feed);
         synchronized (output) {
@@ -57,6 +58,18 @@ public record FeedPrinter(
       }
     }
     return partition;
+  }
+
+  private FeedSubscriber openWhenAvailable(int partition) throws IOException {
+    for (boolean hasWarned = false; ; hasWarned = true) {
+      try {
+        return FeedSubscriber.openAtOldest(access, partition);
+      } catch (FeedUnavailableException e) {
+        if (!hasWarned) {
+          report.println("warning: waiting, because " + e.getMessage());
+        }
+      }
+    }
   }
 
   private void pollUntilServed(FeedSubscriber feed) throws IOException {

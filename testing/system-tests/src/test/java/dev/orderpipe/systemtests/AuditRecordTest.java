@@ -227,6 +227,17 @@ class AuditRecordTest {
     runCommand("audit --to 1", 0);
   }
 
+  @Test
+  void followWaitsForTheClusterToStart() throws Exception {
+    CommandProcess follow = fixture.startCommand("follow", "--to=1");
+    assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> !follow.readErrorOutput().isEmpty()))
+        .isTrue();
+
+    runCommand("up --no-restart --warm-up 0", 0);
+
+    assertThat(follow.awaitResult().assertExitCode(0).errorOutput()).contains("waiting");
+  }
+
   private boolean isRefusingOrders() throws IOException {
     return fixture.openCluster().queryStatus().getState() == ServiceState.LOW_DISK;
   }

@@ -81,15 +81,21 @@ class UpgradeTest {
   @Test
   void auditsAnArchiveThatTheFirstReleaseRenamed() throws Exception {
     unpackRelease("4346c72");
-    String expected =
-        fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output();
+    // The nodes were killed under load, and no log records the commit of the last request.
+    CommandProcess.Result crashed = fixture.runCommand("audit", "--sequencer=sequencer-1");
+    assertThat(crashed.assertExitCode(1).errorOutput()).contains("numbers 4379 to 4379)");
+    String expected = crashed.output();
     Path archive =
         Files.createDirectories(directory.resolve("cluster/archive/sequencer-1-until-1"));
     String segment = "log-000000000001.segment";
     Files.move(
         directory.resolve("cluster/data/sequencer-1").resolve(segment), archive.resolve(segment));
 
-    assertThat(fixture.runCommand("audit", "--sequencer=sequencer-1").assertExitCode(0).output())
+    assertThat(
+            fixture
+                .runCommand("audit", "--sequencer=sequencer-1", "--to=4378")
+                .assertExitCode(0)
+                .output())
         .contains(",deposit,")
         .isEqualTo(expected);
   }
@@ -98,7 +104,8 @@ class UpgradeTest {
   void auditsALogWithWarmUpTrafficAsTheReleaseDid() throws Exception {
     unpackRelease("4346c72-warm-up");
     Path audit = directory.resolve("new-audit.csv");
-    fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);
+    // The sample has only one sequencer's log, which cannot prove where the history ends.
+    fixture.runCommand("audit", "--to=57744", "--output=" + audit).assertExitCode(0);
 
     assertThat(readRows(audit))
         .hasSize(4)

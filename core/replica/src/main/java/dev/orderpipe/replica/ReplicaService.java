@@ -45,6 +45,7 @@ public final class ReplicaService implements NodeService {
   private final RecoveryThrottle throttle;
   private final Recovery recovery;
   private final SnapshotCleaner cleaner;
+  private final DiskSpaceMonitor diskSpace;
   private final Reporter reporter;
   private final BackgroundTurns turns;
   private @Nullable RunningStage running;
@@ -70,7 +71,7 @@ public final class ReplicaService implements NodeService {
     throttle = new RecoveryThrottle(context.settings().transfer());
     recovery = new Recovery(context, preloader, link, view, snapshotWorker, throttle);
     cleaner = new SnapshotCleaner(context.snapshots(), snapshotWorker);
-    DiskSpaceMonitor diskSpace =
+    diskSpace =
         new DiskSpaceMonitor(
             context.snapshots().getDisk(),
             context.settings().minFreeDiskBytes(),
@@ -182,6 +183,9 @@ public final class ReplicaService implements NodeService {
         state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode());
     CheckpointId checkpoint =
         running == null ? CheckpointId.INITIAL : running.getDurableCheckpoint();
+    if (running != null) {
+      diskSpace.setSnapshotFileCount(running.getSnapshotFileCount());
+    }
     reporter.setCondition(view.getEpoch(), stateNonce, state, checkpoint);
   }
 

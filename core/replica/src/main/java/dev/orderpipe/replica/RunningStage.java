@@ -259,6 +259,10 @@ final class RunningStage implements Agent, MessageHandler {
     return catchUp.isCaughtUp() ? ReplicaState.LIVE : ReplicaState.CATCHING_UP;
   }
 
+  int getSnapshotFileCount() {
+    return checkpointer.getDurableFiles().size();
+  }
+
   CheckpointId getDurableCheckpoint() {
     return checkpointer.getDurableCheckpoint();
   }

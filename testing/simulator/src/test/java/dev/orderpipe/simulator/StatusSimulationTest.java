@@ -50,6 +50,15 @@ class StatusSimulationTest {
   }
 
   @Test
+  void refusesOrdersBeforeFileDescriptorsRunOut() {
+    List<SimulatedNode> replicas = cluster.getGroup(0, Role.ORDER);
+    replicas.forEach(node -> node.getDataDisk().setMaxOpenFiles(259));
+    awaitState(ServiceState.LOW_DISK);
+
+    assertThat(getStatus().describeState()).contains("snapshot files, above its limit of 1:");
+  }
+
+  @Test
   void reportsAStalledLogUntilItResumes() {
     List<SimulatedNode> sequencers = cluster.getGroup(0, Role.SEQUENCER);
     sequencers.forEach(node -> node.getDataDisk().setStalled(true));

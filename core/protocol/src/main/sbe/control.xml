@@ -133,6 +133,8 @@
     <field name="stateNonce" id="14" type="int32"/>
     <!-- The open orders for which a risk replica has memory, or 0. -->
     <field name="openOrderCapacity" id="50" type="int64"/>
+    <!-- This process has written or read every file of the checkpoint at checkpointIndex. -->
+    <field name="filesVerified" id="70" type="int8"/>
   </sbe:message>
 
   <!-- Sequencer to every replica: the committed state at commitIndex; the highest commitIndex is

@@ -22,6 +22,16 @@ public interface ClusterHealth {
     return false;
   }
 
+  /** Returns whether a replica has verified every file of its {@link #getStoredCheckpoint}. */
+  default boolean hasVerifiedFiles(NodeId replica) {
+    return true;
+  }
+
+  /** Returns whether the node last reported less than the minimum of free disk space. */
+  default boolean isLowOnDisk(NodeId node) {
+    return false;
+  }
+
   /** Returns the number of open orders that the node last reported memory for, or 0. */
   default long getOpenOrderCapacity(NodeId node) {
     return 0;

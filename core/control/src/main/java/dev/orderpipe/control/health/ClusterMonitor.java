@@ -79,6 +79,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     boolean inCurrentEpoch = report.epoch() == epoch;
     tracker.getDigestStatus().setStateNonce(report.stateNonce());
     openOrderCapacities[node.index()] = report.openOrderCapacity();
+    tracker.setFilesVerified(report.filesVerified() != 0);
     tracker.recordCheckpoint(
         report.checkpointIndex(), report.checkpointInputDigest(), report.checkpointOutputDigest());
     recordReport(
@@ -204,6 +205,16 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   public StoredCheckpoint getStoredCheckpoint(NodeId node) {
     NodeTracker tracker = trackers.getTracker(node);
     return tracker.isResponsive(nowNs) ? tracker.getCheckpoint() : StoredCheckpoint.NONE;
+  }
+
+  @Override
+  public boolean hasVerifiedFiles(NodeId replica) {
+    return trackers.getTracker(replica).hasVerifiedFiles();
+  }
+
+  @Override
+  public boolean isLowOnDisk(NodeId node) {
+    return trackers.getTracker(node).hasLowDisk();
   }
 
   @Override

@@ -20,6 +20,7 @@ final class NodeTracker {
   private long appliedIndex;
   private StoredCheckpoint checkpoint = StoredCheckpoint.NONE;
   private boolean lowDisk;
+  private boolean filesVerified;
 
   void recordReport(
       boolean inCurrentEpoch, ReplicaState state, long appliedIndex, boolean lowDisk, long nowNs) {
@@ -117,6 +118,14 @@ final class NodeTracker {
 
   long getLagNs() {
     return lag.getLagNs();
+  }
+
+  void setFilesVerified(boolean filesVerified) {
+    this.filesVerified = filesVerified;
+  }
+
+  boolean hasVerifiedFiles() {
+    return filesVerified;
   }
 
   boolean hasLowDisk() {

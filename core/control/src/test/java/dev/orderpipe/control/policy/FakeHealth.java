@@ -7,10 +7,14 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.EjectionCause;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** A cluster whose nodes are live and fault-free unless a test says otherwise. */
 public final class FakeHealth implements ClusterHealth {
+  public final Set<NodeId> unverifiedNodes = new HashSet<>();
+  public final Set<NodeId> lowDiskNodes = new HashSet<>();
   public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
   final Map<NodeId, Long> openOrderCapacities = new HashMap<>();
   private final Map<NodeId, Boolean> auditRecordStates = new HashMap<>();
@@ -40,6 +44,16 @@ public final class FakeHealth implements ClusterHealth {
   @Override
   public NodeCondition getCondition(NodeId node) {
     return conditions.getOrDefault(node, NodeCondition.LIVE);
+  }
+
+  @Override
+  public boolean hasVerifiedFiles(NodeId replica) {
+    return !unverifiedNodes.contains(replica);
+  }
+
+  @Override
+  public boolean isLowOnDisk(NodeId node) {
+    return lowDiskNodes.contains(node);
   }
 
   @Override

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class Recovery implements Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long RESTORE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final NodeId self;
@@ -51,6 +52,7 @@ final class Recovery implements Agent {
   private int attemptEpoch;
   private long attemptStableIndex;
   private long nextAttemptNs;
+  private long nextRestoreNs;
 
   /**
    * Bounds the rate at which {@link #target} is reloaded if the cause of a discard persists. A
@@ -159,6 +161,28 @@ final class Recovery implements Agent {
     }
     nextReloadNs = clock.getMonotonicNs() + RETRY_DELAY_NS;
     return loaded;
+  }
+
+  /** Copies the stable checkpoint beside {@code stage}, if that waits in vain for a later one. */
+  int restoreStableCheckpoint(RunningStage stage, long nowNs) {
+    if (stage.needsStableCheckpoint(nowNs) && !transfer.isRunning() && nowNs >= nextRestoreNs) {
+      nextRestoreNs = nowNs + RESTORE_INTERVAL_NS;
+      if (sources.isExhausted()) {
+        sources.startAttempt();
+      }
+      CheckpointId stable = view.getStableCheckpoint();
+      transfer.fetchSnapshot(
+          stable,
+          sources.takeNextSource(),
+          view.createRetention(),
+          stage::recordStableCopy,
+          failure -> LOG.warn("{} cannot copy {}: {}", self, stable, failure.toString()));
+    }
+    return transfer.doWork(nowNs);
+  }
+
+  long getTransferDeadlineNs() {
+    return transfer.getNextDeadlineNs();
   }
 
   /** Takes back the last result, which the next {@link #takeResult} returns if it is stable. */

@@ -54,6 +54,7 @@ final class Reporter {
   private int stateNonce;
   private ReplicaState state = ReplicaState.LOADING;
   private CheckpointId checkpoint = CheckpointId.INITIAL;
+  private boolean filesVerified;
   private boolean changed = true;
   private long reportedIndex;
   private long reportedBytes;
@@ -89,6 +90,10 @@ final class Reporter {
     this.stateNonce = stateNonce;
     this.state = state;
     this.checkpoint = checkpoint;
+  }
+
+  void setFilesVerified(boolean filesVerified) {
+    this.filesVerified = filesVerified;
   }
 
   /** Returns the number of reports sent. */
@@ -138,6 +143,7 @@ final class Reporter {
         .state(state)
         .lowDisk(Flags.encode(diskSpace.isLow()))
         .openOrderCapacity(openOrderCapacity.getAsLong())
+        .filesVerified(Flags.encode(filesVerified))
         .appliedIndex(reportedIndex)
         .checkpointIndex(checkpoint.index())
         .checkpointInputDigest(checkpoint.inputDigest())

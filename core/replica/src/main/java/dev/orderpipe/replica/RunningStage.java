@@ -22,6 +22,7 @@ import dev.orderpipe.replica.stage.Responder;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.CorruptFileException;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,9 @@ final class RunningStage implements Agent, MessageHandler {
 
   /** About a third of the records in a pipelined batch. */
   private static final int CYCLE_RECORDS_PER_BACKLOG_BATCH = 64;
+
+  /** Exceeds the usual duration of a checkpoint, and that of the replay after a rewind. */
+  private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final CatchUpDetector catchUp = new CatchUpDetector();
   private final NodeId self;
@@ -61,6 +65,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final ApplyMetrics metrics;
   private final boolean overlapsStages;
   private final long initialStableIndex;
+  private final long startNs;
   private boolean hasRestoredRedundancy;
   private @Nullable DiscardCause storageFailure;
 
@@ -74,6 +79,7 @@ final class RunningStage implements Agent, MessageHandler {
       Worker snapshotWorker,
       long initialStableIndex) {
     this.initialStableIndex = initialStableIndex;
+    startNs = context.environment().getClock().getMonotonicNs();
     this.loaded = loaded;
     this.link = link;
     this.view = view;
@@ -133,7 +139,30 @@ final class RunningStage implements Agent, MessageHandler {
     }
     return workCount
         + machine.doWork(nowNs)
-        + (catchUp.isCaughtUp() ? prefetcher.doWork(nowNs) + scrubber.doWork(nowNs) : 0);
+        + (catchUp.isCaughtUp() ? prefetcher.doWork(nowNs) : 0)
+        + (mayScrub(nowNs) ? scrubber.doWork(nowNs) : 0);
+  }
+
+  /**
+   * The replacement of two dead peers waits for the verification, and the stream waits for them.
+   */
+  private boolean mayScrub(long nowNs) {
+    return catchUp.isCaughtUp() || (!view.isAvailable() && nowNs - startNs >= STALL_TIMEOUT_NS);
+  }
+
+  boolean hasVerifiedFiles() {
+    return scrubber.areFilesVerified();
+  }
+
+  /**
+   * Full or stalled disks in another group can prevent every later checkpoint from being stable.
+   */
+  boolean needsStableCheckpoint(long nowNs) {
+    return !hasRestoredRedundancy && nowNs - startNs >= STALL_TIMEOUT_NS;
+  }
+
+  void recordStableCopy() {
+    hasRestoredRedundancy = true;
   }
 
   /**
@@ -144,6 +173,7 @@ final class RunningStage implements Agent, MessageHandler {
   private void recordProgress(long nowNs) {
     hasRestoredRedundancy |=
         getDurableCheckpoint().index() == initialStableIndex
+            || initialStableIndex == CheckpointId.INITIAL.index()
             || view.getStableCheckpoint().index() > initialStableIndex
             || !view.isAvailable();
     if (hasRestoredRedundancy) {

@@ -56,6 +56,16 @@ final class CheckpointSelectionTest {
   }
 
   @Test
+  void orderReplicaCopiesTheStableCheckpointIfNoLaterOneBecomesStable() {
+    long index = restartOrderReplicaFromPendingCheckpoint();
+
+    pipeline.assertConverges();
+    assertThat(order.loadedIndexes).containsExactly(index);
+    assertThat(order.listFiles(".manifest"))
+        .anyMatch(name -> name.contains("-" + localIndex + "-"));
+  }
+
+  @Test
   void unavailablePartitionDoesNotWaitForAStableCheckpoint() {
     restartOrderReplicaFromPendingCheckpoint();
 

@@ -15,6 +15,7 @@ import dev.orderpipe.simulator.cluster.SimulatedNode;
 import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Moves of slots beside full disks, changes of leader and failing refills. */
@@ -61,6 +62,18 @@ class SlotMoveTest {
 
     assertThat(requestMove(cluster.getGroup(0, Role.RISK).get(slot), cluster.getHost(getLeader())))
         .isEqualTo(ReplaceVerdict.COMMITTED);
+  }
+
+  @Test
+  void healthyReplicaStaysBesideAPeerWithAFullDisk() throws IOException {
+    startCluster(NO_REFILL);
+    List<SimulatedNode> stage = cluster.getGroup(0, Role.RISK);
+    stage.getLast().getDataDisk().setCapacityBytes(0);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(requestMove(stage.getFirst(), cluster.getSpares().getFirst()))
+        .isEqualTo(ReplaceVerdict.GROUP_NOT_READY);
+    assertSlotMoves(stage.getLast());
   }
 
   private void startCluster(Duration refillDelay) throws IOException {

@@ -43,6 +43,9 @@ final class ReplacementRules {
   boolean isReplaceable(NodeId node, SequencerState state) {
     NodeId first = node.getPeer(0);
     NodeId second = node.getPeer(1);
+    if (!isSilent(node) && (needsDiskOf(node, first) || needsDiskOf(node, second))) {
+      return false;
+    }
     if (node.role() == Role.SEQUENCER) {
       return isLive(first) && isLive(second);
     }
@@ -61,6 +64,16 @@ final class ReplacementRules {
     return addresses.apply(node).getAddress().equals(host);
   }
 
+  /**
+   * Returns whether a running node must stay because of {@code peer}'s disk. A full sequencer could
+   * not store the fence, and beside a full replica no checkpoint for the successor becomes stable.
+   */
+  private boolean needsDiskOf(NodeId node, NodeId peer) {
+    return node.role() == Role.SEQUENCER
+        ? health.isLowOnDisk(peer)
+        : !health.hasVerifiedFiles(peer) || (health.isLowOnDisk(peer) && !health.isLowOnDisk(node));
+  }
+
   /** Of two silent replicas, one keeps its disk until the stage has a majority again. */
   private boolean restoresMajority(NodeId node, NodeId peer, SlotTable table) {
     return isSilent(node)
@@ -70,6 +83,7 @@ final class ReplacementRules {
 
   private boolean holdsStableCheckpoint(NodeId node, SequencerState state) {
     return health.getCondition(node) != NodeCondition.UNRESPONSIVE
+        && health.hasVerifiedFiles(node)
         && health.getStoredCheckpoint(node).index() >= state.getStableCheckpoint().index();
   }
 

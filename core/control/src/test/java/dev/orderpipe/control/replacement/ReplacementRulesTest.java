@@ -59,6 +59,32 @@ class ReplacementRulesTest {
   }
 
   @Test
+  void replacesASilentReplicaOnlyIfAHolderHasVerifiedItsFiles() {
+    health.setSilent(REPLICA);
+    health.unverifiedNodes.addAll(NodeId.getGroup(Role.RISK));
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isFalse();
+    health.unverifiedNodes.remove(REPLICA.getPeer(0));
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isTrue();
+  }
+
+  @Test
+  void keepsARunningReplicaUntilBothPeersHaveVerifiedTheirFiles() {
+    health.unverifiedNodes.add(REPLICA.getPeer(0));
+    assertThat(rules.isReplaceable(REPLICA, log.getState())).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsARunningNodeWhosePeerIsLowOnDisk(Role role) {
+    NodeId node = NodeId.of(role, 0);
+    health.lowDiskNodes.add(node.getPeer(0));
+    assertThat(rules.isReplaceable(node, log.getState())).isFalse();
+    assertThat(rules.isReplaceable(node.getPeer(0), log.getState())).isTrue();
+    health.setSilent(node);
+    assertThat(rules.isReplaceable(node, log.getState())).isTrue();
+  }
+
+  @Test
   void keepsTheOnlyHolderOfTheStableCheckpoint() {
     StoredCheckpoint checkpoint = new StoredCheckpoint(log.appendStableCheckpoint(), 1, 2);
     health.checkpoints.put(REPLICA, checkpoint);

@@ -5,7 +5,9 @@ public enum ReplaceVerdict {
   PENDING("the leader has not committed the replacement yet"),
   COMMITTED("the slot is on that host"),
   BUSY("the partition is replacing another slot"),
-  GROUP_NOT_READY("the two other nodes of its group must be active"),
+  GROUP_NOT_READY(
+      "the two other nodes of its group must be active, with free disk space, verified files and"
+          + " complete audit records"),
   SHARED_FAILURE_DOMAIN("another node of its group is on that host or in its failure domain"),
   HOST_UNAVAILABLE(
       "the supervisor of that host does not answer (run 'orderpipe up' with --host there), or the"

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,12 @@ public final class FileScrubber implements Agent, AutoCloseable {
   private boolean closed;
   private long nextStepNs;
 
+  /** The arguments for which {@link #filesVerified} was computed, or null after a pass. */
+  private @Nullable List<StoredFile> checkedFiles;
+
+  private long checkedCorruptFileCount;
+  private boolean filesVerified;
+
   /** {@code currentFiles} supplies the files of the state's newest snapshot. */
   public FileScrubber(
       FileStore store, Supplier<List<StoredFile>> currentFiles, Environment environment) {
@@ -60,6 +67,19 @@ public final class FileScrubber implements Agent, AutoCloseable {
   /** Returns the progress of the first pass, or an empty string after it. */
   public String describeActivity() {
     return isFirstPass ? "files to verify: " + unverifiedFiles.get() : "";
+  }
+
+  /** Returns whether this process has written or read all current files, and none is lost since. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the lists in every cycle would be too slow.
+  public boolean areFilesVerified() {
+    List<StoredFile> files = currentFiles.get();
+    long corruptFileCount = store.getCorruptFileCount();
+    if (!isFirstPass && (files != checkedFiles || corruptFileCount != checkedCorruptFileCount)) {
+      checkedFiles = files;
+      checkedCorruptFileCount = corruptFileCount;
+      filesVerified = files.stream().noneMatch(store::isUnverified);
+    }
+    return filesVerified;
   }
 
   @Override
@@ -105,6 +125,7 @@ public final class FileScrubber implements Agent, AutoCloseable {
     unverifiedFiles.set(isFirstPass ? remainingCount : 0);
     if (remainingCount == 0) {
       isFirstPass = false;
+      checkedFiles = null;
       completedPasses.incrementAndGet();
       nextStepNs = clock.getMonotonicNs() + PASS_DELAY_NS;
     }

@@ -47,6 +47,19 @@ final class FileScrubberTest {
 
     assertThat(files).filteredOn(store::contains).containsExactly(files.get(1));
     assertThat(scrubber.describeActivity()).isEmpty();
+    assertThat(scrubber.areFilesVerified()).isFalse();
+  }
+
+  @Test
+  void filesAreVerifiedOnlyFromTheEndOfThePassUntilOneIsLost() throws IOException {
+    FileScrubber scrubber = startScrubber();
+    assertThat(scrubber.areFilesVerified()).isFalse();
+    simulation.runFor(PASS_DURATION);
+    assertThat(scrubber.areFilesVerified()).isTrue();
+
+    disk.delete(files.getFirst().hash() + ".data");
+    store.discardMissingFiles();
+    assertThat(scrubber.areFilesVerified()).isFalse();
   }
 
   @Test

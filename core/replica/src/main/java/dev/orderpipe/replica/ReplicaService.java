@@ -1,6 +1,5 @@
 package dev.orderpipe.replica;
 
-import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
@@ -151,7 +150,7 @@ public final class ReplicaService implements NodeService {
     if (cleaner.isDue(view.getStableCheckpoint().index(), nowNs)) {
       cleaner.startCleanup(view.createRetention(), nowNs);
     }
-    return stage.doWork(nowNs);
+    return stage.doWork(nowNs) + recovery.restoreStableCheckpoint(stage, nowNs);
   }
 
   private void discardState(RunningStage stage, DiscardCause cause) {
@@ -186,6 +185,7 @@ public final class ReplicaService implements NodeService {
     if (running != null) {
       diskSpace.setSnapshotFileCount(running.getSnapshotFileCount());
     }
+    reporter.setFilesVerified(running != null && running.hasVerifiedFiles());
     reporter.setCondition(view.getEpoch(), stateNonce, state, checkpoint);
   }
 
@@ -195,10 +195,12 @@ public final class ReplicaService implements NodeService {
 
   @Override
   public long getNextDeadlineNs() {
-    Agent phase = running == null ? recovery : running;
+    long phaseDeadlineNs =
+        running == null
+            ? recovery.getNextDeadlineNs()
+            : Math.min(running.getNextDeadlineNs(), recovery.getTransferDeadlineNs());
     long repairDeadlineNs = Math.max(link.getNextDeadlineNs(), throttle.getPauseEndNs());
-    return Math.min(
-        phase.getNextDeadlineNs(), Math.min(repairDeadlineNs, reporter.getNextDeadlineNs()));
+    return Math.min(phaseDeadlineNs, Math.min(repairDeadlineNs, reporter.getNextDeadlineNs()));
   }
 
   @Override

@@ -31,6 +31,7 @@ final class BulkConnection implements Closeable {
   private final Selector selector;
   private int idleTimeoutMs = Network.BULK_TIMEOUT_MS;
   private long messageStartNs;
+  private ByteBuffer prefetched = ByteBuffer.allocate(0);
 
   // The unwritten part of the last frame.
   private final ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES).limit(0);
@@ -49,10 +50,17 @@ final class BulkConnection implements Closeable {
     idleTimeoutMs = timeoutMs;
   }
 
+  /** Sets bytes that were read from the channel already. */
+  void setPrefetched(ByteBuffer bytes) {
+    prefetched = bytes;
+  }
+
   /** Returns whether it is an interim message. */
   boolean readMessage(BulkMessage target) throws IOException {
     messageStartNs = System.nanoTime();
-    awaitReadiness(SelectionKey.OP_READ);
+    if (!prefetched.hasRemaining()) {
+      awaitReadiness(SelectionKey.OP_READ);
+    }
     readBytes(Integer.BYTES, target);
     int header = ByteBuffer.wrap(target.getArray()).getInt();
     readBytes(header < 0 ? ~header : header & ~INTERIM_BIT, target);
@@ -127,7 +135,9 @@ final class BulkConnection implements Closeable {
   private void readBytes(int length, BulkMessage target) throws IOException {
     target.clear();
     target.claim(checkLength(length));
-    for (int offset = 0; offset < length; ) {
+    int prefetchedLength = Math.min(length, prefetched.remaining());
+    prefetched.get(target.getArray(), 0, prefetchedLength);
+    for (int offset = prefetchedLength; offset < length; ) {
       int count =
           channel.read(
               ByteBuffer.wrap(

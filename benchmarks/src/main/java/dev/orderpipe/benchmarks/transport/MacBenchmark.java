@@ -45,7 +45,7 @@ public final class MacBenchmark {
     measureSigner("gmac", benchmark::signWithGmac);
     measureSigner("gcm_encryption", benchmark::encryptWithGcm);
     try (SystemEnvironment environment = new SystemEnvironment()) {
-      var gmac = new GmacAuthenticator(environment);
+      var gmac = new GmacAuthenticator(environment, benchmark.key);
       byte[] key = benchmark.key.toBytes();
       measureSigner(
           "openssl_gmac",

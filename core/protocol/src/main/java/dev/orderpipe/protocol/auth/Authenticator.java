@@ -47,7 +47,7 @@ public final class Authenticator {
   }
 
   /** Compares in constant time. */
-  static boolean matchesTag(byte[] computedTag, byte[] data, int tagOffset) {
+  private static boolean matchesTag(byte[] computedTag, byte[] data, int tagOffset) {
     int difference = 0;
     for (int i = 0; i < TAG_BYTES; i++) {
       difference |= computedTag[i] ^ data[tagOffset + i];

@@ -9,8 +9,8 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 
 /**
- * The GMAC of datagrams between nodes. Each boot of a node has its own key, under which counter and
- * destination are a unique nonce.
+ * The GMAC of datagrams between nodes. Each boot of a node has its own key, and counter and
+ * destination are the nonce.
  */
 final class DatagramGmac {
   private final Buffer nonce = new Buffer(Gmac.NONCE_BYTES);
@@ -23,7 +23,7 @@ final class DatagramGmac {
   private final Key nodeKey;
 
   DatagramGmac(Environment environment, Key nodeKey) {
-    authenticator = new GmacAuthenticator(environment);
+    authenticator = new GmacAuthenticator(environment, nodeKey);
     this.nodeKey = nodeKey;
   }
 

@@ -4,6 +4,7 @@ import static dev.orderpipe.protocol.transport.TestEndpoint.appendText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.orderpipe.io.Gmac;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -13,6 +14,7 @@ import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.TagAlgorithm;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,11 +22,35 @@ class GmacTagsTest {
   private static final NodeId TARGET = NodeId.of(Role.RISK, 0);
   private static final Message BATCH = new Message("order-1", MessageType.BATCH, "b".repeat(1100));
 
+  /** Under one nonce, the XOR of three plain GMAC tags is the tag of the XOR of their messages. */
+  @Test
+  void repeatedNoncePermitsNoForgery() throws IOException {
+    try (SystemEnvironment environment = new SystemEnvironment()) {
+      GmacAuthenticator authenticator = new GmacAuthenticator(environment, TestEndpoint.NODE_KEY);
+      assumeTrue(authenticator.canSign());
+      byte[] key = TestEndpoint.NODE_KEY.toBytes();
+      byte[] nonce = new byte[Gmac.NONCE_BYTES];
+      int length = 64;
+      byte[] forged = new byte[length + Gmac.TAG_BYTES];
+      for (int i = 0; i < 3; i++) {
+        byte[] captured = new byte[forged.length];
+        captured[i] = 1;
+        authenticator.sign(key, nonce, captured, 0, length);
+        assertThat(authenticator.verify(key, nonce, captured, 0, length)).isTrue();
+        for (int offset = 0; offset < forged.length; offset++) {
+          forged[offset] ^= captured[offset];
+        }
+      }
+
+      assertThat(authenticator.verify(key, nonce, forged, 0, length)).isFalse();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void acceptsOnlyUnmodifiedDatagramFromOpenSsl(boolean verifiesWithJdk) throws IOException {
     try (SystemEnvironment environment = new SystemEnvironment()) {
-      assumeTrue(new GmacAuthenticator(environment).canSign());
+      assumeTrue(new GmacAuthenticator(environment, TestEndpoint.NODE_KEY).canSign());
       TestEndpoint sender = new TestEndpoint(environment, NodeId.of(Role.ORDER, 0));
       TestEndpoint receiver =
           verifiesWithJdk

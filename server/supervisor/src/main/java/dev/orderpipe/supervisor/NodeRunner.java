@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.transport.ZstdLibrary;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
 import dev.orderpipe.tuning.HostInspector;
@@ -67,6 +68,9 @@ public final class NodeRunner {
             node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()));
         startLogging(mode);
 
+        if (node.id().role() == Role.SEQUENCER || cluster.config().compression()) {
+          ZstdLibrary.loadLibrary();
+        }
         cluster.syncConfiguration();
         PublicFiles.revokeAccess(cluster.directory());
         PreUpgradeFiles.preserveFiles(cluster.directory().getDataDirectory(node));

@@ -240,13 +240,14 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     return trackers.getNodesReportedWithin(NodeTracker.RESPONSE_TIMEOUT_NS / 2, nowNs);
   }
 
-  /** Returns a stage whose majority another sequencer can reach, but this one cannot. */
+  /** Returns a stage whose working majority another sequencer can reach, but this one cannot. */
   public @Nullable Role findStageReachedOnlyByPeer() {
     if (nowNs < NodeTracker.RESPONSE_TIMEOUT_NS) {
       return null;
     }
     return reachability.findStageReachedOnlyByPeer(
-        trackers.getNodesReportedWithin(NodeTracker.RESPONSE_TIMEOUT_NS, nowNs));
+        trackers.getNodesReportedWithin(NodeTracker.RESPONSE_TIMEOUT_NS, nowNs),
+        trackers.getNonWorkingNodes(nowNs));
   }
 
   /** Returns whether both other sequencers are unreachable, so that silence proves nothing. */

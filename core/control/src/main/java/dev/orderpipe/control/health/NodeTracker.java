@@ -86,6 +86,12 @@ final class NodeTracker {
         : NodeCondition.CATCHING_UP;
   }
 
+  /** Returns whether the node is caught up, and has not been stuck behind a peer for long. */
+  boolean isWorking(long nowNs) {
+    return getCondition(nowNs) == NodeCondition.LIVE
+        && lastReportNs - lastProgressNs < RESPONSE_TIMEOUT_NS;
+  }
+
   private boolean mustReload() {
     return !inCurrentEpoch || digestStatus.hasDiverged();
   }

@@ -33,12 +33,15 @@ final class Reachability {
     return !sequencer.equals(node) && (nodeSets[sequencer.slot()] & getBit(node)) != 0;
   }
 
-  /** Returns a stage without a majority in {@code ownNodeSet}, if a peer reaches all majorities. */
-  @Nullable Role findStageReachedOnlyByPeer(int ownNodeSet) {
+  /**
+   * Returns a stage without a majority in {@code ownNodeSet}, if a peer reaches all majorities. The
+   * nodes of {@code excludedSet} count for nobody.
+   */
+  @Nullable Role findStageReachedOnlyByPeer(int ownNodeSet, int excludedSet) {
     boolean peerReachesAll =
-        findUnreachableStage(nodeSets[self.getPeer(0).slot()]) == null
-            || findUnreachableStage(nodeSets[self.getPeer(1).slot()]) == null;
-    return peerReachesAll ? findUnreachableStage(ownNodeSet) : null;
+        findUnreachableStage(nodeSets[self.getPeer(0).slot()] & ~excludedSet) == null
+            || findUnreachableStage(nodeSets[self.getPeer(1).slot()] & ~excludedSet) == null;
+    return peerReachesAll ? findUnreachableStage(ownNodeSet & ~excludedSet) : null;
   }
 
   private static @Nullable Role findUnreachableStage(int nodeSet) {

@@ -52,6 +52,18 @@ final class TrackerTable {
     return nodeSet;
   }
 
+  /** Returns the bit set of the nodes whose own reports show that they do not work. */
+  int getNonWorkingNodes(long nowNs) {
+    int nodeSet = 0;
+    for (NodeId node : NodeId.ALL) {
+      NodeTracker tracker = getTracker(node);
+      if (tracker.isResponsive(nowNs) && !tracker.isWorking(nowNs)) {
+        nodeSet |= Reachability.getBit(node);
+      }
+    }
+    return nodeSet;
+  }
+
   boolean hasLowDisk(long nowNs) {
     for (NodeId node : NodeId.ALL) {
       NodeTracker tracker = getTracker(node);

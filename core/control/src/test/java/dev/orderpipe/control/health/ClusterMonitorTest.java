@@ -10,6 +10,8 @@ import dev.orderpipe.protocol.record.EjectionCause;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ClusterMonitorTest {
   private static final List<NodeId> RISK = NodeId.getGroup(Role.RISK);
@@ -60,6 +62,21 @@ class ClusterMonitorTest {
     cluster.runForMillis(1000);
 
     assertThat(cluster.getFaults()).isEmpty();
+    assertThat(monitor.findStageReachedOnlyByPeer()).isEqualTo(Role.RISK);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EMPTY", "LOADING", "LIVE"})
+  void countsNoStalledReplicaAsReached(ReplicaState state) {
+    cluster.editSequencerReport(2).reachableNodes((1 << NodeId.COUNT) - 1);
+    cluster.editReport(RISK.get(2)).state(state);
+    for (int step = 1; step <= 12; step++) {
+      reportRiskIndexes(step, step, 0);
+    }
+    assertThat(monitor.findStageReachedOnlyByPeer()).isNull();
+
+    cluster.silentNodes.add(RISK.get(1));
+    cluster.runForMillis(500);
     assertThat(monitor.findStageReachedOnlyByPeer()).isEqualTo(Role.RISK);
   }
 

@@ -234,6 +234,9 @@ final class PartitionClient {
       window.reportSessionLoss();
     } else if (status.fromLeader() != 0
         && session.matches(status.sessionId(), status.sessionNumber())) {
+      if (status.gap() != 0 && !window.isEmpty()) {
+        sequencers.recordGap(nowNs - window.getOldestTransmissionNs(), nowNs);
+      }
       sender.applyStatus(status, nowNs);
       openOrderLimit = status.openOrderLimit();
     }

@@ -5,9 +5,12 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the probes show of a partition's sequencers, and the member to which requests go. */
 final class SequencerGroup {
+  private static final Logger LOG = LoggerFactory.getLogger(SequencerGroup.class);
   private static final long MIN_ACTIVE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long STATUS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -21,6 +24,9 @@ final class SequencerGroup {
 
   /** A working relay stays until the leader has answered every probe for this long. */
   private static final long RELAY_HOLD_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A route that loses requests is left once they are this late, and has this long to recover. */
+  private static final long LOSSY_ROUTE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final int NO_LEADER = -1;
 
@@ -67,6 +73,8 @@ final class SequencerGroup {
 
   private long lastProbeNs;
   private long remainingHoldNs;
+  private long lossyRouteView = -1;
+  private long lossyRouteStartNs;
 
   SequencerGroup(int gatewayCount, long idleProbeIntervalNs) {
     activeProbeIntervalNs =
@@ -108,6 +116,28 @@ final class SequencerGroup {
     if (isRelayed || remainingHoldNs <= 0) {
       routeSilence.reset();
     }
+  }
+
+  /**
+   * Takes the leader's report that requests were lost. A route can pass probes and yet lose most
+   * requests, or all full datagrams, so this leaves it if the loss persists.
+   *
+   * @param delayNs the age of the oldest unanswered request
+   */
+  void recordGap(long delayNs, long nowNs) {
+    if (lossyRouteView != view || delayNs < nowNs - lossyRouteStartNs - LOSSY_ROUTE_TIMEOUT_NS) {
+      lossyRouteView = view;
+      lossyRouteStartNs = nowNs;
+    }
+    if (leaderSlot == NO_LEADER
+        || Math.min(delayNs, nowNs - lossyRouteStartNs) < LOSSY_ROUTE_TIMEOUT_NS) {
+      return;
+    }
+    lossyRouteStartNs = nowNs;
+    NodeId lossyTarget = getTarget();
+    rotateTarget();
+    remainingHoldNs = targetSlot == leaderSlot ? 0 : RELAY_HOLD_NS;
+    LOG.info("Requests to {} are lost, so they now go to {}", lossyTarget, getTarget());
   }
 
   void recordProbe(long nowNs) {
@@ -197,13 +227,17 @@ final class SequencerGroup {
     if (leaderSlot != NO_LEADER && isReachable(leaderSlot)) {
       targetSlot = leaderSlot;
     } else if (routeSilence.exceedsRouteTimeout() || !isReachable(targetSlot)) {
-      for (int step = 1; step < NodeId.GROUP_SIZE; step++) {
-        int slot = (targetSlot + step) % NodeId.GROUP_SIZE;
-        if (isReachable(slot)) {
-          targetSlot = slot;
-          routeSilence.reset();
-          return;
-        }
+      rotateTarget();
+    }
+  }
+
+  private void rotateTarget() {
+    for (int step = 1; step < NodeId.GROUP_SIZE; step++) {
+      int slot = (targetSlot + step) % NodeId.GROUP_SIZE;
+      if (isReachable(slot)) {
+        targetSlot = slot;
+        routeSilence.reset();
+        return;
       }
     }
   }

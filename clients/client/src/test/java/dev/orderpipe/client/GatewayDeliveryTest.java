@@ -136,6 +136,16 @@ class GatewayDeliveryTest {
   }
 
   @Test
+  void leavesARouteThatPassesOnlyShortDatagrams() {
+    network.setFilter((_, target, data) -> !target.equals("p0-sequencer-1") || data.length < 600);
+    client.submitDeposits(200);
+    simulation.runFor(ofMillis(500));
+
+    assertThat(client.countResults(Reason.OK)).isEqualTo(200);
+    assertDeliveredInOrder(200);
+  }
+
+  @Test
   void resendsToANewLeader() {
     network.isolate("p0-sequencer-1");
     client.submitDeposits(100);

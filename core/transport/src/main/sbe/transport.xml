@@ -9,6 +9,7 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
     </composite>
+    <type name="IpAddress" primitiveType="uint8" length="16"/>
     <enum name="TagAlgorithm" encodingType="uint8">
       <validValue name="HMAC">0</validValue>
       <validValue name="GMAC">1</validValue>
@@ -32,6 +33,16 @@
   <sbe:message name="Frame" id="91" description="Precedes each message body in a datagram">
     <field name="messageType" id="1" type="uint8"/>
     <field name="bodyLength" id="2" type="uint16"/>
+  </sbe:message>
+
+  <!-- The body of ADDRESS_CHALLENGE and of ADDRESS_PROOF. The messages of the challenged datagram
+       follow, if they fit. -->
+  <sbe:message name="Challenge" id="93">
+    <field name="clientBootId" id="1" type="int64"/>
+    <field name="nodeBootId" id="2" type="int64"/>
+    <field name="serial" id="3" type="int64" description="From 1, per boot of the node"/>
+    <field name="address" id="4" type="IpAddress"/>
+    <field name="port" id="5" type="uint16"/>
   </sbe:message>
 
   <!-- Starts a datagram that holds part of a packet between nodes. The packet's tag covers the

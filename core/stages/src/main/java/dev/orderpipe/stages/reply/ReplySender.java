@@ -12,11 +12,17 @@ import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Responder;
+import java.net.InetSocketAddress;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends released replies to their clients. Its progress is local, not replicated state. */
 final class ReplySender implements Responder {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplySender.class);
+
   /** Bounds the work that one NAK causes. The client asks again for the rest. */
   private static final int MAX_REPLIES_PER_NAK = 2048;
 
@@ -33,6 +39,11 @@ final class ReplySender implements Responder {
 
   /** By session ID: the sequence number through which replies are sent only on request. */
   private final long[] sentSequences = new long[Sessions.COUNT];
+
+  /** Where a session's latest NAK came from, which replaces the address in the log. */
+  private record Route(long sessionNumber, InetSocketAddress address) {}
+
+  private final @Nullable Route[] routes = new Route[Sessions.COUNT];
 
   private int epoch;
   private long releasedSequence;
@@ -78,8 +89,18 @@ final class ReplySender implements Responder {
       return;
     }
     nakCount.incrementAndGet();
-
+    if (!sender.getAddress().equals(getAddress(session))) {
+      LOG.info("Replies of session {} now go to {}", session.id(), sender.getAddress());
+      routes[session.id()] = new Route(session.number(), sender.getAddress());
+    }
     resendReplies(session, nak.firstRequestNumber());
+  }
+
+  private InetSocketAddress getAddress(ClientSession session) {
+    Route route = routes[session.id()];
+    return route != null && route.sessionNumber() == session.number()
+        ? route.address()
+        : session.address();
   }
 
   private void resendReplies(ClientSession session, long firstNumber) {
@@ -133,7 +154,7 @@ final class ReplySender implements Responder {
 
   private void sendMessage(ClientSession session, Buffer runs, int offset, int length) {
     Outbox outbox =
-        transport.getClientOutbox(Sessions.getPrincipal(session.id()), session.address());
+        transport.getClientOutbox(Sessions.getPrincipal(session.id()), getAddress(session));
     int headerOffset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
     header
         .wrap(outbox.getBuffer(), headerOffset)

@@ -55,7 +55,7 @@ class ReplyStateMachineTest {
   private final FileStore store = new FileStore(simulation.createDisk());
   private final Transport node =
       SimulatedPartition.ETHERNET_DATAGRAMS.openNodeTransport(process, NODE);
-  private final Transport gateway = createGateway(GATEWAY);
+  private Transport gateway = createGateway(GATEWAY);
   private final Buffer body = new Buffer(BatchLayout.MAX_BODY_BYTES);
   private Stage stage = loadStage(List.of());
   private final List<String> orderStates = new ArrayList<>();
@@ -66,6 +66,7 @@ class ReplyStateMachineTest {
   ReplyStateMachineTest() throws IOException {
     process.start(stage.machine());
     openSession(GATEWAY);
+    proveAddress(gateway);
   }
 
   private void openSession(int gatewayId) {
@@ -158,10 +159,24 @@ class ReplyStateMachineTest {
   }
 
   @Test
+  void repliesFollowTheAddressOfTheSessionsNak() {
+    gateway =
+        proveAddress(
+            SimulatedPartition.ETHERNET_DATAGRAMS.openClientTransport(
+                process, GATEWAY, createAddress(200)));
+    applyDecision(Reason.OK);
+    assertThat(releaseThrough(2)).isEmpty();
+
+    assertThat(sendNak(gateway, 0)).containsExactly(new Reply(0, 2, Reason.OK, false));
+    applyDecision(Reason.OK);
+    assertThat(releaseThrough(3)).containsExactly(new Reply(1, 3, Reason.OK, false));
+  }
+
+  @Test
   void ignoresNakOfAnotherGateway() throws IOException {
     applyDecision(Reason.OK);
     releaseThrough(sequence);
-    assertThat(sendNak(createGateway(GATEWAY + 1), 0)).isEmpty();
+    assertThat(sendNak(proveAddress(createGateway(GATEWAY + 1)), 0)).isEmpty();
   }
 
   @Test
@@ -214,6 +229,16 @@ class ReplyStateMachineTest {
     sender.getOutbox(NODE).append(MessageType.REPLY_NAK, body, 0, ReplyNakEncoder.BLOCK_LENGTH);
     deliverMessages(sender, node, stage.responder());
     return receiveReplies();
+  }
+
+  /** Answers the node's address challenge. */
+  private Transport proveAddress(Transport client) {
+    client.getOutbox(NODE).claim(MessageType.SESSION_PROBE, 0);
+    MessageHandler discarder = (_, _, _, _, _) -> {};
+    deliverMessages(client, node, discarder);
+    deliverMessages(node, client, discarder);
+    deliverMessages(client, node, discarder);
+    return client;
   }
 
   private List<Reply> receiveReplies() {

@@ -28,18 +28,19 @@ final class DatagramVerifier {
   InboundStreams getStreams(int source) {
     InboundStreams streams = sources[source];
     if (streams == null) {
-      streams = new InboundStreams(overflows);
+      streams =
+          new InboundStreams(
+              source == Endpoints.FIRST_CLIENT
+                  ? InboundStreams.OPERATOR_CAPACITY
+                  : InboundStreams.CAPACITY,
+              overflows);
       sources[source] = streams;
     }
     return streams;
   }
 
-  /**
-   * Authenticates a checked envelope and its messages, which arrived in {@code datagramCount}
-   * datagrams.
-   */
-  @Nullable Rejection verifyDatagram(
-      EnvelopeDecoder envelope, int end, int datagramCount, long nowNs) {
+  /** Authenticates a checked envelope and its messages. */
+  @Nullable Rejection authenticateDatagram(EnvelopeDecoder envelope, int end) {
     int source = envelope.source();
 
     if (!tags.selectTags(envelope).verify(envelope, end)) {
@@ -49,9 +50,13 @@ final class DatagramVerifier {
         && directory.isFenced(NodeId.ALL.get(source), envelope.slotTableVersion())) {
       return Rejection.FENCED;
     }
-    InboundStreams streams = getStreams(source);
-    // One gateway's key must not advance the replay window of a range.
-    int streamId = envelope.destination() + envelope.extraGatewayCount() * Endpoints.COUNT;
+    return null;
+  }
+
+  /** Records an authentic packet, which arrived in {@code datagramCount} datagrams. */
+  @Nullable Rejection recordDatagram(EnvelopeDecoder envelope, int datagramCount, long nowNs) {
+    InboundStreams streams = getStreams(envelope.source());
+    int streamId = getStreamId(envelope);
     InboundStream stream = streams.findStream(envelope.bootId(), streamId);
     if (stream == null) {
       stream = new InboundStream(envelope.bootId(), streamId);
@@ -59,5 +64,17 @@ final class DatagramVerifier {
     return streams.acceptDatagram(stream, envelope.counter(), datagramCount, nowNs)
         ? null
         : Rejection.REPLAY;
+  }
+
+  /** Returns whether {@link #recordDatagram} would reject the datagram. */
+  boolean isReplay(EnvelopeDecoder envelope) {
+    InboundStream stream =
+        getStreams(envelope.source()).findStream(envelope.bootId(), getStreamId(envelope));
+    return stream != null && !stream.replayWindow.isNew(envelope.counter());
+  }
+
+  /** One gateway's key must not advance the replay window of a range. */
+  private static int getStreamId(EnvelopeDecoder envelope) {
+    return envelope.destination() + envelope.extraGatewayCount() * Endpoints.COUNT;
   }
 }

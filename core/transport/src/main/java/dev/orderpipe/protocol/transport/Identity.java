@@ -21,7 +21,7 @@ record Identity(
     long bootId,
     Key key,
     List<Key> extraKeys) {
-  static final short FORMAT_VERSION = 3;
+  static final short FORMAT_VERSION = 4;
 
   Identity(
       TransportSettings settings, NodeDirectory directory, int endpoint, long bootId, Key key) {

@@ -6,17 +6,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The most recently used streams of one source, and the totals over all its streams. */
 final class InboundStreams {
-  /** Covers restarts, a gateway that runs twice, and concurrent operator commands. */
+  /** Covers restarts, and a gateway that runs twice. */
   static final int CAPACITY = 16;
+
+  /** Covers two streams of each operator session. */
+  static final int OPERATOR_CAPACITY = 512;
 
   /** The most recently used stream is first. */
   private final List<InboundStream> streams = new ArrayList<>();
 
+  private final ProvenAddresses addresses = new ProvenAddresses();
+  private final int capacity;
   private final OverflowFilter overflows;
   private long receivedCount;
   private long lostCount;
 
-  InboundStreams(OverflowFilter overflows) {
+  InboundStreams(int capacity, OverflowFilter overflows) {
+    this.capacity = capacity;
     this.overflows = overflows;
   }
 
@@ -40,12 +46,17 @@ final class InboundStreams {
     lostCount +=
         overflows.subtractOverflows(stream.lossDetector.countLosses(counter, nowNs), nowNs);
     if (streams.indexOf(stream) != 0) {
-      if (!streams.remove(stream) && streams.size() == CAPACITY) {
-        streams.removeLast();
+      if (!streams.remove(stream) && streams.size() == capacity) {
+        addresses.removeProcess(streams.removeLast().bootId);
       }
       streams.addFirst(stream);
     }
     return true;
+  }
+
+  /** Empty unless the source is a client. */
+  ProvenAddresses getAddresses() {
+    return addresses;
   }
 
   long getReceivedCount() {

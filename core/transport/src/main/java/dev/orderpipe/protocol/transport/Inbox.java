@@ -23,6 +23,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private final PacketAssembler assembler;
   private final DatagramSocket socket;
   private final DatagramVerifier verifier;
+  private final AddressChallenges challenges;
   private final Identity identity;
   private final SlotChannel slotChannel;
   private final Clock clock;
@@ -39,7 +40,9 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       DatagramSocket socket,
       Identity identity,
       DatagramVerifier verifier,
+      AddressChallenges challenges,
       SlotChannel slotChannel) {
+    this.challenges = challenges;
     this.slotChannel = slotChannel;
     this.identity = identity;
     this.socket = socket;
@@ -91,19 +94,57 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   }
 
   private @Nullable Rejection acceptMessages(int end, int datagramCount) {
-    long nowNs = clock.getMonotonicNs();
-    Rejection rejection = verifier.verifyDatagram(envelope, end, datagramCount, nowNs);
-    if (envelope.slotTableVersion() != identity.directory().getVersion()
-        && (rejection == null || rejection == Rejection.FENCED)) {
-      slotChannel.exchangeTable(
-          envelope.source(), envelope.slotTableVersion(), sourceAddress, nowNs);
+    Rejection rejection = verifier.authenticateDatagram(envelope, end);
+    if (rejection == Rejection.FENCED) {
+      exchangeSlotTable();
     }
+    if (rejection != null) {
+      return rejection;
+    }
+    return Endpoints.isClient(envelope.source())
+        ? acceptClientMessages(end, datagramCount)
+        : deliverPacket(envelope.limit(), end, datagramCount);
+  }
+
+  /** Delivers only what comes from an address that the client has proved. */
+  private @Nullable Rejection acceptClientMessages(int end, int datagramCount) {
+    if (verifier.isReplay(envelope)) {
+      return Rejection.REPLAY;
+    }
+    int start = envelope.limit();
+    ProvenAddresses addresses = verifier.getStreams(envelope.source()).getAddresses();
+    if (challenges.isProof(buffer, start, end)) {
+      // No challenge answers a proof, so an unstable address causes no loop.
+      long serial = challenges.readSerial(buffer, start, sourceAddress);
+      return serial != AddressChallenges.NO_PROOF
+              && addresses.acceptProof(
+                  envelope.bootId(), envelope.extraGatewayCount(), sourceAddress, serial)
+          ? deliverPacket(start + AddressChallenges.PROOF_HEADER_BYTES, end, datagramCount)
+          : Rejection.STALE_PROOF;
+    }
+    if (addresses.isProven(envelope.bootId(), envelope.extraGatewayCount(), sourceAddress)) {
+      return deliverPacket(start, end, datagramCount);
+    }
+    challenges.sendChallenge(buffer, envelope, end, sourceAddress);
+    return null;
+  }
+
+  private @Nullable Rejection deliverPacket(int start, int end, int datagramCount) {
+    Rejection rejection = verifier.recordDatagram(envelope, datagramCount, clock.getMonotonicNs());
     if (rejection == null) {
+      exchangeSlotTable();
       verifier.getRanges().recordDatagram(envelope, sourceAddress);
       clientEndpoint = getFirstClientEndpoint();
-      deliverMessages(buffer, envelope.limit(), end);
+      deliverMessages(buffer, start, end);
     }
     return rejection;
+  }
+
+  private void exchangeSlotTable() {
+    if (envelope.slotTableVersion() != identity.directory().getVersion()) {
+      slotChannel.exchangeTable(
+          envelope.source(), envelope.slotTableVersion(), sourceAddress, clock.getMonotonicNs());
+    }
   }
 
   /** Returns the end of the message, which exceeds {@code limit} if the message is truncated. */
@@ -119,13 +160,15 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       MessageType type = MessageType.fromCode(frame.messageType());
       if (position > limit) {
         rejections.record(Rejection.MALFORMED, sourceAddress);
-      } else if (type == null || !type.permitsSender(this)) {
+      } else if (type == null || type == MessageType.ADDRESS_PROOF || !type.permitsSender(this)) {
         rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
       } else if (type == MessageType.GATEWAY_SELECTOR) {
         if (!selectGateway(messages)) {
           rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
           return;
         }
+      } else if (type == MessageType.ADDRESS_CHALLENGE) {
+        challenges.sendProof(envelope.source(), messages, frame.limit(), frame.bodyLength());
       } else if (type == MessageType.COMPRESSED && messages.equals(buffer)) {
         acceptCompressed(frame.limit(), frame.bodyLength());
       } else {

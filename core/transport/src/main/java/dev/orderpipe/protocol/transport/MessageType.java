@@ -54,6 +54,8 @@ public enum MessageType {
   STATUS_RESPONSE(85, Origin.NODE),
   METRIC(86, Origin.NODE),
   LONG_CYCLE(87, Origin.NODE),
+  ADDRESS_CHALLENGE(95, Origin.NODE),
+  ADDRESS_PROOF(96, Origin.CLIENT),
   GATEWAY_SELECTOR(97, Origin.ANY),
 
   /** A Zstandard frame of the packet's framed messages. */

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -90,7 +91,19 @@ final class Outboxes {
   }
 
   Outbox getClientOutbox(int endpoint, InetSocketAddress address) {
-    GatewayRanges.Range newRange = tags.getRanges().findRange(endpoint, address);
+    return getClientOutbox(endpoint, address, tags.getRanges().findRange(endpoint, address));
+  }
+
+  /** Addresses the sender of an authentic client datagram, under that datagram's key. */
+  Outbox getSenderOutbox(EnvelopeDecoder envelope, InetSocketAddress address) {
+    int source = envelope.source();
+    int extraCount = envelope.extraGatewayCount();
+    return getClientOutbox(
+        source, address, extraCount == 0 ? null : tags.getRanges().getRange(source, extraCount));
+  }
+
+  private Outbox getClientOutbox(
+      int endpoint, InetSocketAddress address, GatewayRanges.@Nullable Range newRange) {
     int destination = newRange == null ? endpoint : newRange.firstEndpoint();
     if (destination != clientEndpoint
         || !Objects.equals(newRange, range)
@@ -102,6 +115,15 @@ final class Outboxes {
     }
     selectGateway(Endpoints.toPrincipal(endpoint));
     return getOutbox(Endpoints.FIRST_CLIENT);
+  }
+
+  /** Sends a message in a datagram of its own, at once. */
+  void sendAlone(int endpoint, MessageType type, Buffer body, int offset, int length) {
+    Outbox builder = getBuilder(endpoint);
+    builder.flush();
+    builder.append(type, body, offset, length);
+    builder.flush();
+    socket.flush();
   }
 
   /** Sends in descending endpoint order, which puts replies and batches before reports. */

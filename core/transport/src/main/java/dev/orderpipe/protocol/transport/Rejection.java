@@ -10,6 +10,7 @@ public enum Rejection {
   AUTHENTICATION_FAILURE("its authentication tag is invalid; the sender's key is probably wrong"),
   FENCED("its sender's slot was given to another machine"),
   REPLAY("it is a duplicate or a replay"),
+  STALE_PROOF("it answers an address challenge of another node, boot or address"),
   FORBIDDEN_TYPE("its message type is unknown, or not permitted for its sender");
 
   private final String cause;

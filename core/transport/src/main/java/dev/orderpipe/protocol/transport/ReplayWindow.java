@@ -11,13 +11,19 @@ final class ReplayWindow {
 
   /** Records {@code counter}. Returns false if it is a duplicate or lies below the window. */
   boolean add(long counter) {
+    if (!isNew(counter)) {
+      return false;
+    }
     if (counter > highestCounter) {
       advanceTo(counter);
-    } else if (counter <= 0 || highestCounter - counter >= SIZE || contains(counter)) {
-      return false;
     }
     words[getWordIndex(counter)] |= 1L << counter;
     return true;
+  }
+
+  boolean isNew(long counter) {
+    return counter > highestCounter
+        || (counter > 0 && highestCounter - counter < SIZE && !contains(counter));
   }
 
   /** Returns whether {@code counter}, which must lie in the window, was received. */

@@ -12,7 +12,7 @@ public interface Sender {
   /** Returns 0 for an operator, the ID of a gateway, or a negative number for a node. */
   int getPrincipal();
 
-  /** Returns the datagram's source address, which the authentication tag does not cover. */
+  /** Returns the datagram's source address. A client has proved that it receives there. */
   InetSocketAddress getAddress();
 
   /** Returns the random number that identifies the sender's {@link Transport} instance. */

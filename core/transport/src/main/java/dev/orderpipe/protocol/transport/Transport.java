@@ -35,8 +35,15 @@ public final class Transport {
         new SlotChannel((target, data) -> socket.send(target, data, 0, data.length), identity);
     tags = new PeerTags(environment, identity);
     verifier = new DatagramVerifier(identity, tags, directory, new OverflowFilter(socket));
-    inbox = new Inbox(environment, socket, identity, verifier, slotChannel);
     outboxes = new Outboxes(socket, identity, tags, directory, environment.getMetrics());
+    inbox =
+        new Inbox(
+            environment,
+            socket,
+            identity,
+            verifier,
+            new AddressChallenges(identity, outboxes),
+            slotChannel);
     bulkTransport = new BulkTransport(environment, socket.getLocalAddress(), identity, directory);
   }
 

@@ -27,6 +27,7 @@ class GatewayRangeTest {
 
   @Test
   void attributesEachMessageOfOneDatagramToItsGateway() {
+    gateways.proveAddress(node);
     List<byte[]> datagrams = sendAs(gateways, 9, 7, 8);
 
     assertThat(datagrams).hasSize(1);
@@ -42,6 +43,8 @@ class GatewayRangeTest {
     assertThat(collectRecipients(separate)).containsExactly(7, 8, 9);
 
     node.receive(gateways.flushDatagrams());
+    gateways.receive(node.flushDatagrams());
+    node.receive(gateways.flushDatagrams());
 
     List<byte[]> shared = sendReplies(7, 8, 9);
     assertThat(shared).hasSize(1);
@@ -51,8 +54,8 @@ class GatewayRangeTest {
   @Test
   void answersASingleGatewayThatReusesTheAddressOfARange() {
     TestEndpoint single = createGateways(7);
-    node.receive(sendAs(gateways, 7));
-    node.receive(sendAs(single, 7));
+    gateways.proveAddress(node);
+    single.proveAddress(node);
 
     assertThat(single.receive(sendReplies(7))).hasSize(1);
   }
@@ -60,7 +63,7 @@ class GatewayRangeTest {
   @Test
   void rejectsARangeThatLacksOneKeyInBothDirections() {
     TestEndpoint incomplete = createGateways(7, 8, 10);
-    node.receive(sendAs(gateways, 7));
+    gateways.proveAddress(node);
 
     assertThat(node.receive(sendAs(incomplete, 7))).isEmpty();
     assertThat(incomplete.receive(sendReplies(7))).isEmpty();
@@ -70,12 +73,14 @@ class GatewayRangeTest {
   @ParameterizedTest
   @ValueSource(ints = {-1, Principals.OPERATOR, 6, 10})
   void rejectsASenderOutsideTheRange(int principal) {
+    gateways.proveAddress(node);
     assertThat(node.receive(sendAs(gateways, principal))).isEmpty();
     assertThat(node.getRejectionCount(Rejection.FORBIDDEN_TYPE)).isOne();
   }
 
   @Test
   void keepsTheSelectorWithAMessageOfTheMaximumLength() {
+    gateways.proveAddress(node);
     gateways.transport.selectGateway(8);
     appendText(gateways.transport.getOutbox(NODE), MessageType.REPLY_NAK, "short");
     gateways.transport.selectGateway(9);

@@ -12,10 +12,12 @@ final class RecordingSocket implements DatagramSocket {
   final List<InetSocketAddress> targets = new ArrayList<>();
   final List<byte[]> waitingDatagrams = new ArrayList<>();
   int overflowCount;
+  InetSocketAddress source;
   private final InetSocketAddress address;
 
   RecordingSocket(InetSocketAddress address) {
     this.address = address;
+    source = address;
   }
 
   @Override
@@ -26,7 +28,7 @@ final class RecordingSocket implements DatagramSocket {
   @Override
   public int receive(Receiver receiver, int limit) {
     int count = waitingDatagrams.size();
-    waitingDatagrams.forEach(data -> receiver.onDatagram(address, data, 0, data.length));
+    waitingDatagrams.forEach(data -> receiver.onDatagram(source, data, 0, data.length));
     waitingDatagrams.clear();
     return count;
   }

@@ -67,6 +67,7 @@ class SlotChannelTest {
   @Test
   void gatewayGetsTheTableOnlyOnRequestAndAsksOneNode() {
     TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
+    gateway.proveAddress(risk);
     TestEndpoint order = new TestEndpoint(simulation, ORDER);
     channel.adoptTable(TABLE);
     order.transport.getSlotChannel().adoptTable(TABLE);
@@ -89,6 +90,7 @@ class SlotChannelTest {
   @Test
   void nodeRequestsNoTableFromAGateway() {
     TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
+    gateway.proveAddress(risk);
     gateway.transport.getSlotChannel().adoptTable(TABLE);
     risk.transport.deriveGatewayKeys(/* gatewayCount= */ 1);
 

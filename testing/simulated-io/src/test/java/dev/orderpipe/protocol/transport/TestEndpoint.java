@@ -69,6 +69,14 @@ final class TestEndpoint {
     return flushDatagrams().getLast();
   }
 
+  /** Answers the challenge of {@code node}, which then delivers this client's messages. */
+  TestEndpoint proveAddress(TestEndpoint node) {
+    node.receive(createDatagram(node.transport.getNode(), MessageType.SESSION_PROBE));
+    receive(node.flushDatagrams());
+    node.receive(flushDatagrams());
+    return this;
+  }
+
   List<byte[]> flushDatagrams() {
     transport.flush();
     List<byte[]> datagrams = List.copyOf(socket.sentDatagrams);

@@ -28,7 +28,8 @@ class TransportRejectionTest {
 
   private final Simulation simulation = new Simulation(1);
   private final TestEndpoint node = new TestEndpoint(simulation, TARGET);
-  private final TestEndpoint gateway = new TestEndpoint(simulation, 7, GATEWAY_KEY);
+  private final TestEndpoint gateway =
+      new TestEndpoint(simulation, 7, GATEWAY_KEY).proveAddress(node);
   private final byte[] datagram = gateway.createDatagram(TARGET, CLIENT_TYPE);
 
   @Test
@@ -65,7 +66,9 @@ class TransportRejectionTest {
   @Test
   void rejectsReplayAlsoAfterSenderRestarted() {
     byte[] afterRestart =
-        new TestEndpoint(simulation, 7, GATEWAY_KEY).createDatagram(TARGET, CLIENT_TYPE);
+        new TestEndpoint(simulation, 7, GATEWAY_KEY)
+            .proveAddress(node)
+            .createDatagram(TARGET, CLIENT_TYPE);
     assertThat(node.receive(List.of(datagram, afterRestart))).hasSize(2);
     assertThat(node.receive(List.of(datagram, afterRestart))).isEmpty();
     assertThat(node.getRejectionCount(Rejection.REPLAY)).isEqualTo(2);

@@ -28,7 +28,8 @@ class TransportTest {
 
   @Test
   void packsClientMessagesOfEveryLengthIntoEqualDatagrams() {
-    TestEndpoint gateway = new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1));
+    TestEndpoint gateway =
+        new TestEndpoint(simulation, 1, NODE_KEY.deriveClientKey(1)).proveAddress(risk);
     List<String> bodies =
         IntStream.rangeClosed(0, order.transport.getMaxMessageLength())
             .mapToObj("x"::repeat)

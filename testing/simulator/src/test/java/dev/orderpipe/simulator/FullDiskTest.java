@@ -1,0 +1,44 @@
+package dev.orderpipe.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
+import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class FullDiskTest {
+  private final Simulation simulation = new Simulation(1);
+
+  /** The load includes cancels, which a low disk alone does not stop. */
+  @Test
+  @ExpectedToFail(
+      value = "a request needs two sequencers that can store it",
+      withExceptions = AssertionError.class)
+  void cancelsAreDecidedWithTwoFullDisksInAGroup() throws IOException {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            simulation,
+            ClusterSpec.createDefault().withTinySettings(simulation.createRandom()),
+            GatewaySettings.DEFAULT,
+            Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 2000));
+    ProgressChecker progress = new ProgressChecker(cluster);
+    progress.awaitLoadStart();
+    progress.awaitFullMembership();
+    cluster.getGroup(0, Role.SEQUENCER).stream()
+        .limit(2)
+        .forEach(node -> node.getDataDisk().setCapacityBytes(0));
+
+    simulation.runFor(Duration.ofSeconds(15));
+    long decidedCount = cluster.getLoad().getDecidedCount();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getLoad().getDecidedCount()).isGreaterThan(decidedCount);
+  }
+}

@@ -12,7 +12,8 @@ majority. Every other table is in the log, and now takes effect after a failed w
 exits in any case, and its supervisor does not restart a child that exited with 3. A machine below `min_free_disk_mib` accepts no slot,
 because its supervisor might not store the table that starts the node.
 
-Making the leader give up its view would have moved the problem only: a replica with a full disk still could not reach a moved sequencer.
+A leader that cannot store a sequencer's fence for 3 s gives up its view, so that the other slots still move. That alone would not have
+helped a replica with a full disk to reach a moved sequencer. The new sequencer votes only once its full peer has space again.
 
 **Cost.** A node that restarts before its write succeeds learns the table from its peers again.
 

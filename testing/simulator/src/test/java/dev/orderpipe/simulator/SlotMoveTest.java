@@ -37,6 +37,18 @@ class SlotMoveTest {
   }
 
   @Test
+  void allSlotsOfADeadMachineAreRefilledAlthoughTheLeadersDiskIsFull() throws IOException {
+    startCluster(Duration.ofSeconds(1));
+    getLeader().getDataDisk().setCapacityBytes(0);
+    int slot = getLeader().getConfig().id().getPeer(0).slot();
+    cluster.getMachine(slot).forEach(node -> node.getProcess().pause());
+
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getMachine(slot)).allMatch(node -> node.getConfig().generation() > 0);
+  }
+
+  @Test
   void changesOfLeaderDoNotRestartTheRefillDelay() throws IOException {
     startCluster(Duration.ofSeconds(10));
     cluster.getGroup(0, Role.RISK).getFirst().getProcess().pause();

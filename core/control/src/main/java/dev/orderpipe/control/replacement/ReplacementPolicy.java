@@ -1,6 +1,7 @@
 package dev.orderpipe.control.replacement;
 
 import dev.orderpipe.control.health.ClusterHealth;
+import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** Moves one slot at a time, on an operator's request or to refill it from the spare machines. */
 final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   private static final Logger LOG = LoggerFactory.getLogger(ReplacementPolicy.class);
+
+  private static final long STORE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private record Requester(long nonce, InetSocketAddress address) {}
 
@@ -47,6 +52,8 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   /** The version of the speculative table. Nothing is decided until the transport has it. */
   private int stampedVersion = Integer.MAX_VALUE;
 
+  private long storeDeadlineNs = NO_DEADLINE;
+
   ReplacementPolicy(
       ReplacementContext context,
       ClusterHealth health,
@@ -65,8 +72,10 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     latestState = state;
     stampedVersion = state.getSlotTable().getVersion();
     if (isCommitPending()) {
+      checkStoreTimeout(health, nowNs);
       return findLostReplacement();
     }
+    storeDeadlineNs = NO_DEADLINE;
     if (!context.refill().spares().isEmpty()) {
       schedule.recordAssessments(state, health, /* isIsolated= */ false, nowNs);
       for (NodeId node : NodeId.ALL) {
@@ -84,6 +93,22 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       Requester sender = new Requester(request.nonce(), source);
       sendVerdict(sender, acceptRequest(request, sender));
     }
+  }
+
+  /** A leader that cannot store a sequencer's fence would block every later move. */
+  private void checkStoreTimeout(ClusterHealth health, long nowNs) {
+    storeDeadlineNs = Math.min(storeDeadlineNs, nowNs + STORE_TIMEOUT_NS);
+    NodeId self = context.self();
+    if (nowNs >= storeDeadlineNs
+        && health.isLowOnDisk(self)
+        && (canStoreTable(self.getPeer(0), health) || canStoreTable(self.getPeer(1), health))) {
+      storeDeadlineNs = NO_DEADLINE;
+      abdication.accept("its disk is too full for the slot table");
+    }
+  }
+
+  private static boolean canStoreTable(NodeId peer, ClusterHealth health) {
+    return health.getCondition(peer) == NodeCondition.LIVE && !health.isLowOnDisk(peer);
   }
 
   /**

@@ -10,8 +10,8 @@ import java.util.SequencedMap;
 
 /**
  * The latest requests whose last result had an assumed day. A retry that has lost that day's sign
- * would be dated, and so execute a request of the previous day again. The cluster cannot tell it from
- * a deliberate repetition. Thread-safe.
+ * would be dated, and so execute a request of the previous day again. The cluster cannot tell it
+ * from a deliberate repetition. Thread-safe.
  */
 final class AssumedDays {
   private static final int MAX_REQUESTS = 1 << 16;

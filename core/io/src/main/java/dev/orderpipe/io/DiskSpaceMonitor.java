@@ -74,7 +74,8 @@ public final class DiskSpaceMonitor {
     if (hasTooManyFiles != count > maxCount) {
       hasTooManyFiles = !hasTooManyFiles;
       LOG.warn(
-          "The snapshot has {} files, and the maximum for new orders is {}. Closing trading days frees files; this process may open {}",
+          "The snapshot has {} files, and the maximum for new orders is {}. Closing trading days"
+              + " frees files; this process may open {}",
           count,
           maxCount,
           disk.getMaxOpenFiles());

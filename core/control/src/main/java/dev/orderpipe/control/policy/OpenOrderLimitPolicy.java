@@ -12,8 +12,8 @@ import dev.orderpipe.protocol.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the risk stage's tables within the memory of each of its replicas (P14). The accounts get at
- * most half of that, and the open orders the rest, up to the operator's ceiling.
+ * Keeps the risk stage's tables within the memory of each of its replicas (P14). The accounts get
+ * at most half of that, and the open orders the rest, up to the operator's ceiling.
  */
 public final class OpenOrderLimitPolicy implements Policy {
   /** For uneven hashing, and for the accounts that a resize adds before the next record. */

@@ -1,10 +1,10 @@
 package dev.orderpipe.recorder.store;
 
-import dev.orderpipe.feed.format.RecordBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.feed.format.CorruptBlockException;
+import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.simulatedio.SimulatedDisk;

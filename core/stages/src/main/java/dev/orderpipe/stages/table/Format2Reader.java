@@ -10,8 +10,8 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * Loads a verified snapshot file of format version 2. After an 8-byte marker its packed values are
- * each table's size, and then groups of table ID, row count and rows. Version 1 has the same values,
- * without the marker and not packed.
+ * each table's size, and then groups of table ID, row count and rows. Version 1 has the same
+ * values, without the marker and not packed.
  *
  * <p>Each replica wrote the rows in another order. They are inserted by key, so that they get the
  * same indexes everywhere.

@@ -80,7 +80,7 @@ healed partition would look like heavy loss. So a hole counts only after 30 ms, 
 
 | Offset | Bytes | Field | Meaning |
 |--:|--:|---|---|
-| 0 | 1 | `formatVersion` | 3. An unknown value is dropped and counted |
+| 0 | 1 | `formatVersion` | 4. An unknown value is dropped and counted |
 | 1 | 8 | `clusterId` | From `cluster.toml` |
 | 9 | 2 | `partition` | |
 | 11 | 2 | `source` | An endpoint: a node or a client |
@@ -91,7 +91,7 @@ healed partition would look like heavy loss. So a hole counts only after 30 ms, 
 | 35 | 1 | `tagAlgorithm` | 0 for HMAC, 1 for GMAC |
 | 36 | 1 | `extraGatewayCount` | See [gateway ranges](shared-datagrams.md#gateway-ranges) |
 | 37 | | messages | Each has a 1-byte type, a 2-byte length and the body. Type 0 starts the padding |
-| end - 16 | 16 | tag | HMAC-SHA256 of all bytes before it, under `HMAC-SHA256(key, "datagram")`. Or their AES-256-GMAC, with destination (4 bytes) and counter as the nonce, under `HMAC-SHA256(key, "gmac SOURCE BOOT_ID")` |
+| end - 16 | 16 | tag | HMAC-SHA256 of all bytes before it, under `HMAC-SHA256(key, "datagram")`. Or [the HMAC of](bug-gmac-nonce.md) their AES-256-GMAC, with destination (4 bytes) and counter as the nonce, under `HMAC-SHA256(key, "gmac SOURCE BOOT_ID")` |
 
 The key is the node key between nodes, and otherwise [the client's](../docs/formats.md#packets). Only nodes use GMAC, for packets
 of at least 1,024 bytes to each other.

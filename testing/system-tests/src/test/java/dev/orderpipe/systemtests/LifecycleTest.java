@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.JavaCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,26 @@ class LifecycleTest {
   @AfterEach
   void stopProcesses() throws IOException {
     fixture.stopProcesses();
+  }
+
+  @Test
+  void nodeThatCannotUnpackZstandardFailsAtItsStart() throws Exception {
+    fixture.initializeCluster();
+    String directory = fixture.openCluster().directory().path().toString();
+    ProcessBuilder command =
+        JavaCommands.createToolCommand(List.of("node", directory, "sequencer-1"));
+    command.command().add(1, "-Djava.io.tmpdir=/dev/null");
+    Path output = Path.of(directory, "output");
+
+    Process node = command.redirectErrorStream(true).redirectOutput(output.toFile()).start();
+    try {
+      assertThat(node.waitFor(CommandProcess.TIMEOUT)).isTrue();
+    } finally {
+      node.destroyForcibly();
+    }
+
+    assertThat(node.exitValue()).isOne();
+    assertThat(output).content().contains("cannot load the Zstandard library");
   }
 
   @Test

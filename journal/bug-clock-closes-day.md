@@ -1,0 +1,22 @@
+# A wrong clock closed the day
+
+Found by a review of the journal and the code (a model). There were three cases.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A single machine's clock steps forward | Its three sequencers always agree | The leader logs each step, and closes only when the clock has reached the close both with and without them |
+| All clocks fall back, the leader changes, and the clocks recover | Only the old leader knew the day's original start | `ClosePlan` holds it in the log |
+| A restarted leader with a wrong clock stamps wrong audit times for 3 s | It used its own clock until its peers' time had lasted that long | It stamps the peers' time at once. A close still waits |
+
+Ignoring the steps of a single clock was rejected: after a true correction, the audit's times would stay wrong. Skipping
+only a close that a step crosses was rejected too, because a step of five hours in the morning still closes five hours
+early.
+
+**What remains.** A single machine that is stopped at 10:00, and starts with a clock that says 18:00, has the same
+disks and inputs as one that was down for eight hours, after which the day must close. No node can tell the two apart.
+
+**Cost.** On a single machine, a true correction forwards, or a suspension, delays that day's close by its length, if
+the result is less than 48 hours away.
+
+**Tests.** In `TradingDayPolicyTest`: the two `sharedClock` tests, `laterLeaderRestoresTheDayAfterAllClocksWereBehind`
+and `restartedLeaderStampsTheTimeOfItsPeersAtOnce`.

@@ -1,0 +1,12 @@
+# Idle connections blocked a node's TCP port
+
+Found by a review of the journal and the code (a model). Sixteen connections without a key took all threads, and so blocked
+rejoins, backups and the feed.
+
+**Fix.** `BulkAcceptor` holds up to 512 connections without a thread until their first request is complete, and closes the
+oldest to make room. A request with a wrong key ends its connection, as before. The first attempt waited for the body of
+a frame with an invalid length, which an existing test found.
+
+**What remains.** A captured request between nodes is accepted again, and keeps its connection.
+
+**Test.** `BulkServerTest`.

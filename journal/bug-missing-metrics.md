@@ -1,0 +1,6 @@
+# Four documented metrics were absent
+
+Found by an independent tester (a model). Three counters were registered at their first event, which hides that event from
+Prometheus, and `poller_spinning_suspended` only in the `dedicated` profile. All are now registered at the start.
+
+**Test.** `DeploymentFilesTest.monitorExportsEveryMetricThatAnAlertNames`.

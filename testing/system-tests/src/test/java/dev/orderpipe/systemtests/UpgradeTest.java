@@ -136,6 +136,52 @@ class UpgradeTest {
     }
   }
 
+  /**
+   * The stages' snapshots have the requests of account 1, and only the log has those of account 2.
+   */
+  @Test
+  void keepsTheDecisionsOfTheFirstRules() throws Exception {
+    unpackRelease("5851d0f4-first-rules");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    assertFirstRulesEnded(2, 5);
+    fixture.runCommand("down").assertExitCode(0);
+    assertAuditStartsWith("audit.csv");
+    deleteDataFiles("audit-.*");
+    assertAuditStartsWith("audit.csv");
+
+    ClusterDirectory backup = new ClusterDirectory(directory.resolve("backup"));
+    Files.writeString(
+        backup.getConfigFile(), Files.readString(directory.resolve("cluster/cluster.toml")));
+    backup.getKeyFiles().generateKeys(4);
+    Restore.restoreCluster(backup.path(), directory.resolve("restored"));
+    fixture = new ClusterFixture(directory, new ClusterDirectory(directory.resolve("restored")));
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    assertFirstRulesEnded(1, 3);
+    assertAuditStartsWith("backup-audit.csv");
+  }
+
+  private void assertFirstRulesEnded(int account, int day) throws Exception {
+    for (int closedDay = day; closedDay < day + 2; closedDay++) {
+      JsonNode state = fixture.readJson("account", "" + account, "--json");
+      assertThat(state.get("balance").asText()).isEqualTo("2000.0000");
+      assertThat(state.get("exposure").asText()).isEqualTo("500.0000");
+      fixture.runCommand("end-of-day", "--trading-day=" + closedDay).assertExitCode(0);
+    }
+    assertThat(submitRequest("deposit --id=D --amount=1000 --account=" + account))
+        .contains("reason=day_expired", "trading_day=" + day);
+  }
+
+  private void assertAuditStartsWith(String recordedFile) throws Exception {
+    Path audit = directory.resolve("new-audit.csv");
+    Files.deleteIfExists(audit);
+    fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);
+    List<CSVRecord> expectedRows = readRows(directory.resolve(recordedFile));
+    assertThat(readRows(audit).subList(0, expectedRows.size()))
+        .zipSatisfy(
+            expectedRows,
+            (row, expected) -> assertThat(row.toMap()).containsAllEntriesOf(expected.toMap()));
+  }
+
   private void assertAuditHasAllDecisions() throws Exception {
     Path audit = directory.resolve("audit.csv");
     fixture.runCommand("audit", "--output=" + audit).assertExitCode(0);

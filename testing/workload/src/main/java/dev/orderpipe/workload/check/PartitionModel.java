@@ -106,12 +106,15 @@ final class PartitionModel {
       case DEPOSIT -> account.applyDeposit(request.getAmount());
       case WITHDRAWAL -> account.applyWithdrawal(request.getAmount());
       case SETTLEMENT -> account.applySettlement(request.getAmount());
-      case FILL -> applyFill(request, account);
+      case FILL -> applyFill(request, account, answer);
       case MASS_CANCEL -> applyMassCancel(account);
     };
   }
 
   private Reason applyOrder(GeneratedRequest order, ModelAccount account, Answer answer) {
+    if (order.isUndated() && order.getRepeatableIndex() >= 0) {
+      openOrders.recordUseOfId(order.getKey(), tradingDay);
+    }
     long quantity = order.getQuantity();
     long price = order.getPrice();
     if (quantity > Long.MAX_VALUE / price) {
@@ -151,8 +154,8 @@ final class PartitionModel {
   }
 
   /** Generated fills are too small to overflow. */
-  private Reason applyFill(GeneratedRequest fill, ModelAccount account) {
-    long openQuantity = openOrders.getOpenQuantity(fill, account);
+  private Reason applyFill(GeneratedRequest fill, ModelAccount account, Answer answer) {
+    long openQuantity = isAmbiguous(fill, answer) ? 0 : openOrders.getOpenQuantity(fill, account);
     long releasedQuantity = Math.min(fill.getFillQuantity(), openQuantity);
     long value = fill.getFillQuantity() * fill.getFillPrice();
     account.filledExposure += value;
@@ -166,6 +169,13 @@ final class PartitionModel {
       openOrders.addPartialFill(fill.getOrderKey(), releasedQuantity);
     }
     return Reason.OK;
+  }
+
+  /** Whether a day before the previous one is kept depends on requests that a history lacks. */
+  private boolean isAmbiguous(GeneratedRequest fill, Answer answer) {
+    long earlierDay = openOrders.getEarlierDayOfId(fill.getOrderKey());
+    return earlierDay != 0
+        && (earlierDay == tradingDay - 1 || answer.getReason() == Reason.LATE_FILL);
   }
 
   private Reason applyMassCancel(ModelAccount account) {

@@ -203,6 +203,11 @@ final class ReferenceCluster {
   private Reason decideFill(GeneratedRequest fill, Identity identity) {
     filledExposures.merge(
         identity.account(), fill.getFillQuantity() * fill.getFillPrice(), Math::addExact);
+    Decision previous =
+        decisions.get(new Identity(tradingDay - 1, identity.account(), identity.id()));
+    if (previous != null && previous.reason() != Reason.DAY_CLOSED) {
+      return Reason.LATE_FILL;
+    }
     Order order = openOrders.remove(identity);
     if (order != null && order.quantity() > fill.getFillQuantity()) {
       openOrders.put(

@@ -31,7 +31,9 @@ public final class OpenOrderLimitPolicy implements Policy {
         reportCount++;
       }
     }
-    if (settings == null || reportCount < NodeId.MAJORITY) {
+    // That first limit blocks the fallback checkpoint, so the stable one must have been loaded.
+    boolean awaitsLoad = state.hasTwoCheckpointsWithoutLimit() && !health.isAvailable();
+    if (settings == null || reportCount < NodeId.MAJORITY || awaitsLoad) {
       return null;
     }
     long maxAccountRows =

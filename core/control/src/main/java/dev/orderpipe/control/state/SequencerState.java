@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SequencerState {
   private static final int SNAPSHOT_VERSION = 3;
+  private static final int FALLBACK_BLOCKED_FLAG = 2;
   private static final int MAX_FIXED_FIELD_BYTES = 384;
 
   private final BatchReader batch = new BatchReader();
@@ -53,6 +54,7 @@ public final class SequencerState {
   private long recordsSinceCheckpoint;
   private StableCheckpoint stable = StableCheckpoint.INITIAL;
   private StableCheckpoint fallback = StableCheckpoint.INITIAL;
+  private boolean isFallbackBlocked;
 
   /** Applies the next batch, and returns its last control record that took effect, if any. */
   public @Nullable ControlRecord applyBatch(
@@ -123,7 +125,10 @@ public final class SequencerState {
         tradingDay = TradingDay.fromRecord(started);
       }
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
-      case OpenOrderLimit limit -> openOrderLimit = limit;
+      case OpenOrderLimit limit -> {
+        isFallbackBlocked |= hasTwoCheckpointsWithoutLimit();
+        openOrderLimit = limit;
+      }
       case TestCluster _ -> testCluster |= settings == null;
     }
   }
@@ -140,6 +145,7 @@ public final class SequencerState {
         record.checkpointIndex(),
         checkpointIndex);
     fallback = stable;
+    isFallbackBlocked = false;
     stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, record.digests());
   }
 
@@ -173,7 +179,8 @@ public final class SequencerState {
     fallback.writeTo(output);
     membership.writeTo(output);
     sessions.writeTo(output);
-    output.put(Flags.encode(testCluster));
+    output.put(
+        (byte) (Flags.encode(testCluster) | (isFallbackBlocked ? FALLBACK_BLOCKED_FLAG : 0)));
     if (settings != null) {
       output.putInt(settings.partition()).putInt(settings.partitionCount());
       output.putLong(settings.accountCount()).putLong(settings.maxOpenOrders());
@@ -208,7 +215,9 @@ public final class SequencerState {
     fallback = StableCheckpoint.readFrom(input);
     membership.readFrom(input);
     sessions.readFrom(input);
-    testCluster = version > 1 && input.get() != 0;
+    int flags = version > 1 ? input.get() : 0;
+    testCluster = (flags & ~FALLBACK_BLOCKED_FLAG) != 0;
+    isFallbackBlocked = (flags & FALLBACK_BLOCKED_FLAG) != 0;
     settings = null;
     if (input.hasRemaining()) {
       setInitialSettings(
@@ -284,5 +293,19 @@ public final class SequencerState {
   /** Returns the checkpoint that was the stable one before. The log is kept from the older one. */
   public StableCheckpoint getFallbackCheckpoint() {
     return fallback;
+  }
+
+  /**
+   * Returns whether both checkpoints may be of the first release, which logged no limit. Its
+   * snapshots lack fields of open orders that a replay has, so later decisions depend on which one
+   * was loaded.
+   */
+  public boolean hasTwoCheckpointsWithoutLimit() {
+    return openOrderLimit.getRequiredCapacity() == 0 && stable.index() != fallback.index();
+  }
+
+  /** Returns whether a replay from the fallback checkpoint could change decisions. */
+  public boolean isFallbackBlocked() {
+    return isFallbackBlocked;
   }
 }

@@ -25,13 +25,16 @@ final class RecordMaintenance implements Agent, Worker.Job {
 
   private static final long LIMITS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Earlier days are not waited for once no peer has supplied anything for this long. */
+  private static final long EARLIER_DAYS_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
+
   /** No store has this gap version. */
   private static final long NO_VERSION = -1;
 
   /**
    * The result of a step. Each version is the store's gap version at which its condition held.
    *
-   * @param refilledVersion the required days had no gap that a peer might fill
+   * @param refilledVersion the record had no gap that a peer might fill
    * @param gaplessVersion the required days had no gap at all
    */
   private record Assessment(long refilledVersion, long gaplessVersion) {}
@@ -56,6 +59,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
   // While a job runs, only it uses these fields.
   private long startNs;
   private long nextLimitsNs;
+  private long earlierDaysDeadlineNs = Long.MAX_VALUE;
   private int tradingDay;
   private boolean mayExceedLimit;
   private boolean hasProgressed;
@@ -74,7 +78,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
     failureCount = environment.getMetrics().register(Recorder.FAILURE_METRIC);
   }
 
-  /** Returns whether the required days have no gap that a peer might fill. */
+  /** Returns whether the record has no gap that a peer might fill. */
   boolean isRefilled() {
     return assessment.refilledVersion() == store.getGapVersion();
   }
@@ -152,14 +156,27 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private void assessGaps() throws IOException {
     long version = store.getGapVersion();
     List<RecordStore.Gap> gaps = retention.listRequiredGaps(tradingDay);
+    boolean awaitsEarlierDays = updateEarlierDaysDeadline();
     try {
       unavailableGaps.updateGaps(gaps, filler::isUnavailable);
     } finally {
       assessment =
           new Assessment(
-              unavailableGaps.containsGaps(gaps) ? version : NO_VERSION,
+              unavailableGaps.containsGaps(gaps) && !awaitsEarlierDays ? version : NO_VERSION,
               gaps.isEmpty() ? version : NO_VERSION);
     }
+  }
+
+  /** Returns whether a peer may still supply rows of earlier days that this record would keep. */
+  private boolean updateEarlierDaysDeadline() {
+    if (retention.listRetainedEarlierGaps(tradingDay).stream().allMatch(filler::isUnavailable)) {
+      earlierDaysDeadlineNs = Long.MAX_VALUE;
+      return false;
+    }
+    if (hasProgressed || earlierDaysDeadlineNs == Long.MAX_VALUE) {
+      earlierDaysDeadlineNs = startNs + EARLIER_DAYS_TIMEOUT_NS;
+    }
+    return startNs < earlierDaysDeadlineNs;
   }
 
   @Override

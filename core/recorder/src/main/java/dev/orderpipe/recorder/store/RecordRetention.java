@@ -69,13 +69,21 @@ public final class RecordRetention {
     return gaps;
   }
 
-  /** Returns the gaps to fill: the required ones, and then those between files of earlier days. */
+  /** Returns the gaps to fill: the required ones, and then those of earlier days. */
   public List<RecordStore.Gap> listFillableGaps(int tradingDay) {
     List<RecordStore.Gap> gaps = listRequiredGaps(tradingDay);
     store.listGaps().stream()
-        .filter(gap -> gap.firstSequence() > 1 && isExpired(gap, tradingDay))
+        .filter(gap -> isExpired(gap, tradingDay))
+        .filter(gap -> gap.firstSequence() > 1 || hasRoomForEarlierDays())
         .forEach(gaps::add);
     return gaps;
+  }
+
+  /** Returns the gaps of earlier days, unless the record is about to discard those anyway. */
+  public List<RecordStore.Gap> listRetainedEarlierGaps(int tradingDay) {
+    return hasRoomForEarlierDays()
+        ? store.listGaps().stream().filter(gap -> isExpired(gap, tradingDay)).toList()
+        : List.of();
   }
 
   public void publishCoverage(int tradingDay) {
@@ -103,13 +111,21 @@ public final class RecordRetention {
     publishRequiredBytes(sumLengths(files.subList(required, files.size())));
   }
 
-  /** It starts two files below the limit, so that a record with earlier days does not get full. */
   private boolean canDiscardOldestFile(List<RecordFile> files, int tradingDay) {
-    long maxBytes =
-        Math.min(limits.retentionBytes(), limits.maxBytes() - 2 * limits.getFileBytes());
     return files.size() >= 2
         && precedesRequiredDays(files.get(1), tradingDay)
-        && sumLengths(files) > maxBytes;
+        && sumLengths(files) > getRetainedBytes();
+  }
+
+  /** It is false after a discarded file, so that no file is copied only to be discarded again. */
+  private boolean hasRoomForEarlierDays() {
+    return discardedSequence == 0
+        && sumLengths(store.listFiles()) + 2 * limits.getFileBytes() <= getRetainedBytes();
+  }
+
+  /** It is two files below the limit, so that a record with earlier days does not get full. */
+  private long getRetainedBytes() {
+    return Math.min(limits.retentionBytes(), limits.maxBytes() - 2 * limits.getFileBytes());
   }
 
   private boolean isExpired(RecordStore.Gap gap, int tradingDay) {

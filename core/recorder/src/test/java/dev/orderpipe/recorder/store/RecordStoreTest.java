@@ -139,6 +139,22 @@ class RecordStoreTest {
   }
 
   @Test
+  void refillsEarlierDaysWhileTheyFitTheRetention() throws IOException {
+    RecordStore store = RecordStore.open(disk, UNLIMITED);
+    appendEntries(new RecordAppender(store, UNLIMITED), 21, 40, /* tradingDay= */ 2);
+
+    RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, UNLIMITED));
+    assertThat(retention.listRequiredGaps(4)).isEmpty();
+    assertThat(retention.listFillableGaps(4))
+        .containsExactly(new RecordStore.Gap(1, 20))
+        .isEqualTo(retention.listRetainedEarlierGaps(4));
+
+    retention.setLimits(new RecordLimits(0, UNLIMITED));
+    assertThat(retention.listFillableGaps(4)).isEmpty();
+    assertThat(retention.listRetainedEarlierGaps(4)).isEmpty();
+  }
+
+  @Test
   void requiresALostLastFileButNoGapOfAnEarlierDay() throws IOException {
     RecordStore store = createFourDays();
     RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, UNLIMITED));

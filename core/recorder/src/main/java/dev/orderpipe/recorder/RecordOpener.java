@@ -7,17 +7,20 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.recorder.PeerComparison.Verdict;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Opens the record in the background, and cuts off an end that the log does not continue. That
- * happens when an operator has accepted the loss of the log's newest entries.
+ * happens when an operator has accepted the loss of the log's newest entries. An end that precedes
+ * the trimmed log is compared with the peers' records.
  */
 final class RecordOpener {
   private static final Logger LOG = LoggerFactory.getLogger(RecordOpener.class);
@@ -26,6 +29,12 @@ final class RecordOpener {
   /** After this many failed attempts, an unreadable file counts as a corrupt one. */
   private static final int MAX_STRICT_ATTEMPTS = 4;
 
+  /** All three records can end before the log, as after the restore of an incomplete backup. */
+  private static final long COMPARISON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long COMPARISON_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final PeerComparison peers;
   private final Environment environment;
   private final Worker worker;
   private final Disk disk;
@@ -35,9 +44,18 @@ final class RecordOpener {
   private long maxIndex = Long.MAX_VALUE;
   private long nextAttemptNs;
   private int failureCount;
+  private Verdict verdict = Verdict.UNKNOWN;
+  private long nextComparisonNs;
+  private long comparisonDeadlineNs = Long.MAX_VALUE;
 
   RecordOpener(
-      Environment environment, Worker worker, Disk disk, ReplicatedLog log, LogCursor entries) {
+      Environment environment,
+      Worker worker,
+      Disk disk,
+      ReplicatedLog log,
+      LogCursor entries,
+      PeerComparison peers) {
+    this.peers = peers;
     this.environment = environment;
     this.worker = worker;
     this.disk = disk;
@@ -58,19 +76,66 @@ final class RecordOpener {
       return null;
     }
     RecordFile last = store.findLastFile();
-    if (last == null || last.lastIndex() < entries.getFirstIndex()) {
+    if (last == null) {
       return store;
+    } else if (last.lastIndex() < entries.getFirstIndex()) {
+      return pollTrimmedEnd(last, nowNs) ? store : null;
     }
     Entry logged = entries.findEntry(last.lastIndex());
     if (logged != null && logged.getDigest() == last.lastDigest()) {
       return store;
     }
     if (logged != null || last.lastIndex() > log.getLastIndex()) {
-      LOG.warn("The log lacks batch {}; removing it from the audit record", last.lastIndex());
-      maxIndex = Math.min(last.lastIndex() - 1, log.getLastIndex());
-      startAttempt();
+      removeEnd(last);
     }
     return null;
+  }
+
+  /** Returns whether {@code last}, whose entry the log no longer has, may stay. */
+  private boolean pollTrimmedEnd(RecordFile last, long nowNs) {
+    if (isComparing()) {
+      return false;
+    }
+    if (last.lastIndex() + 1 == entries.getFirstIndex()) {
+      Entry successor = entries.findEntry(last.lastIndex() + 1);
+      if (successor == null) {
+        return false;
+      }
+      verdict = successor.isSuccessorOf(last.lastDigest()) ? Verdict.EQUAL : Verdict.DIFFERENT;
+    }
+    if (verdict == Verdict.DIFFERENT) {
+      removeEnd(last);
+      return false;
+    } else if (verdict != Verdict.UNKNOWN || nowNs >= comparisonDeadlineNs) {
+      return true;
+    } else if (nowNs >= nextComparisonNs) {
+      startComparison(last, nowNs);
+    }
+    return false;
+  }
+
+  private void startComparison(RecordFile last, long nowNs) {
+    nextComparisonNs = Long.MAX_VALUE;
+    comparisonDeadlineNs = Math.min(comparisonDeadlineNs, nowNs + COMPARISON_TIMEOUT_NS);
+    Consumer<Verdict> onVerdict =
+        result -> {
+          verdict = result;
+          nextComparisonNs = nowNs + COMPARISON_INTERVAL_NS;
+        };
+    worker.submit(() -> peers.compareEnd(last), onVerdict, _ -> onVerdict.accept(Verdict.UNKNOWN));
+  }
+
+  private boolean isComparing() {
+    return nextComparisonNs == Long.MAX_VALUE;
+  }
+
+  private void removeEnd(RecordFile last) {
+    LOG.warn("The log lacks batch {}; removing it from the audit record", last.lastIndex());
+    maxIndex = Math.min(last.lastIndex() - 1, log.getLastIndex());
+    verdict = Verdict.UNKNOWN;
+    nextComparisonNs = 0;
+    comparisonDeadlineNs = Long.MAX_VALUE;
+    startAttempt();
   }
 
   private void startAttempt() {

@@ -10,6 +10,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
@@ -41,6 +42,11 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private final ReplicatedLog log;
   private final Worker writerThread;
   private final DecisionCollector decisions;
+  private final List<NodeId> peers;
+
+  /** The opener uses it first, and then the gap filler. */
+  private final FeedClient client;
+
   private final RecordOpener opener;
   private final EntryJoiner joiner;
   private final FeedProgress progress;
@@ -62,7 +68,16 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     LogCursor entries = log.createCursor("audit-log-reader");
     writerThread = environment.createWorker("audit-writer", Environment.Priority.BACKGROUND);
     decisions = new DecisionCollector(transport, environment.getClock());
-    opener = new RecordOpener(environment, writerThread, context.disk(), log, entries);
+    peers = List.of(context.self().getPeer(0), context.self().getPeer(1));
+    client = new FeedClient(environment, context.transportSettings(), context.feedKey());
+    opener =
+        new RecordOpener(
+            environment,
+            writerThread,
+            context.disk(),
+            log,
+            entries,
+            new PeerComparison(peers, client, transport.getSlotChannel()));
     joiner = new EntryJoiner(entries, decisions, days, ring);
     progress = new FeedProgress(environment);
     streams = new StreamSender(environment);
@@ -167,14 +182,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     decisions.restartAt(last == null ? 1 : last.lastIndex() + 1);
     server.setStore(store);
     Environment environment = context.environment();
-    FeedClient client = new FeedClient(environment, context.transportSettings(), context.feedKey());
     GapFiller filler =
-        new GapFiller(
-            List.of(context.self().getPeer(0), context.self().getPeer(1)),
-            store,
-            context.limits(),
-            client,
-            context.transport().getSlotChannel());
+        new GapFiller(peers, store, context.limits(), client, context.transport().getSlotChannel());
     RecordWriter writer =
         new RecordWriter(environment, writerThread, ring, store, context.limits());
     return new OpenRecord(store, writer, new RecordMaintenance(context, store, filler, days));

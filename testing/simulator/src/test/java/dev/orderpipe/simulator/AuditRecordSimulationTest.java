@@ -3,8 +3,10 @@ package dev.orderpipe.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.simulatedio.Simulation;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults after which a new subscriber must still read every row, with its right decision. */
 class AuditRecordSimulationTest {
@@ -32,15 +35,63 @@ class AuditRecordSimulationTest {
     ProgressChecker progress = new ProgressChecker(cluster);
     simulation.runFor(THREE_CHECKPOINTS);
 
-    for (SimulatedNode sequencer : listSequencers(cluster)) {
-      sequencer.losePower();
-      sequencer.getDataDisk().erase();
-      sequencer.startIfDown();
-      progress.awaitCondition(sequencer + " is active", () -> isActive(sequencer), TIMEOUT);
-    }
+    eraseDisksInTurn(cluster, listSequencers(cluster));
 
     progress.finishRun();
     progress.awaitCompleteRecords(List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "damage that no read has found yet counts as an intact copy",
+      withExceptions = AssertionError.class)
+  void isIncompleteOrRepairedSoonAfterSilentDamage() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 100, /* auditRecordMib= */ 0);
+    SimulatedNode damaged = listSequencers(cluster).getFirst();
+    awaitCompleteRecord(cluster, damaged);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    damaged.getDataDisk().flipBit("audit-000000000000001.record", 100);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(getMetric(damaged, "audit_failures_total")).isPositive();
+  }
+
+  /** After an accepted data loss, a sequencer's record can end with entries that the log lacks. */
+  @Test
+  void removesRowsOfAnotherHistoryAlthoughTheLogIsTrimmedPastThem() throws IOException {
+    Simulation lostSimulation = new Simulation(2);
+    SimulatedCluster lostCluster =
+        new SimulatedCluster(
+            lostSimulation,
+            ClusterSpec.createDefault(),
+            GatewaySettings.DEFAULT,
+            Scenario.drawLoadPlan(lostSimulation.createRandom(), /* rate= */ 100));
+    new ProgressChecker(lostCluster).awaitLoadStart();
+    lostSimulation.runFor(Duration.ofMillis(500));
+    String name = "audit-000000000000001.record";
+    byte[] lostRows =
+        listSequencers(lostCluster)
+            .getFirst()
+            .getDataDisk()
+            .readFileIfExists(name, 1 << 20)
+            .orElseThrow();
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 0);
+    SimulatedNode late = listSequencers(cluster).getLast();
+    late.crash();
+    simulation.runFor(THREE_CHECKPOINTS);
+    late.getDataDisk().replaceFile(name, "lost.tmp", lostRows);
+
+    late.startIfDown();
+    awaitCompleteRecord(cluster, late);
+
+    FeedClient client =
+        new FeedClient(
+            simulation.createProcess("subscriber"),
+            cluster.getConfig().getTransportSettings(0),
+            cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
+    assertThat(fetchFirstDigest(client, late.getConfig().id().slot()))
+        .isEqualTo(fetchFirstDigest(client, /* slot= */ 0));
   }
 
   @Test
@@ -149,6 +200,20 @@ class AuditRecordSimulationTest {
     progress.awaitLoadStart();
     progress.awaitFullMembership();
     return cluster;
+  }
+
+  private static void eraseDisksInTurn(SimulatedCluster cluster, List<SimulatedNode> sequencers) {
+    for (SimulatedNode sequencer : sequencers) {
+      sequencer.losePower();
+      sequencer.getDataDisk().erase();
+      sequencer.startIfDown();
+      new ProgressChecker(cluster)
+          .awaitCondition(sequencer + " is active", () -> isActive(sequencer), TIMEOUT);
+    }
+  }
+
+  private static long fetchFirstDigest(FeedClient client, int slot) throws IOException {
+    return client.fetchEntries(client.getAddress(slot), 1, 0).entries().nextEntry().getDigest();
   }
 
   private static void awaitCompleteRecord(SimulatedCluster cluster, SimulatedNode sequencer) {

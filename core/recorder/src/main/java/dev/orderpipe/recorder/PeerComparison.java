@@ -1,0 +1,63 @@
+package dev.orderpipe.recorder;
+
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.message.FetchStatus;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.recorder.store.RecordFile;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the end of this sequencer's record with the records of {@code peers}. Blocking. */
+record PeerComparison(List<NodeId> peers, FeedClient client, SlotChannel slots) {
+  /** In ascending order of significance. */
+  enum Verdict {
+    UNKNOWN,
+    /** A peer's record resumes only after that end. */
+    ABSENT,
+    DIFFERENT,
+    EQUAL
+  }
+
+  Verdict compareEnd(RecordFile last) {
+    return peers.stream()
+        .map(peer -> compareWithPeer(peer, last))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private Verdict compareWithPeer(NodeId peer, RecordFile last) {
+    try {
+      long sequence = last.lastSequence();
+      FeedClient.Answer answer = client.fetchEntries(slots.getAddress(peer), sequence, 0);
+      if (answer.status() == FetchStatus.ABSENT) {
+        return Verdict.ABSENT;
+      } else if (answer.status() != FetchStatus.FOUND && answer.lastSequence() > 0) {
+        // Another history can have fewer sequence numbers in more entries.
+        sequence = answer.lastSequence();
+        answer = client.fetchEntries(slots.getAddress(peer), sequence, 0);
+      }
+      DecidedEntry entry = findEntry(answer.entries(), sequence);
+      if (entry == null
+          || (sequence < last.lastSequence() && entry.getIndex() < last.lastIndex())) {
+        return Verdict.UNKNOWN;
+      }
+      return entry.getDigest() == last.lastDigest() ? Verdict.EQUAL : Verdict.DIFFERENT;
+    } catch (IOException _) {
+      return Verdict.UNKNOWN;
+    }
+  }
+
+  private static @Nullable DecidedEntry findEntry(BlockCursor entries, long sequence)
+      throws IOException {
+    DecidedEntry entry = entries.nextEntry();
+    while (entry != null && entry.getLastSequence() < sequence) {
+      entry = entries.nextEntry();
+    }
+    return entry;
+  }
+}

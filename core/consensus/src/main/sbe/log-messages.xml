@@ -43,6 +43,7 @@
     <field name="durableDigest" id="8" type="int64"/>
     <field name="commitIndex" id="9" type="int64"/>
     <field name="firstCachedIndex" id="10" type="int64"/>
+    <field name="baseIndex" id="18" type="int64" description="The log on disk starts after it"/>
     <field name="lastBufferedIndex" id="11" type="int64"/>
     <field name="lostLogView" id="12" type="int64"/>
     <field name="lostIndex" id="13" type="int64"/>

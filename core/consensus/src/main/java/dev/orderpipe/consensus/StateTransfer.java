@@ -99,7 +99,12 @@ final class StateTransfer implements AutoCloseable {
    */
   private void fetchChunk(MemberStatus source, long firstIndex) {
     MemberStatus other = context.members().getOtherPeer(source);
-    boolean hasTwoDonors = canSupply(other, firstIndex);
+    long sourceBaseIndex = source.getFields().baseIndex();
+    long otherBaseIndex = other.getFields().baseIndex();
+    boolean hasTwoDonors =
+        canSupply(other, firstIndex) && otherBaseIndex <= Math.max(sourceBaseIndex, firstIndex - 1);
+    // Two members must keep the log since the fallback checkpoint, so only one may skip it.
+    boolean maySkip = hasTwoDonors && otherBaseIndex == sourceBaseIndex;
     int slot = hasTwoDonors ? other.getSlot() : source.getSlot();
     context.countEvent("log_transfer_requests_total");
     TransferRequest request =
@@ -107,7 +112,7 @@ final class StateTransfer implements AutoCloseable {
             firstIndex,
             source.getFields().commitIndex(),
             fetches.countTrailingFetches(),
-            hasTwoDonors ? firstIndex + MIN_SKIPPED_ENTRIES : Long.MAX_VALUE);
+            maySkip ? firstIndex + MIN_SKIPPED_ENTRIES : Long.MAX_VALUE);
     fetches.startFetch(
         slot,
         request,

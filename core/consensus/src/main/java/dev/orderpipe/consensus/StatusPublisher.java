@@ -94,6 +94,7 @@ final class StatusPublisher {
         .durableDigest(log.getDigest(log.getDurableIndex()))
         .commitIndex(log.getCommitIndex())
         .firstCachedIndex(log.getFirstCachedIndex())
+        .baseIndex(store.getSnapshots().getBase().getIndex())
         .lastBufferedIndex(context.reorderBuffer().getLastIndex());
   }
 

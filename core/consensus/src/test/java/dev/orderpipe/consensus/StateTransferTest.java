@@ -80,6 +80,24 @@ class StateTransferTest extends GroupScenario {
   }
 
   @Test
+  void onlyOneMemberSkipsTheLogBeforeTheResumePoint() throws IOException {
+    startGroup(1500);
+    third.crash();
+    group.commitEntries(1600);
+    group.runForMillis(20);
+    third.start();
+    assertGroupCommits();
+    second.replaceMachine();
+    second.start();
+    assertGroupCommits();
+
+    leader.crash();
+
+    assertGroupCommits();
+    assertThat(third.readAllFrom(1)).isGreaterThan(1600);
+  }
+
+  @Test
   void transferContinuesWhenTheDonorIsKilled() throws IOException {
     startTransferToThird();
     second.crash();

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RevertedMachineTest {
   private static final Duration SERVICE_DURATION = Duration.ofSeconds(3);
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(3);
+  private static final String INDISTINGUISHABLE_FROM_REVERT =
+      "No running node can tell this from a revert; see journal/bug-reverted-machine.md";
   private static final double STOPPED_CLOCK_RATE = 1e-6;
 
   private final Simulation simulation = new Simulation(1);
@@ -196,6 +199,43 @@ class RevertedMachineTest {
 
     startNodes(absent);
     progress.finishRun();
+  }
+
+  /** Only a view can replace the replicas of that stage. */
+  @Test
+  void startsAViewAfterARestartAlthoughOneStageLacksAMajority() {
+    crashNodes(absent);
+    serveRequests();
+    holder.getLast().getProcess().pause();
+    crashNodes(holder.subList(0, 1));
+
+    startNodes(holder);
+
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(cluster.findLeader(0)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(value = INDISTINGUISHABLE_FROM_REVERT, withExceptions = AssertionError.class)
+  void continuesWithoutAMachineAfterARestartOfAnother() {
+    assertContinuesAfterSecondFault(SimulatedNode::crash);
+  }
+
+  @Test
+  @ExpectedToFail(value = INDISTINGUISHABLE_FROM_REVERT, withExceptions = AssertionError.class)
+  void continuesWithoutAMachineAfterARebootOfAnother() {
+    assertContinuesAfterSecondFault(SimulatedNode::losePower);
+  }
+
+  private void assertContinuesAfterSecondFault(Consumer<SimulatedNode> fault) {
+    crashNodes(absent);
+    simulation.runFor(SERVICE_DURATION);
+    holder.forEach(fault);
+
+    startNodes(holder);
+
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(cluster.findLeader(0)).isPresent();
   }
 
   @Test

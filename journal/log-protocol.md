@@ -125,7 +125,8 @@ Only the last of the three marks for an entry, which commits nothing, waits for 
 
 ### View change
 
-A member enters a later view when it and one peer suspect the leader, or when a peer is already there.
+A member enters a later view when it and one peer suspect the leader, or when a peer is already there. If that peer has
+left a working view alone, the leader starts a still later view of its own.
 
 | Cause | Detected after |
 |---|---|
@@ -133,7 +134,7 @@ A member enters a later view when it and one peer suspect the leader, or when a 
 | The leader is silent, or reports that it receives nothing | A heartbeat is late by twice the greatest recent lateness, from 6 ms to 400 ms. At least 25 ms when idle, and 60 with the `shared` profile or in the first 0.5 s of a view |
 | The leader's machine is slow | 0.1 to 2 s |
 | The leader's disk is stalled while the followers commit | 100 ms, or when 8 MiB wait for that disk |
-| A view is not established or commits nothing, and no member is copying | 400 ms, doubling with each repetition up to 6.4 s. At least 1.6 s if the only other member is warming up |
+| A view is not established or commits nothing, and no member is copying | 400 ms, doubling with each repetition up to 6.4 s, until a view starts faster. At least 1.6 s if the only other member is warming up |
 | The leader has restarted, is ejected, is far behind both peers or cannot reach a stage | At once |
 
 Time during which a member itself was not running does not count, except for up to 25 ms per tick if
@@ -159,7 +160,7 @@ stamps are void and the gateways resend those requests. No hole is filled with a
 |---|---|
 | Up to 512 entries in the leader's cache (the newest 16 MiB) | Up to 128 KiB per request, over UDP |
 | More, or older, entries | About 1 MiB per request and four requests at a time, over TCP, preferably from the other follower |
-| Over 1,024 entries before the stable checkpoint, while both peers work | That checkpoint's snapshot, then the entries after it. Until the next one is stable, it depends on its peers for a rewind to the fallback |
+| Over 1,024 entries before the stable checkpoint, while both peers work and neither has skipped it | That checkpoint's snapshot, then the entries after it. Until the next one is stable, it depends on its peers for a rewind to the fallback |
 | Entries that the donor has trimmed | The donor's base snapshot, then the entries after it |
 | An entry that is corrupt when it is read for a replay | That entry, from either peer |
 

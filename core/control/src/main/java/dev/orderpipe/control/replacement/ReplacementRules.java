@@ -47,7 +47,10 @@ final class ReplacementRules {
       return false;
     }
     if (node.role() == Role.SEQUENCER) {
-      return isLive(first) && isLive(second);
+      return isLive(first)
+          && isLive(second)
+          && health.holdsAuditRecord(first)
+          && health.holdsAuditRecord(second);
     }
     return (holdsStableCheckpoint(first, state) || holdsStableCheckpoint(second, state))
         && ((isLive(first) && isLive(second))

@@ -85,6 +85,16 @@ class ReplacementRulesTest {
   }
 
   @Test
+  void keepsASequencerUntilBothPeersHoldTheAuditRecord() {
+    health.setHoldsAuditRecord(SEQUENCER.getPeer(1), false);
+    assertThat(rules.isReplaceable(SEQUENCER, log.getState())).isFalse();
+    health.setSilent(SEQUENCER);
+    assertThat(rules.isReplaceable(SEQUENCER, log.getState())).isFalse();
+    health.setHoldsAuditRecord(SEQUENCER.getPeer(1), true);
+    assertThat(rules.isReplaceable(SEQUENCER, log.getState())).isTrue();
+  }
+
+  @Test
   void keepsTheOnlyHolderOfTheStableCheckpoint() {
     StoredCheckpoint checkpoint = new StoredCheckpoint(log.appendStableCheckpoint(), 1, 2);
     health.checkpoints.put(REPLICA, checkpoint);

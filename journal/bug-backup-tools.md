@@ -1,6 +1,6 @@
 # Smaller defects of `backup`, `restore` and `rebuild`
 
-**Found by** a review of the journal and the code (a model). None had shown in a run.
+**Found by** a review of the journal and the code (a model). An independent tester (a model) saw the three rows before the last, once each.
 
 | Defect | Cause | Fix | Test |
 |---|---|---|---|
@@ -11,6 +11,9 @@
 | A killed first backup left a target that was refused | Its temporary file counted as foreign | It is ignored | `ConfigurationCopyTest.acceptsWhatAKilledFirstBackupLeft` |
 | `rebuild --from-copy` failed for one damaged file | It tried the first copy of the newest checkpoint only | It verifies, and tries other replicas and older checkpoints | `RestoreTest.selects*` |
 | `rebuild` stopped the nodes of a healthy stage | No check | It refuses while a replica of the stage is active | `BackupTest` |
+| `rebuild` replaced the state that the backup restores | It committed the recomputed checkpoint | It only adds files | `BackupTest` |
+| `restore` failed for a link to an empty directory | It renamed a directory onto the link | It fills an existing directory from within | `RestoreTest.restoresThroughALinkToAnEmptyDirectory` |
+| After a `restore`, `replace` fenced a node for one that could not start | The target still had the original cluster's `NAME.g1` | The supervisor renames that directory | `ForeignDataTest` |
 | `resize` printed the local file's sizes as the cluster's | Wording | It names the file | None |
 
 **Cost.** `rebuild --from-copy` reads its snapshots once more. The gateway count is not replicated state, so a resize that precedes

@@ -46,20 +46,23 @@ public final class Rebuild {
     this.replica = replica;
   }
 
-  /** Also advances the backup to the stable checkpoint. Returns that one's sequence number. */
+  /**
+   * Returns the stable checkpoint's sequence number. The backup gains files, but still restores its
+   * own state.
+   */
   public long rebuildFromBackup(Path directory) throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
     try (PartitionBackup backup = new PartitionBackup(directory, replica.partition())) {
       backup.readRestorePoint(); // Taking the lock would create a mistyped directory.
       checkStageIsLost();
       try (Closeable _ = ConfigurationCopy.lockBackup(directory)) {
-        RestorePoint end = advanceBackup(backup);
+        RestorePoint end = addSnapshots(backup);
         return installSnapshot(backup.getDisk(replica.id().role()), end);
       }
     }
   }
 
-  private RestorePoint advanceBackup(PartitionBackup backup) throws IOException {
+  private RestorePoint addSnapshots(PartitionBackup backup) throws IOException {
     StableCheckpoint start = backup.readRestorePoint().getCheckpoint();
     RestorePoint end;
     try (OfflinePipeline stages = new OfflinePipeline(cluster.config());
@@ -78,7 +81,6 @@ public final class Rebuild {
               });
       writeCheckpoint(stages, live, updater.getRecord(), end);
     }
-    backup.commitRestorePoint(end);
     return end;
   }
 

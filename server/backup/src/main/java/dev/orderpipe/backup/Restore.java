@@ -48,7 +48,8 @@ public final class Restore {
   }
 
   /**
-   * Creates {@code directory}, which appears only once it is complete. Returns a report's lines.
+   * Creates {@code directory}, which is a cluster directory only once it is complete. Returns a
+   * report's lines.
    */
   public static List<String> restoreCluster(Path backup, Path directory) throws IOException {
     return restoreCluster(backup, directory, /* acceptsAuditGap= */ false);
@@ -59,20 +60,39 @@ public final class Restore {
       throws IOException {
     Restore restore = new Restore(new ClusterDirectory(backup), acceptsAuditGap);
     ClusterConfig original = restore.backup.readConfig();
-    if (!FileTrees.listFiles(directory, "*").isEmpty()) {
+    if (!FileTrees.listFiles(directory, "*").stream()
+        .allMatch(file -> file.endsWith("lost+found"))) {
       throw CommandException.forBadInput(directory + " is not empty");
     }
-    Path parent = Objects.requireNonNull(directory.getParent());
+    // An existing directory may be a link or a mount point, which a rename cannot replace.
+    boolean exists = Files.isDirectory(directory);
+    Path parent = exists ? directory : Objects.requireNonNull(directory.getParent());
     Directories.createDurably(parent);
     Path staging = Files.createTempDirectory(parent, directory.getFileName() + ".incomplete-");
     try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null) {
       restore.createCluster(original, new ClusterDirectory(staging));
-      Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
+      if (exists) {
+        moveEntries(staging, directory);
+      } else {
+        Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
+      }
       Directories.syncPath(parent);
     } finally {
       FileTrees.deleteTree(staging);
     }
     return restore.messages;
+  }
+
+  /** Moves {@code cluster.toml} last, because no command accepts a directory without it. */
+  private static void moveEntries(Path source, Path target) throws IOException {
+    Path config = new ClusterDirectory(source).getConfigFile();
+    for (Path entry : FileTrees.listFiles(source, "*")) {
+      if (!entry.endsWith(config.getFileName())) {
+        Files.move(entry, target.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    Directories.syncPath(target);
+    Files.move(config, target.resolve(config.getFileName()), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private void createCluster(ClusterConfig original, ClusterDirectory directory)

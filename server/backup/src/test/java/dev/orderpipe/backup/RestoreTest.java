@@ -64,6 +64,18 @@ class RestoreTest {
   }
 
   @Test
+  void restoresThroughALinkToAnEmptyDirectory() throws IOException {
+    Path target = Files.createDirectory(directory.resolve("disk"));
+    Files.createSymbolicLink(restored, target);
+
+    Restore.restoreCluster(whole, restored);
+
+    assertThat(FileTrees.listFiles(target, "*"))
+        .map(file -> file.getFileName().toString())
+        .containsExactly("clients", "cluster.toml", "data", "keys");
+  }
+
+  @Test
   void restoresNoRowOfAnAbandonedHistory() throws IOException {
     assertThatThrownBy(() -> Restore.restoreCluster(mixed, restored))
         .hasMessageContaining("--accept-audit-gap");

@@ -10,13 +10,14 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
  * Records which node uses a data directory, and the settings that its data depends on. It guards
  * against operator errors only, so a missing, unreadable or corrupt file is replaced.
  */
-final class OwnerFile {
+public final class OwnerFile {
   static final String NAME = "owner-info";
   private static final int MAX_LENGTH = 4096;
 
@@ -27,7 +28,7 @@ final class OwnerFile {
   private final NodeConfig node;
   private final List<String> expectedLines;
 
-  OwnerFile(Disk disk, ClusterConfig cluster, NodeConfig node) {
+  public OwnerFile(Disk disk, ClusterConfig cluster, NodeConfig node) {
     this.disk = disk;
     this.node = node;
     expectedLines =
@@ -38,6 +39,14 @@ final class OwnerFile {
             "accounts = " + cluster.accountCount(),
             "datagram_bytes = " + cluster.datagramBytes(),
             "max_open_orders = " + cluster.limits().maxOpenOrders());
+  }
+
+  /** Returns the recorded cluster ID, in hexadecimal, if it is not that of this cluster. */
+  public Optional<String> findOtherClusterId() throws IOException {
+    return readLines().stream()
+        .findFirst()
+        .filter(line -> !line.equals(expectedLines.getFirst()))
+        .map(line -> line.substring(line.lastIndexOf(' ') + 1));
   }
 
   void checkOwner() throws IOException {
@@ -53,7 +62,7 @@ final class OwnerFile {
   }
 
   /** Checks the owner, and records this node if there is none. */
-  void claimDisk() throws IOException {
+  public void claimDisk() throws IOException {
     checkOwner();
     if (readLines().isEmpty()) {
       String text = String.join("\n", expectedLines) + "\n" + formatChecksum(expectedLines) + "\n";

@@ -39,6 +39,7 @@ final class SupervisedNode {
       LOG.warn(
           "Starting a node: {}",
           exited == null ? node.name() + " is not running" : exited.describeExit());
+      ForeignData.renameDirectory(cluster, node);
       child =
           ChildProcess.startNode(
               cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, Map.of());

@@ -58,7 +58,10 @@ class BackupTest {
         CommandProcess _ = fixture.startCommand("node", "sequencer-2")) {
       assertThat(updateBackup(1)).contains("two sequencers of partition 0 must be running");
     }
+    Path restorePoint = backup.resolve("partition-0/sequencer/restore-point");
+    byte[] savedState = Files.readAllBytes(restorePoint);
     rebuildRiskStage("risk-2", backup.toString());
+    assertThat(restorePoint).hasBinaryContent(savedState);
     assertBalance("300.0000");
     assertThat(
             fixture

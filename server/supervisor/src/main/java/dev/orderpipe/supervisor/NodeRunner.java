@@ -9,6 +9,7 @@ import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.node.memory.BudgetMonitor;
 import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.node.slot.FencedException;
+import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -121,6 +122,7 @@ public final class NodeRunner {
       NodeOpener opener)
       throws IOException {
     LOG.info("This machine has memory for {}", budget);
+    environment.getMetrics().register(SummaryMetrics.MAX_GATEWAYS).set(budget.getMaxGatewayCount());
     BudgetMonitor monitor = new BudgetMonitor(node.id(), budget, this::readBudget, environment);
     NodeSettings settings =
         NodeSettings.createDefault(cluster.config(), node.partition(), profile)

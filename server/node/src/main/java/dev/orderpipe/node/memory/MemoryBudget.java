@@ -93,6 +93,12 @@ public final class MemoryBudget {
     return Optional.empty();
   }
 
+  /** Returns the most gateways with which a node of this heap starts. */
+  public long getMaxGatewayCount() {
+    return getHeapSurplusBytes(computeFixedHeapBytes(MIN_RING_BYTES) + CACHE_HEAP_BYTES)
+        / SESSION_HEAP_BYTES;
+  }
+
   /** Returns the capacity of each replica's ring. */
   public long getRingBytes() {
     long surplusBytesPerRing =

@@ -11,6 +11,7 @@ public final class SummaryMetrics {
   public static final String OPEN_ORDERS = "risk_open_orders";
   public static final String MAX_OPEN_ORDERS = "risk_max_open_orders";
   public static final String WARMING_UP = "node_warming_up";
+  public static final String MAX_GATEWAYS = "node_max_gateways";
   public static final String FREE_DISK_BYTES = "disk_free_bytes";
   public static final String AUDIT_START_SECONDS = "audit_start_timestamp_seconds";
   public static final String AUDIT_COMPLETE = "audit_complete";
@@ -22,6 +23,7 @@ public final class SummaryMetrics {
   static final List<String> NAMES =
       List.of(
           WARMING_UP,
+          MAX_GATEWAYS,
           FIRM_KILL_SWITCH,
           KILL_SWITCHES,
           OPEN_ORDERS,

@@ -73,6 +73,14 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void statesTheMostGatewaysWithWhichANodeStarts() {
+    int maxCount = (int) createServerBudget(64 * GIB, 400 * MIB).getMaxGatewayCount();
+
+    assertThat(createBudgetForGateways(maxCount).findShortage()).isEmpty();
+    assertThat(createBudgetForGateways(maxCount + 1).findShortage()).isPresent();
+  }
+
+  @Test
   void ringsOfASpareLeaveRoomForItsLaterNodes() {
     MemoryBudget first = createBudget(2 * GIB, SERVERS, SPARE, "sequencer-1");
     MemoryBudget last =
@@ -107,6 +115,18 @@ class MemoryBudgetTest {
 
   static MemoryBudget createSpareBudget(String... nodeNames) {
     return createBudget(4 * GIB, SERVERS, SPARE, nodeNames);
+  }
+
+  private static MemoryBudget createBudgetForGateways(int gatewayCount) {
+    return new MemoryBudget(
+        new HostMemory(64 * GIB, 400 * MIB),
+        ClusterConfig.createDefault(
+            1,
+            1,
+            gatewayCount,
+            Placement.placeNodes(SERVERS, /* basePort= */ 9100, /* partitionCount= */ 1)),
+        InetAddress.ofLiteral(SERVERS.getFirst()),
+        Set.of());
   }
 
   private static MemoryBudget createServerBudget(long machineBytes, long heapBytes) {

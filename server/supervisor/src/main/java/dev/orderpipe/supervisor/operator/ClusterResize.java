@@ -1,10 +1,14 @@
 package dev.orderpipe.supervisor.operator;
 
 import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.ConfigException;
 import dev.orderpipe.protocol.config.ConfigParser;
+import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +26,8 @@ public final class ClusterResize {
   /**
    * Validates the change, and writes nothing. A null value stays as it is.
    *
-   * @throws IllegalArgumentException if a value is out of range, or a count would fall
+   * @throws IllegalArgumentException if a value is out of range, a count would fall, or a running
+   *     node could not restart
    */
   public ClusterResize(
       ClusterDirectory directory,
@@ -43,6 +48,19 @@ public final class ClusterResize {
       config = ConfigParser.parseConfig("the new cluster.toml", text);
     } catch (ConfigException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    if (config.gatewayCount() > current.gatewayCount()) {
+      new Cluster(directory, current).queryStatus().nodes().forEach(this::checkHeap);
+    }
+  }
+
+  private void checkHeap(NodeSummary summary) {
+    NodeReport report = summary.report();
+    long maxCount = report == null ? 0 : report.getMetric(SummaryMetrics.MAX_GATEWAYS);
+    if (maxCount > 0 && config.gatewayCount() > maxCount) {
+      throw new IllegalArgumentException(
+          "%s could not restart with %d gateways, because its heap holds %d; first raise -Xmx in ORDERPIPE_NODE_OPTIONS, and restart it"
+              .formatted(summary.node().name(), config.gatewayCount(), maxCount));
     }
   }
 

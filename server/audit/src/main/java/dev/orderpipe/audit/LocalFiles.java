@@ -76,6 +76,14 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
     return PreUpgradeFiles.isUpgraded(getDataDirectory(sequencer));
   }
 
+  boolean areSequencersOnOneMachine() {
+    return NodeId.getGroup(Role.SEQUENCER).stream()
+            .map(id -> cluster.config().getNode(partition, id).address().getAddress())
+            .distinct()
+            .count()
+        == 1;
+  }
+
   boolean isCurrentOccupant(NodeConfig node) {
     return node.generation() == cluster.config().getNode(partition, node.id()).generation();
   }

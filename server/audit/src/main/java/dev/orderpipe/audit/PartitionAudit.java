@@ -77,7 +77,7 @@ final class PartitionAudit {
         Math.max(liveEnd.sequence(), loggedEnd.sequence()),
         loggedEnd.uncertainty() == null
             ? null
-            : liveEnd.uncertainty() + " and " + loggedEnd.uncertainty());
+            : liveEnd.uncertainty() + ", and " + loggedEnd.uncertainty());
   }
 
   private Optional<String> reportCoverage(PartitionEnd end, long comparedCount) {

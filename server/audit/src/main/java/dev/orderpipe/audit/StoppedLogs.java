@@ -37,7 +37,8 @@ final class StoppedLogs {
   }
 
   /**
-   * An acknowledged request is in two of the three logs, so any two of them bound the history.
+   * An acknowledged request is in two of the three logs, so any two of them bound the history. The
+   * local directory of another machine's sequencer may be an old copy, as after a restore.
    *
    * @param recordedIndex the last entry in the audit record
    */
@@ -49,8 +50,11 @@ final class StoppedLogs {
             .toList();
     long sequence = current.stream().mapToLong(LogTail::getLastEventSequence).max().orElse(0);
     long intactIndex = current.stream().mapToLong(LogTail::getLastIndex).max().orElse(0);
-    if (current.size() < NodeId.MAJORITY) {
-      return new PartitionEnd(sequence, "this machine has the logs of fewer than two stopped ones");
+    if (!files.areSequencersOnOneMachine()) {
+      return new PartitionEnd(sequence, "the sequencers' logs are on several machines");
+    } else if (current.size() < NodeId.MAJORITY) {
+      return new PartitionEnd(
+          sequence, "this machine has the logs of fewer than two stopped sequencers");
     } else if (current.stream()
         .anyMatch(tail -> tail.getCommitIndex() > Math.max(intactIndex, recordedIndex))) {
       return new PartitionEnd(sequence, "the last entries of the log are corrupt or missing");

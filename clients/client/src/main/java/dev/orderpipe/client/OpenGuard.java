@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Decides from the leader's statuses whether the settings permit opening a session. A process that
  * was killed leaves its session open, but silence does not tell it from one that is paused or cut
  * off. So the holder counts as exited only if its port on this machine is free.
+ *
+ * <p>Even with {@code takeOver}, a process whose opening was delayed must not fence its successor.
  */
 final class OpenGuard {
   /** A pause of this process or of the leader does not count as silence of the holder. */
@@ -21,13 +23,20 @@ final class OpenGuard {
   /** Another thread's probe can occupy the port, so one probe does not prove a holder. */
   private static final int MAX_PORT_PROBES = 4;
 
+  /** A session that appears this soon after the start counts as that of a predecessor. */
+  private static final long START_WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long NONE = -1;
 
   private final Environment environment;
   private final boolean takeOver;
   private final boolean testClusterOnly;
   private final long holderTimeoutNs;
+  private final boolean isOperator;
+  private final long startNs;
   private @Nullable Kind refusal;
+  private boolean isSuperseded;
+  private long initialSessionNumber;
   private long vacantSessionNumber = NONE;
 
   // The holder under observation. Its message count is comparable only within one view.
@@ -40,13 +49,18 @@ final class OpenGuard {
 
   OpenGuard(GatewayContext context) {
     environment = context.environment();
-    takeOver = context.settings().takeOver() || context.access().principal() == Principals.OPERATOR;
+    isOperator = context.access().principal() == Principals.OPERATOR;
+    takeOver = context.settings().takeOver() || isOperator;
+    startNs = environment.getClock().getMonotonicNs();
     testClusterOnly = context.settings().testClusterOnly();
     holderTimeoutNs = context.getHolderTimeoutNs();
   }
 
   /** Takes a status that arrived while the session was not open. */
   void applyStatus(SessionStatusDecoder status, long nowNs) {
+    if (isOperator || nowNs - startNs < START_WINDOW_NS) {
+      initialSessionNumber = Math.max(initialSessionNumber, status.sessionNumber());
+    }
     if (status.fromLeader() == 0
         || status.view() < view
         || status.sessionNumber() < sessionNumber) {
@@ -57,7 +71,7 @@ final class OpenGuard {
       if (status.available() != 0 && status.committedSequence() > 0) {
         refusal = Kind.NOT_A_TEST_CLUSTER;
       }
-    } else if (takeOver || status.nonce() == 0) {
+    } else if (status.nonce() == 0 || (takeOver && !isSuccessor(status, nowNs))) {
       vacantSessionNumber = status.sessionNumber();
     } else {
       observeHolder(status, nowNs);
@@ -66,10 +80,18 @@ final class OpenGuard {
 
   /** Returns whether the session with {@code expectedNumber} may be replaced. */
   boolean permitsOpen(long expectedNumber) {
+    boolean isPredecessor =
+        takeOver
+            && expectedNumber <= initialSessionNumber
+            && (!testClusterOnly || vacantSessionNumber != NONE);
     return refusal == null
-        && (takeOver
-            ? !testClusterOnly || vacantSessionNumber != NONE
-            : expectedNumber == vacantSessionNumber);
+        && !isSuperseded
+        && (isPredecessor || expectedNumber == vacantSessionNumber);
+  }
+
+  /** Returns whether a running process has opened the session since this one started. */
+  boolean isSuperseded() {
+    return isSuperseded;
   }
 
   /** Returns when a holder was last found silent but not yet timed out, or {@code defaultNs}. */
@@ -79,6 +101,11 @@ final class OpenGuard {
 
   @Nullable Kind getRefusal() {
     return refusal;
+  }
+
+  private boolean isSuccessor(SessionStatusDecoder status, long nowNs) {
+    return status.sessionNumber() > initialSessionNumber
+        && status.holderAgeNanos() < nowNs - startNs;
   }
 
   private void observeHolder(SessionStatusDecoder status, long nowNs) {
@@ -92,7 +119,7 @@ final class OpenGuard {
       silenceNs = 0;
       portProbeCount = 0;
     } else if (status.holderMessageCount() - firstMessageCount > 0) {
-      refusal = Kind.GATEWAY_IN_USE;
+      recordRunningHolder();
     } else {
       silenceNs += Math.min(nowNs - lastSampleNs, MAX_SAMPLE_INTERVAL_NS);
     }
@@ -102,7 +129,20 @@ final class OpenGuard {
     }
   }
 
+  private void recordRunningHolder() {
+    if (takeOver) {
+      isSuperseded = true;
+    } else {
+      refusal = Kind.GATEWAY_IN_USE;
+    }
+  }
+
   private void probeHolderPort(SessionStatusDecoder status) {
+    if (takeOver) {
+      // A silent successor serves nobody, and may have exited.
+      vacantSessionNumber = sessionNumber;
+      return;
+    }
     int hostOffset = status.offset() + SessionStatusDecoder.holderHostEncodingOffset();
     InetSocketAddress address = Addresses.decode(status.buffer(), hostOffset, status.holderPort());
 

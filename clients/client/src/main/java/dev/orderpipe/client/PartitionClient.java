@@ -161,7 +161,7 @@ final class PartitionClient {
   }
 
   boolean isFenced() {
-    return session.isLost();
+    return session.isLost() || openGuard.isSuperseded();
   }
 
   boolean hasLostDecisions() {

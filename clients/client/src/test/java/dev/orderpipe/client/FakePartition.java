@@ -3,6 +3,7 @@ package dev.orderpipe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Addresses;
@@ -74,7 +75,10 @@ final class FakePartition {
 
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final List<Transport> transports = new ArrayList<>();
+  private final Clock clock;
   private long view;
+  private long sessionOpenNs;
+  private long sessionView;
   private int sessionId;
   private long sessionNumber;
   private long sessionNonce;
@@ -83,6 +87,7 @@ final class FakePartition {
   private InetSocketAddress sessionAddress;
 
   FakePartition(int partition, Function<NodeId, Environment> environments) throws IOException {
+    clock = environments.apply(NodeId.ALL.getFirst()).getClock();
     List<DatagramSocket> sockets = new ArrayList<>();
     for (NodeId node : NodeId.ALL) {
       sockets.add(
@@ -186,6 +191,8 @@ final class FakePartition {
       sessionId = toSessionId(client);
       sessionNumber++;
       sessionNonce = open.nonce();
+      sessionView = view;
+      sessionOpenNs = clock.getMonotonicNs();
       sessionAddress = client.getAddress();
       sessionStartIndex = records.size();
     }
@@ -263,6 +270,8 @@ final class FakePartition {
         .holderMessageCount(holderMessageCount)
         .putHolderHost(Addresses.encode(holder), 0, Addresses.LENGTH)
         .holderPort(holder.getPort())
+        .holderAgeNanos(
+            view == sessionView ? clock.getMonotonicNs() - sessionOpenNs : Long.MAX_VALUE)
         .testCluster(Flags.encode(testCluster))
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
         .committedRequestNumber(getNextRequestNumber())

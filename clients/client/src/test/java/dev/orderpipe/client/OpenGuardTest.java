@@ -11,6 +11,7 @@ import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
@@ -107,6 +108,65 @@ class OpenGuardTest {
 
     assertThatThrownBy(tool::finishConnect).isInstanceOf(SessionRefusedException.class);
     assertThat(startRemoteTool(GatewaySettings.DEFAULT).isAvailable()).isTrue();
+  }
+
+  @Test
+  void aDelayedProcessDoesNotFenceItsSuccessor() throws IOException {
+    SimulatedProcess process = simulation.createProcess("delayed");
+    Gateway delayed = startPausedTool(process);
+    Gateway successor = startTool(GatewaySettings.DEFAULT);
+    process.resume();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(delayed.isFenced()).isTrue();
+    assertThat(successor.isAvailable()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new leader does not know the age of the sessions that it inherits",
+      withExceptions = AssertionError.class)
+  void aDelayedProcessDoesNotFenceItsSuccessorAfterAChangeOfLeader() throws IOException {
+    SimulatedProcess process = simulation.createProcess("delayed");
+    startPausedTool(process);
+    Gateway successor = startTool(GatewaySettings.DEFAULT);
+    partition.electNextLeader();
+    process.resume();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(successor.isAvailable()).isTrue();
+  }
+
+  @Test
+  void aDelayedProcessFencesItsPredecessor() throws IOException {
+    SimulatedProcess process = simulation.createProcess("delayed");
+    Gateway delayed = startPausedTool(process);
+    process.resume();
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(delayed.isAvailable()).isTrue();
+    assertThat(holder.gateway.isFenced()).isTrue();
+  }
+
+  @Test
+  void aDelayedProcessReplacesASuccessorThatWasKilled() throws IOException {
+    SimulatedProcess process = simulation.createProcess("delayed");
+    Gateway delayed = startPausedTool(process);
+    SimulatedProcess successor = simulation.createProcess("successor");
+    startTool(successor, GatewaySettings.DEFAULT);
+    successor.crash();
+    process.resume();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(delayed.isAvailable()).isTrue();
+  }
+
+  private Gateway startPausedTool(SimulatedProcess process) throws IOException {
+    Gateway tool = new Gateway(process, access, GatewaySettings.DEFAULT, (_, _) -> {});
+    process.start(tool);
+    process.pause();
+    simulation.runFor(ofSeconds(3));
+    return tool;
   }
 
   private Gateway startRemoteTool(GatewaySettings settings) throws IOException {

@@ -60,7 +60,7 @@ public final class ClientEndpoint {
     this.transport = transport;
     clock = environment.getClock();
     relay = new Relay(transport);
-    statusSender = new StatusSender(log, committed, relay);
+    statusSender = new StatusSender(log, committed, relay, environment.getClock());
     Metrics metrics = environment.getMetrics();
     invalidCount = metrics.register("sequencer_invalid_messages_total");
     forwardedCount = metrics.register("sequencer_forwarded_messages_total");

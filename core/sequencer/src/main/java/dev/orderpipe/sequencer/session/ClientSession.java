@@ -12,18 +12,26 @@ final class ClientSession {
   /** All messages in flight after a lost one show the same gap. It is reported only this often. */
   private static final long GAP_REPORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  static final long UNKNOWN_AGE = Long.MAX_VALUE;
+
   private final long number;
   private final RequestQueue queue;
   private final ClientRoute route = new ClientRoute();
   private final byte[] holderHost;
   private final int holderPort;
+  private final boolean isInherited;
+  private final long creationNs;
   private long lastMessageNs;
   private int messageCount;
   private long announcedLimit;
   private long reportedGapNumber;
   private long nextGapReportNs;
 
-  ClientSession(long number, RequestQueue queue, ClientRoute route, long nowNs) {
+  /** {@code isInherited} means that the session was opened in an earlier view. */
+  ClientSession(
+      long number, RequestQueue queue, ClientRoute route, boolean isInherited, long nowNs) {
+    this.isInherited = isInherited;
+    creationNs = nowNs;
     this.number = number;
     this.queue = queue;
     this.route.copyFrom(route);
@@ -39,9 +47,10 @@ final class ClientSession {
   }
 
   /** Sets the fields from which another process concludes whether the holder still runs. */
-  void encodeHolder(SessionStatusEncoder status) {
+  void encodeHolder(SessionStatusEncoder status, long nowNs) {
     status
         .holderMessageCount(messageCount)
+        .holderAgeNanos(isInherited ? UNKNOWN_AGE : nowNs - creationNs)
         .putHolderHost(holderHost, 0, Addresses.LENGTH)
         .holderPort(holderPort);
   }

@@ -50,7 +50,10 @@ public final class SessionIntake {
     for (int id = 0; id < Sessions.COUNT; id++) {
       InetSocketAddress address = table.getSession(id).address();
       if (address != null) {
-        addSession(id, new ClientRoute().set(Sessions.getPrincipal(id), address, null));
+        addSession(
+            id,
+            new ClientRoute().set(Sessions.getPrincipal(id), address, null),
+            /* isInherited= */ true);
       }
     }
   }
@@ -163,7 +166,7 @@ public final class SessionIntake {
         long sequence = stamper.getState().getLastSequence() + 1;
         stamper.stampRecord(new SessionOpened(id, sequence, open.nonce(), route.getAddress()));
         removeSession(id);
-        addSession(id, route);
+        addSession(id, route, /* isInherited= */ false);
         return true;
       }
     }
@@ -203,11 +206,12 @@ public final class SessionIntake {
     return session != null && session.getNumber() == sessionNumber ? session : null;
   }
 
-  private void addSession(int id, ClientRoute route) {
+  private void addSession(int id, ClientRoute route, boolean isInherited) {
     int credit = Sessions.isGateway(id) ? GATEWAY_CREDIT : OPERATOR_CREDIT;
     RequestQueue queue = new RequestQueue(id, table.getNextRequestNumber(id), credit);
     sessions[id] =
-        new ClientSession(table.getSession(id).number(), queue, route, clock.getMonotonicNs());
+        new ClientSession(
+            table.getSession(id).number(), queue, route, isInherited, clock.getMonotonicNs());
   }
 
   private void removeSession(int id) {

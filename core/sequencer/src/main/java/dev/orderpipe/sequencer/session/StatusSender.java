@@ -7,6 +7,7 @@ import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.Session;
 import dev.orderpipe.control.state.SessionTable;
 import dev.orderpipe.control.state.TradingDay;
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
@@ -21,11 +22,13 @@ final class StatusSender {
   private final ReplicatedLog log;
   private final SequencerState committed;
   private final Relay relay;
+  private final Clock clock;
   private boolean available;
   private boolean lowDisk;
   private long clusterTimeMicros = ClusterClock.NO_TIME;
 
-  StatusSender(ReplicatedLog log, SequencerState committed, Relay relay) {
+  StatusSender(ReplicatedLog log, SequencerState committed, Relay relay, Clock clock) {
+    this.clock = clock;
     this.log = log;
     this.committed = committed;
     this.relay = relay;
@@ -66,9 +69,10 @@ final class StatusSender {
     if (leaderSession != null && leaderSession.getNumber() == session.number()) {
       RequestQueue queue = leaderSession.getQueue();
       status.nextRequestNumber(queue.getNextRequestNumber()).requestLimit(queue.getRequestLimit());
-      leaderSession.encodeHolder(status);
+      leaderSession.encodeHolder(status, clock.getMonotonicNs());
     } else {
       status.nextRequestNumber(0).requestLimit(0).holderMessageCount(0).holderPort(0);
+      status.holderAgeNanos(ClientSession.UNKNOWN_AGE);
     }
     relay.sendToClient(route, MessageType.SESSION_STATUS, message, 0, message.capacity());
   }

@@ -14,3 +14,8 @@ still proves an exit.
 **Cost:** After a tool was killed on another machine, the next run with its gateway IDs needs `--take-over`.
 
 **Test:** `OpenGuardTest.leavesAPausedGatewayOnAnotherMachineConnected`.
+
+**The first fix missed NAT,** which an independent tester (a model) showed with a paused gateway in a container. Its
+translated address is the host's, where its port is free. A free port now proves an exit only on a loopback address, so
+in a cluster of several machines a killed tool's IDs always need `--take-over`.
+`OpenGuardTest.leavesAPausedGatewayBehindThisMachinesNatConnected` shows it.

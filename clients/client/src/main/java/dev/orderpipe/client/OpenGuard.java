@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from the leader's statuses whether the settings permit opening a session. A process that
  * was killed leaves its session open, but silence does not tell it from one that is paused or cut
- * off. So the holder counts as exited only if its port on this machine is free.
+ * off. So the holder counts as exited only if its port on a loopback address is free.
  *
  * <p>Even with {@code takeOver}, a process whose opening was delayed must not fence its successor.
  */
@@ -147,7 +147,12 @@ final class OpenGuard {
     InetSocketAddress address = Addresses.decode(status.buffer(), hostOffset, status.holderPort());
 
     portProbeCount++;
-    switch (PortState.probePort(environment.getNetwork(), address)) {
+    // Another address of this machine may be the translated one of a container or another machine.
+    PortState state =
+        address.getAddress().isLoopbackAddress()
+            ? PortState.probePort(environment.getNetwork(), address)
+            : PortState.REMOTE;
+    switch (state) {
       case FREE -> vacantSessionNumber = sessionNumber;
       case BOUND -> refusal = portProbeCount >= MAX_PORT_PROBES ? Kind.GATEWAY_IN_USE : refusal;
       case REMOTE -> refusal = Kind.GATEWAY_IN_USE;

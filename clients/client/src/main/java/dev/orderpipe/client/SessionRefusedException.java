@@ -20,7 +20,7 @@ public final class SessionRefusedException extends ConnectException {
           case GATEWAY_IN_USE ->
               "gateway "
                   + gatewayId
-                  + " is in use by a process that is running, or is silent on another machine";
+                  + " is in use by a process that is running, or is silent but may be";
           case NOT_A_TEST_CLUSTER -> "the running cluster was not created with 'init --test'";
         });
     this.kind = kind;

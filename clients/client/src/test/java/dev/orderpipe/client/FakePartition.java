@@ -73,6 +73,9 @@ final class FakePartition {
   int probeCount;
   int nakCount;
 
+  /** What a status reports instead of the holder's address, as behind a NAT. */
+  InetSocketAddress translatedAddress;
+
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final List<Transport> transports = new ArrayList<>();
   private final Clock clock;
@@ -255,6 +258,7 @@ final class FakePartition {
         transports.get(node.index()).getClientOutbox(client.getPrincipal(), client.getAddress());
     int offset = outbox.claim(MessageType.SESSION_STATUS, SessionStatusEncoder.BLOCK_LENGTH);
     InetSocketAddress holder = sessionAddress == null ? new InetSocketAddress(0) : sessionAddress;
+    holder = translatedAddress == null ? holder : translatedAddress;
     return new SessionStatusEncoder()
         .wrap(outbox.getBuffer(), offset)
         .view(view)

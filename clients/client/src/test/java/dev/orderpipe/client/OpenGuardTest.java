@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -108,6 +109,17 @@ class OpenGuardTest {
 
     assertThatThrownBy(tool::finishConnect).isInstanceOf(SessionRefusedException.class);
     assertThat(startRemoteTool(GatewaySettings.DEFAULT).isAvailable()).isTrue();
+  }
+
+  @Test
+  void leavesAPausedGatewayBehindThisMachinesNatConnected() throws IOException {
+    partition.translatedAddress = new InetSocketAddress("192.0.2.1", 9);
+    holder.process.pause();
+    Gateway tool = startTool(NO_TAKE_OVER);
+    simulation.runFor(ofSeconds(60));
+    holder.process.resume();
+
+    assertRefused(tool, Kind.GATEWAY_IN_USE);
   }
 
   @Test

@@ -18,3 +18,7 @@ own port open to the same fault. A limit per address would also limit the client
 **Cost:** The HTTP parser is now ours. It rejects folded headers and transfer codings other than `chunked`.
 
 **Test:** `ApiServerTest.idleConnectionsWithoutAPasswordLockNoClientOut`, and `HttpProtocolTest`.
+
+**The new server had a bug,** which an independent tester (a model) found. Over TLS, a client that half-closed after its
+request got no response, because the end of the input was read before the output was sent. The output is now sent first.
+`GatewayApiCases.bothFrontEndsSupportTls` covers it.

@@ -121,6 +121,7 @@ abstract class GatewayApiCases extends GatewayCases {
     try (FixTestClient fix = new FixTestClient(secure, fixture.getTreasury());
         HttpTestClient http = new HttpTestClient(secure, fixture.getTreasury())) {
       http.postDeposit(3, "D", 10);
+      assertThat(http.getAndHalfClose("/v1/accounts/3")).contains("200 OK", "balance");
       assertFields(fix.requestReport(createOrder(3, "A", 10)), "150=0");
       for (int index = 0; index < 1000; index++) {
         fix.sendRequest(createOrder(3, "T" + index, 1));

@@ -9,6 +9,7 @@ import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.systemtests.GatewayFixture.Credentials;
 import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -83,6 +84,18 @@ final class HttpTestClient implements AutoCloseable {
         client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     assertThat(response.statusCode()).as("status of %s", response.body()).isEqualTo(expectedStatus);
     return response.body();
+  }
+
+  /** Sends a request over TLS, closes the output, and returns everything that arrives. */
+  String getAndHalfClose(String path) throws IOException {
+    URI uri = URI.create(baseUrl);
+    try (Socket socket =
+        client.sslContext().getSocketFactory().createSocket(uri.getHost(), uri.getPort())) {
+      String request = "GET " + path + " HTTP/1.1\r\nAuthorization: " + authorization + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.net;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.StandardSocketOptions;
@@ -115,7 +116,13 @@ final class TcpConnection implements Protocol.Peer {
   private void receiveInput() throws IOException {
     processInput();
     if (isReadable && protocol.isReading() && !stream.isBusy()) {
-      isReadable = stream.readBytes(input);
+      try {
+        isReadable = stream.readBytes(input);
+      } catch (EOFException e) {
+        // The peer may have closed only its own direction.
+        output.writeTo(stream);
+        throw e;
+      }
       processInput();
     }
   }

@@ -14,3 +14,8 @@ next day.
 **Cost:** None.
 
 **Test:** `HttpTradingDayTest`.
+
+**The first fix was wrong in one case,** which an independent tester (a model) showed. A retry with -N got status 200
+and `day_closed`, and the first, undated attempt then left a paused gateway and was executed on day N + 1. That answer,
+and a conflict with a day that is known to be closed, are now status 409 without an outcome.
+`HttpTradingDayTest.aClosedDayRejectsOnlyARequestThatNamesIt` shows it.

@@ -44,6 +44,9 @@ record Operations(BlockingPipeline pipeline, Client client) {
               : -pipeline.getTradingDay(body.getPositiveLong("account"));
       answer = new Undecided(reason, retryDay);
     }
+    if (day <= 0 && hasMissedClose(answer, body.getPositiveLong("account"))) {
+      return Response.fromMissedClose(((Decided) answer).result());
+    }
     return Response.fromSubmission(checkDays(answer), /* isDated= */ day > 0);
   }
 
@@ -62,6 +65,11 @@ record Operations(BlockingPipeline pipeline, Client client) {
     Request query = new Request().setDecisionQuery(parseAccount(accountText), id);
     Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
     checkFound(answer, tradingDay, "request '" + id + "'");
+    if (tradingDay < 0
+        && answer instanceof Decided(Result result)
+        && answer.reason() == Reason.DAY_CLOSED) {
+      return Response.fromMissedClose(result);
+    }
     return createDecisionResponse(answer);
   }
 
@@ -72,6 +80,14 @@ record Operations(BlockingPipeline pipeline, Client client) {
     return answer instanceof Decided(Result result) && result.getOrderState() != null
         ? Response.fromOrderState(result.getOrderState(), result.getTradingDay())
         : createDecisionResponse(answer);
+  }
+
+  /** Such a rejection does not bind an undated attempt, which the next day can still execute. */
+  private boolean hasMissedClose(Answer answer, long account) {
+    return answer instanceof Decided(Result result)
+        && (result.getReason() == Reason.DAY_CLOSED
+            || (result.getReason() == Reason.ID_CONFLICT
+                && result.getTradingDay() < pipeline.getTradingDay(account)));
   }
 
   private static void checkFound(Answer answer, int tradingDay, String subject) {

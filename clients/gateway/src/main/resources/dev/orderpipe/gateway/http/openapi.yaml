@@ -183,7 +183,7 @@ components:
       description: >-
         This attempt executed nothing, which says nothing about other attempts.
         400: invalid field. 401: wrong credentials. 403: not permitted.
-        404: not found. 405: wrong method. 409: ambiguous_day, so set trading_day.
+        404: not found. 405: wrong method. 409: set trading_day as the error says.
         413: body over 8,192 bytes. 415: wrong Content-Type.
       content:
         application/json:
@@ -192,8 +192,8 @@ components:
             required: [error]
             properties:
               error: {type: string}
-              reason: {type: string, enum: [ambiguous_day], description: Only with status 409}
-              trading_day: {type: integer, format: int32, description: With 409 the previous day}
+              reason: {type: string, enum: [ambiguous_day, day_closed, id_conflict], description: Only with 409}
+              trading_day: {type: integer, format: int32, description: With 409 the closed day}
   schemas:
     Account: {type: integer, format: int64, minimum: 1, example: 17}
     Id: {type: string, pattern: "^[ -~]{1,64}$", example: A-1}

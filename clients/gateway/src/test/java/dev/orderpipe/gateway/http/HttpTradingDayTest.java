@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpTradingDayTest {
@@ -40,10 +41,16 @@ class HttpTradingDayTest {
     assertThat(fixture.submittedDays).containsExactly(0, -4, -5);
   }
 
-  @Test
-  void aRequestWithAnAssumedDayIsNotMovedToTheNextOne() throws IOException {
-    fixture.addResult(Reason.DAY_CLOSED, 4);
-    assertThat(postDeposit(addDay(-4))).contains(" 200 ", "day_closed");
+  @ParameterizedTest
+  @EnumSource(names = {"DAY_CLOSED", "ID_CONFLICT"})
+  void aClosedDayRejectsOnlyARequestThatNamesIt(Reason reason) throws IOException {
+    fixture.addResult(reason, 4);
+    assertThat(postDeposit(addDay(-4)))
+        .contains(" 409 ", "set trading_day to -5")
+        .doesNotContain("rejected");
+    fixture.addResult(reason, 4);
+    assertThat(postDeposit(addDay(4))).contains(" 200 ", "rejected");
+    assertThat(fixture.submittedDays).containsExactly(-4, 4);
   }
 
   @Test

@@ -7,4 +7,4 @@ exited with 1.
 
 **Fix.** A directory that holds only `owner-info` has no data. Any other file still stops `format`. This has no cost.
 
-**Test.** `RecoveryProcedureTest.startsANewClusterThatWasNotFormatted`. That class follows every row of the manual's table.
+**Test.** `NodeStorageTest.ownerFileAloneDoesNotPreventFormatting`. The tester's script then passed on real processes.

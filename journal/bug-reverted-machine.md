@@ -78,5 +78,8 @@ an offset of B's clock that is within the normal error of clocks. A longer rever
 
 ## Tests
 
+With the fix, all four cases kept the deposit on real processes. The first needed two runs: in one, at a load average of 131, the only retry
+was refused before A had started, so the script now repeats a refused retry.
+
 `RevertedMachineTest` and `WitnessCheckTest`. `FailureDetectionTest.pauseOfAllMembersChangesNoView` paused all members for 2 s. It now
 pauses them for 0.9 s, over twice the longest timeout, and a second test expects exactly one view change after 2 s.

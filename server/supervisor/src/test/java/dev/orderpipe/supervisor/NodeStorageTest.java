@@ -29,6 +29,16 @@ class NodeStorageTest {
   }
 
   @Test
+  void ownerFileAloneDoesNotPreventFormatting(@TempDir Path directory) throws IOException {
+    try (NodeStorage storage = NodeStorage.open(directory, config, config.getNodes().getLast())) {
+      storage.getDisks().data().open("owner-info", Disk.Mode.WRITE).close();
+      assertThat(storage.getDisks().hasData()).isFalse();
+      storage.getDisks().data().open("witness", Disk.Mode.WRITE).close();
+      assertThat(storage.getDisks().hasData()).isTrue();
+    }
+  }
+
+  @Test
   void proofAppliesOnlyToTheDataDirectoryThatWroteIt(@TempDir Path original, @TempDir Path copy)
       throws IOException {
     try (NodeStorage storage = NodeStorage.open(copy, config, sequencer)) {

@@ -16,7 +16,8 @@ early.
 disks and inputs as one that was down for eight hours, after which the day must close. No node can tell the two apart.
 
 **Cost.** On a single machine, a true correction forwards, or a suspension, delays that day's close by its length, if
-the result is less than 48 hours away.
+the result is less than 48 hours away. So does a step forwards that is undone while the cluster is stopped, as an
+independent tester (a model) showed.
 
 **Tests.** In `TradingDayPolicyTest`: the two `sharedClock` tests, `laterLeaderRestoresTheDayAfterAllClocksWereBehind`
 and `restartedLeaderStampsTheTimeOfItsPeersAtOnce`.

@@ -15,6 +15,7 @@ takes only a close that lies in the future.
 | Owe no close that a running cluster has passed | An idle cluster logs nothing, so it looks like a downtime |
 
 **Cost.** Sequencer snapshot 3, and a new log record. An older log names no schedule, so a close that falls into the stop
-for the upgrade is not made up.
+for the upgrade is not made up, which an independent tester (a model) then showed on real processes. The time of the old
+log's last batch could tell that from a schedule that the upgrade adds; that is untried.
 
 **Tests.** `TradingDayPolicyTest.closesWhenTheNewScheduleIsNextDue` and the two `owesNoClose` tests.

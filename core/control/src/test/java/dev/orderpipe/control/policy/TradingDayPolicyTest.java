@@ -12,6 +12,7 @@ import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the policy on a {@link ClusterClock} with three wall clocks. Slot 0 is the leader. */
 class TradingDayPolicyTest implements Clock {
@@ -212,6 +214,35 @@ class TradingDayPolicyTest implements Clock {
   void owesNoCloseIfTheLogNamesNoSchedule() {
     runner.log.appendRecord(
         new DayStarted(1, 20_000, 20_000 * 86_400_000_000L, 0, ClosePlan.UNKNOWN));
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an older log does not say whether its schedule is the current one",
+      withExceptions = AssertionError.class)
+  void makesUpACloseThatFellIntoTheStopForAnUpgrade() {
+    int epochDay = (int) LocalDate.of(2027, 3, 13).toEpochDay();
+    runner.log.appendRecord(new DayStarted(1, epochDay, trueMicros, 0, ClosePlan.UNKNOWN));
+
+    waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
+
+    assertThat(getDay().number()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node sees a step of the clock during a downtime",
+      withExceptions = AssertionError.class)
+  void closesOnTimeAfterASharedClockWasCorrectedDuringARestart() {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(1);
+    Arrays.fill(errorsMicros, TimeUnit.HOURS.toMicros(1));
+    runForSeconds(5);
+    Arrays.fill(errorsMicros, 0);
+    clock = new ClusterClock(0, this);
+    startView(SCHEDULE, /* sharedClock= */ true);
 
     expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
   }

@@ -157,3 +157,15 @@ Inside one `benchmarks/run-lan 3 4`:
 | Its retries/s of the measured seconds that were decided, of 100,000 | 969 | 3,423 | 0 |
 
 The gateway with the cold retries is the exception to the absence of refusals: its queue is full.
+
+## The cost of the fixes since `5851d0f4`
+
+`benchmarks/run-lan 3 4` at 400,000 requests/s for 20 s, alternately, on one 32-core VM. Every run checked 12,000,000
+answers and refused none. The columns are in ms.
+
+| Build | p50 | p99 | p99.9 | Worst second's p99 |
+|---|---|---|---|---|
+| `5851d0f4` | 1.69, 1.35, 1.27 | 5.14, 2.27, 2.08 | 8.6, 4.9, 3.6 | 8.7, 5.3, 3.1 |
+| `9908e95c` | 1.58, 1.64, 1.35 | 3.81, 3.08, 2.25 | 17.4, 10.0, 3.4 | 20.7, 11.2, 3.2 |
+
+Both builds became faster from run to run, so three runs do not settle the difference.

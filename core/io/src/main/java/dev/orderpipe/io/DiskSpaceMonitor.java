@@ -43,6 +43,11 @@ public final class DiskSpaceMonitor {
     freeBytes = metrics.register("disk_free_bytes");
   }
 
+  /** Makes the next {@link #pollFreeSpace} measure, whatever the time. */
+  public void expireMeasurement() {
+    nextMeasurementNs = 0;
+  }
+
   /** Starts a measurement if one is due. */
   public void pollFreeSpace(long nowNs) {
     if (measuring || nowNs < nextMeasurementNs) {

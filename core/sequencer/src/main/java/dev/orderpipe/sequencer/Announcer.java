@@ -52,6 +52,10 @@ final class Announcer {
     this.monitor = monitor;
   }
 
+  boolean isAuditRecordAtLimit() {
+    return auditRecord.isAtLimit();
+  }
+
   /** Reports to both peers and to the local monitor, which judges this member like any other. */
   void sendReport(boolean caughtUp, boolean lowDisk) {
     auditRecord.onPartitionState(

@@ -26,6 +26,7 @@ final class Heartbeat {
   private final ClusterMonitor monitor;
   private final LossProber lossProber;
   private final DiskSpaceMonitor diskSpace;
+  private boolean wasAuditRecordAtLimit;
   private final ClientEndpoint clients;
   private long lastTickNs;
   private long nextTickNs;
@@ -69,6 +70,10 @@ final class Heartbeat {
   }
 
   void runTick(boolean caughtUp, long nowNs) {
+    if (wasAuditRecordAtLimit != announcer.isAuditRecordAtLimit()) {
+      wasAuditRecordAtLimit = !wasAuditRecordAtLimit;
+      diskSpace.expireMeasurement(); // The status must show whether a full disk is the cause.
+    }
     diskSpace.pollFreeSpace(nowNs);
     announcer.sendReport(caughtUp, diskSpace.isLow());
     monitor.updateAssessment();

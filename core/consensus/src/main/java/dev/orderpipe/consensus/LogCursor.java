@@ -29,6 +29,11 @@ public final class LogCursor {
     return context.store().getSnapshots().getBase().getIndex() + 1;
   }
 
+  /** Returns the digest of the entry before {@link #getFirstIndex}. */
+  public long getBaseDigest() {
+    return context.store().getSnapshots().getBase().getDigest();
+  }
+
   /** Returns the last entry that the log's listener has received. */
   public long getLastIndex() {
     return member.getCommitIndex();

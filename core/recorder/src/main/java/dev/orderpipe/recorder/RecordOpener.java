@@ -97,11 +97,7 @@ final class RecordOpener {
       return false;
     }
     if (last.lastIndex() + 1 == entries.getFirstIndex()) {
-      Entry successor = entries.findEntry(last.lastIndex() + 1);
-      if (successor == null) {
-        return false;
-      }
-      verdict = successor.isSuccessorOf(last.lastDigest()) ? Verdict.EQUAL : Verdict.DIFFERENT;
+      verdict = entries.getBaseDigest() == last.lastDigest() ? Verdict.EQUAL : Verdict.DIFFERENT;
     }
     if (verdict == Verdict.DIFFERENT) {
       removeEnd(last);

@@ -2,6 +2,7 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
@@ -84,6 +85,7 @@ class BackupTest {
     fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
     assertThat(fixture.openCluster().config().clusterId()).isNotEqualTo(clusterId);
     startCluster();
+    fixture.awaitStatus(ClusterStatus::isHealthy);
     submitDeposit("D-3");
     submitDeposit("D-4");
     assertBalance("400.0000");

@@ -85,6 +85,7 @@ Each file records one decision, with the options tried and their numbers. A late
 
 ## Bugs
 
+- [A replay made a replica wait 250 ms for its source](bug-replay-looks-saturated.md)
 - [A FIX resend from a clock that is ahead got another decision](bug-fix-resend-clock-ahead.md)
 - [A FIX resend with a new time and no flag was executed twice](bug-fix-unmarked-resend.md)
 - [A Logout dropped the reports of requests in flight](bug-fix-logout-drops-reports.md)

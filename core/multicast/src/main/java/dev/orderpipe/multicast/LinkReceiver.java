@@ -61,6 +61,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
   public void reset(long epoch, long index, long digest) {
     merger.reset(epoch, index, digest);
     repairRequester.cancel();
+    sourceMonitor.resetSample();
     nextMarksRequestNs = 0;
   }
 

@@ -76,6 +76,11 @@ final class SourceMonitor {
     subscriptionCount = environment.getMetrics().register("link_subscriptions_total");
   }
 
+  /** Discards the sample, which a rewind may have put far ahead of every sender. */
+  void resetSample() {
+    sampleIndex = 0;
+  }
+
   /** Is called after the rings have taken the marks of the sender in {@code slot}. */
   void onMarks(int slot) {
     long nowNs = clock.getMonotonicNs();

@@ -10,4 +10,4 @@ start, but no replica can load a checkpoint.
 **Options, neither of which was built.** The replicas could keep the last checkpoint of an absent sequencer, at the cost of disk space for as long as it is absent. Or a tool could start
 a new log at the replicas' checkpoint, which would lose less, but needs the sequencers' state at that entry. Only the destroyed `log-base` files hold it.
 
-**Test.** None is committed. Only the tester's script shows it.
+**Test.** `RecoveryProcedureTest.continuesWithAnIntactLogThatLacksTwoCheckpoints`, which is expected to fail.

@@ -154,6 +154,7 @@ class UpgradeTest {
         backup.getConfigFile(), Files.readString(directory.resolve("cluster/cluster.toml")));
     backup.getKeyFiles().generateKeys(4);
     Restore.restoreCluster(backup.path(), directory.resolve("restored"));
+    fixture.stopProcesses(); // Also deletes the proofs, which would outlast the sample's copy.
     fixture = new ClusterFixture(directory, new ClusterDirectory(directory.resolve("restored")));
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
     assertFirstRulesEnded(1, 3);

@@ -166,6 +166,14 @@ def find_violations(pattern, change_text):
     return list(check_promises(*records))
 
 
+def replace_last_submission(record, **fields):
+    record.submissions[-1] = record.submissions[-1]._replace(**fields)
+
+
+def list_violation_kinds(original):
+    return [text.partition(":")[0] for text in check_promises(original, create_restored(original))]
+
+
 class CheckInterfacesTest(unittest.TestCase):
     def test_accepts_correct_record(self):
         self.assertEqual([], find_violations("*", lambda text: text))
@@ -193,8 +201,26 @@ class CheckInterfacesTest(unittest.TestCase):
         original = create_original()
         first, second = original.submissions[:2]
         original.submissions[:2] = second._replace(start_time=first.start_time), first
-        violations = check_promises(original, create_restored(original))
-        self.assertEqual(["P4"], [text.partition(":")[0] for text in violations])
+        self.assertEqual(["P4"], list_violation_kinds(original))
+
+    def test_matches_a_retry_with_its_own_row_after_a_timeout(self):
+        original = create_original()
+        request = DEPOSIT._replace(id="E")
+        add_decision(original, 22, request, day=2)
+        add_decision(original, 23, request, day=2, original=22)
+        replace_last_submission(original, answer=Answer("unknown", "timeout"))
+        add_decision(original, 28, request, day=2, original=22)
+        self.assertEqual([], list_violation_kinds(original))
+        original.audit.pop()
+        self.assertEqual(["P13"], list_violation_kinds(original))
+
+    def test_rejects_rejection_by_an_assumed_day(self):
+        original = create_original()
+        add_decision(original, 22, DEPOSIT._replace(id="E"), "day_closed", "replay")
+        self.assertIn("P1, P2 (replay)", list_violation_kinds(original))
+        day_change = Answer("unknown", "day_changed", 0, None, False, -2)
+        replace_last_submission(original, answer=day_change)
+        self.assertEqual([], list_violation_kinds(original))
 
     def test_rejects_record_without_readings(self):
         original = create_original()

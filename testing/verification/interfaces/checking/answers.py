@@ -20,7 +20,25 @@ CLOCK_TOLERANCE_SECONDS = 1
 
 
 def is_definite(answer: Answer) -> bool:
+    if answer.reason == "day_changed":
+        return answer.trading_day is not None  # FIX also reports it after a query, without a day.
     return answer.outcome in ("accepted", "rejected") or answer.reason == "day_expired"
+
+
+def has_time_of(entry: Entry, submission: Submission) -> bool:
+    tolerance, row_time = CLOCK_TOLERANCE_SECONDS, get_row_time(entry.row)
+    return submission.start_time - tolerance <= row_time <= submission.end_time + tolerance
+
+
+def list_reports(submission: Submission, entry: Entry, answer: Answer) -> list[Answer]:
+    """Returns what the interface of `submission` may report for the cluster's `answer`."""
+    day = answer.trading_day or 0
+    is_assumed = submission.interface in ("submit", "replay") and submission.message.day <= 0
+    if not is_assumed or answer.reason not in ("day_closed", "id_conflict") or day == entry.day:
+        return [answer]
+    day_change = Answer("unknown", "day_changed", answer.partition, None, False, -(day + 1))
+    # The reply of a conflict does not state that its day has closed.
+    return [day_change, answer] if answer.reason == "id_conflict" else [day_change]
 
 
 def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:
@@ -35,7 +53,9 @@ def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:
         answers = [dated if message.day > 0 else entry.assumed_day_answer]
     else:
         answers = []
-    return [answer for answer in answers if answer]
+    return [
+        report for answer in answers if answer for report in list_reports(submission, entry, answer)
+    ]
 
 
 class AnswerChecker:
@@ -68,7 +88,8 @@ class AnswerChecker:
                     yield f"refusal: {entry.row} was refused or never sent: {attempts[key]}"
 
     def _match_answer(self, submission: Submission, entries: list[Entry]) -> Iterator[str]:
-        for entry in entries:
+        # An attempt that timed out can have left an equal row within the same sequence bounds.
+        for entry in sorted(entries, key=lambda item: not has_time_of(item, submission)):
             for expected in get_expected_answers(submission, entry):
                 pairs = zip(submission.answer, expected)
                 is_equal = all(actual in (None, value) for actual, value in pairs)
@@ -79,8 +100,8 @@ class AnswerChecker:
         yield f"P1, P2 ({submission.interface}): {submission} matches none of {entries}"
 
     def _check_times(self, submission: Submission, entry: Entry, answer: Answer) -> Iterator[str]:
-        tolerance, row_time = CLOCK_TOLERANCE_SECONDS, get_row_time(entry.row)
-        if not submission.start_time - tolerance <= row_time <= submission.end_time + tolerance:
+        tolerance = CLOCK_TOLERANCE_SECONDS
+        if not has_time_of(entry, submission):
             yield f"P13: the time of {entry.row} is outside {submission}"
         if submission.interface == "fix" and answer.reason not in UNEXECUTED_REASONS:
             creation_time, day = submission.message.creation_time, answer.trading_day or 0

@@ -38,6 +38,7 @@ class Entry(NamedTuple):
 
     row: Fields
     request: Request
+    day: int  # The current day at this row.
     dated_answer: Answer | None
     undated_answer: Answer | None
     assumed_day_answer: Answer | None
@@ -113,7 +114,7 @@ class PartitionModel:
         if is_executed(row) or answer.reason == "day_closed":
             key = answer.trading_day or day, request.account, request.id
             self.originals.setdefault(key, Original(request, answer, key in self._fill_targets))
-        return Entry(row, request, *possible_answers)
+        return Entry(row, request, self.day, *possible_answers)
 
     def _classify_dated(self, request: Request, day: int) -> Answer | None:
         """Returns None if `request` is to be executed."""

@@ -89,7 +89,7 @@ public final class Gateway implements Agent, AutoCloseable {
             settings,
             connection.getPool(),
             deadlines,
-            handler,
+            connection.getHandlerFailures().deferFailures(handler),
             this::updateState);
     Arrays.setAll(
         partitions,
@@ -234,6 +234,7 @@ public final class Gateway implements Agent, AutoCloseable {
       closeReason = Reason.CLOSED;
       if (!connection.isPolling()) {
         closePartitions(closeReason);
+        connection.getHandlerFailures().throwFirstFailure();
       }
     }
   }

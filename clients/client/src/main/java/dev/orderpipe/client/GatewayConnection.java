@@ -21,6 +21,7 @@ import java.util.Queue;
 public final class GatewayConnection implements Agent, AutoCloseable {
   private final Queue<PartitionLink> flushQueue = new ArrayDeque<>();
   private final List<Gateway> gateways = new ArrayList<>();
+  private final HandlerFailures handlerFailures = new HandlerFailures();
   private final Environment environment;
   private final List<ClusterAccess> accesses;
   private final PartitionLink[] links;
@@ -108,6 +109,7 @@ public final class GatewayConnection implements Agent, AutoCloseable {
         index = Math.min(index, gateways.size()) - 1) {
       gateways.get(index).finishPoll();
     }
+    handlerFailures.throwFirstFailure();
     return workCount;
   }
 
@@ -130,6 +132,10 @@ public final class GatewayConnection implements Agent, AutoCloseable {
 
   Environment getEnvironment() {
     return environment;
+  }
+
+  HandlerFailures getHandlerFailures() {
+    return handlerFailures;
   }
 
   BatchPool getPool() {

@@ -29,6 +29,7 @@ public final class Result {
   private long filledValue;
   private @Nullable OrderState orderState;
   private @Nullable Control control;
+  private @Nullable Result closedDayResult;
 
   Result() {}
 
@@ -54,7 +55,7 @@ public final class Result {
 
   /**
    * Returns the value for {@link Request#setTradingDay} on a retry. It is negative if the library
-   * assumed the day and the cluster has not answered, so that the retry still cannot repeat a
+   * assumed the day and the cluster has not decided, so that the retry still cannot repeat a
    * request of the previous day. With {@link Reason#AMBIGUOUS_DAY} it is the day of the earlier
    * request, and the next day is the current one. With {@link Reason#NOT_FOUND} for an undated
    * query it is the later of the two searched days.
@@ -116,6 +117,14 @@ public final class Result {
     return control;
   }
 
+  /**
+   * With {@link Reason#DAY_CHANGED}, returns the answer of the day that has closed, which binds
+   * only attempts that are dated on it. Otherwise returns this result.
+   */
+  public Result getDatedResult() {
+    return closedDayResult == null ? this : closedDayResult;
+  }
+
   public Result copy() {
     Result copy = new Result().reset(reason, partition, tradingDay);
     copy.setDecision(sequence, duplicate);
@@ -123,6 +132,7 @@ public final class Result {
     copy.setFillTotals(filledQuantity, filledValue);
     copy.orderState = orderState;
     copy.control = control;
+    copy.closedDayResult = closedDayResult == null ? null : closedDayResult.copy();
     return copy;
   }
 
@@ -141,6 +151,14 @@ public final class Result {
     setFillTotals(0, 0);
     orderState = null;
     control = null;
+    closedDayResult = null;
+    return this;
+  }
+
+  /** Makes this the {@link Reason#DAY_CHANGED} that stands for {@code closedDayResult}. */
+  Result resetToDayChange(Result closedDayResult) {
+    reset(Reason.DAY_CHANGED, closedDayResult.partition, -(closedDayResult.tradingDay + 1));
+    this.closedDayResult = closedDayResult;
     return this;
   }
 

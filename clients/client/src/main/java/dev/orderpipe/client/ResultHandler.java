@@ -5,7 +5,8 @@ package dev.orderpipe.client;
 public interface ResultHandler {
   /**
    * Called exactly once for each queued request. It may submit requests and close the gateway, and
-   * must neither block nor throw.
+   * must not block. The first exception that it throws in a call of {@link Gateway#doWork} or
+   * {@link Gateway#close} is rethrown at the end of that call, and affects no other request.
    *
    * @param tag the value passed to {@link Gateway#submit}
    * @param result valid only during the call

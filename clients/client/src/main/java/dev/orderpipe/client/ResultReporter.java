@@ -7,6 +7,7 @@ import java.util.Objects;
 /** Passes one partition's results to the caller, and tracks the trading day that dates them. */
 final class ResultReporter {
   private final Result result = new Result();
+  private final Result dayChange = new Result();
   private final ReplyDetails details = new ReplyDetails();
   private final int partition;
   private final ResultHandler handler;
@@ -61,6 +62,17 @@ final class ResultReporter {
         || (batch.isEndOfDay(index) && reason == Reason.OK)) {
       advanceTradingDay(result.getTradingDay() + 1);
     }
-    handler.onResult(batch.getTag(index), result);
+    boolean isDayAssumed = batch.getTradingDay(index) < 0 && !batch.isEndOfDay(index);
+    handler.onResult(
+        batch.getTag(index),
+        isDayAssumed && isRejectedByClosedDay() ? dayChange.resetToDayChange(result) : result);
+  }
+
+  /** Such a rejection does not bind an undated attempt that reaches the next day. */
+  private boolean isRejectedByClosedDay() {
+    OrderState order = result.getOrderState();
+    Reason decision = order == null ? result.getReason() : order.decision();
+    return decision == Reason.DAY_CLOSED
+        || (decision == Reason.ID_CONFLICT && result.getTradingDay() < tradingDay);
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.simulatedio.SimulatedProcess;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A simulated gateway process that records its results. Deposits are numbered from 1. */
 final class GatewayFixture {
@@ -20,6 +22,12 @@ final class GatewayFixture {
   final SimulatedProcess process;
   final Gateway gateway;
   Runnable resultAction = () -> {};
+
+  /** Receives what {@link Gateway#doWork} throws. */
+  Consumer<RuntimeException> failureAction =
+      failure -> {
+        throw failure;
+      };
 
   private long depositCount;
 
@@ -36,7 +44,23 @@ final class GatewayFixture {
               results.add(result.copy());
               resultAction.run();
             });
-    process.start(gateway);
+    process.start(
+        new Agent() {
+          @Override
+          public int doWork(long nowNs) {
+            try {
+              return gateway.doWork(nowNs);
+            } catch (RuntimeException e) {
+              failureAction.accept(e);
+              return 1;
+            }
+          }
+
+          @Override
+          public long getNextDeadlineNs() {
+            return gateway.getNextDeadlineNs();
+          }
+        });
     simulation.runFor(Duration.ofMillis(50));
   }
 

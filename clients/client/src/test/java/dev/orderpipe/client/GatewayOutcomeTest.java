@@ -13,8 +13,12 @@ import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Refused and unknown outcomes, sessions and trading days. All times are simulated. */
 class GatewayOutcomeTest {
@@ -192,6 +196,52 @@ class GatewayOutcomeTest {
     assertThat(partition.records)
         .map(body -> body.getInt(DepositDecoder.tradingDayEncodingOffset()))
         .containsExactly(7 | RequestReader.UNDATED_FLAG, -7, -7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-6, DAY_CLOSED, unknown day_changed -7",
+    "-6, ID_CONFLICT, unknown day_changed -7",
+    "-7, DAY_CLOSED, unknown day_changed -8",
+    "0, DAY_CLOSED, unknown day_changed -8",
+    "0, ID_CONFLICT, rejected id_conflict 7",
+    "-6, INSUFFICIENT_FUNDS, rejected insufficient_funds 6",
+    "6, DAY_CLOSED, rejected day_closed 6",
+    "6, ID_CONFLICT, rejected id_conflict 6"
+  })
+  void aClosedDayRejectsOnlyARequestThatNamesIt(int day, Reason reply, String expected)
+      throws IOException {
+    partition.tradingDay = 7;
+    GatewayFixture client = connect();
+    Arrays.fill(partition.replyReasons, reply);
+
+    client.submit(new Request().setDeposit(1, "D-1", 1).setTradingDay(day));
+    simulation.runFor(ofMillis(10));
+
+    Result result = client.results.getFirst();
+    assertThat(result.getOutcome() + " " + result.getReason() + " " + result.getTradingDay())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void aHandlerThatThrowsStillGetsEveryResultOnce() throws IOException {
+    GatewayFixture client = connect();
+    List<RuntimeException> failures = new ArrayList<>();
+    client.failureAction = failures::add;
+    client.resultAction =
+        () -> {
+          if (client.results.size() == 3) {
+            throw new IllegalStateException("handler failed");
+          }
+        };
+
+    client.submitDeposits(10);
+    simulation.runFor(ofSeconds(2));
+
+    assertThat(failures).extracting(Throwable::getMessage).containsExactly("handler failed");
+    assertThat(client.resultTags).hasSize(10).doesNotHaveDuplicates();
+    assertThat(client.countResults(Reason.OK)).isEqualTo(10);
+    assertThat(client.submitDeposit()).isNull();
   }
 
   @Test

@@ -53,6 +53,11 @@ public enum Reason {
   TIMEOUT(33, UNKNOWN),
   /** The session was fenced or closed after the request was transmitted. */
   SESSION_LOST(34, UNKNOWN),
+  /**
+   * The assumed day closed without executing the request, but the next day can still execute an
+   * undated attempt. A retry with the result's trading day gets the decision.
+   */
+  DAY_CHANGED(35, UNKNOWN),
 
   /** A group lacks a majority, or nothing has progressed for a second. */
   UNAVAILABLE(48, REFUSED),

@@ -37,12 +37,13 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
       throws IOException {
     this.environment = environment;
     clusterId = access.config().clusterId();
+    // Each front end reports a change of day in the terms of its protocol.
     gateway =
         new Gateway(
             environment,
             access,
             settings,
-            (tag, result) -> listenersByTag.remove(tag).onResult(result));
+            (tag, result) -> listenersByTag.remove(tag).onResult(result.getDatedResult()));
   }
 
   /** See {@link Gateway#finishConnect}. */

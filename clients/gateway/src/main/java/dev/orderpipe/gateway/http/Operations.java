@@ -45,7 +45,7 @@ record Operations(BlockingPipeline pipeline, Client client) {
       answer = new Undecided(reason, retryDay);
     }
     if (day <= 0 && hasMissedClose(answer, body.getPositiveLong("account"))) {
-      return Response.fromMissedClose(((Decided) answer).result());
+      return Response.fromMissedClose(answer.reason(), ((Decided) answer).result().getTradingDay());
     }
     return Response.fromSubmission(checkDays(answer), /* isDated= */ day > 0);
   }
@@ -68,7 +68,7 @@ record Operations(BlockingPipeline pipeline, Client client) {
     if (tradingDay < 0
         && answer instanceof Decided(Result result)
         && answer.reason() == Reason.DAY_CLOSED) {
-      return Response.fromMissedClose(result);
+      return Response.fromMissedClose(Reason.DAY_CLOSED, result.getTradingDay());
     }
     return createDecisionResponse(answer);
   }
@@ -77,6 +77,12 @@ record Operations(BlockingPipeline pipeline, Client client) {
     Request query = new Request().setOrderStatusQuery(parseAccount(accountText), id);
     Answer answer = pipeline.awaitAnswer(query.setTradingDay(tradingDay));
     checkFound(answer, tradingDay, "order '" + id + "'");
+    if (tradingDay <= 0
+        && answer instanceof Decided(Result result)
+        && result.getOrderState() != null
+        && result.getOrderState().decision() == Reason.DAY_CLOSED) {
+      return Response.fromMissedClose(Reason.DAY_CLOSED, result.getTradingDay());
+    }
     return answer instanceof Decided(Result result) && result.getOrderState() != null
         ? Response.fromOrderState(result.getOrderState(), result.getTradingDay())
         : createDecisionResponse(answer);

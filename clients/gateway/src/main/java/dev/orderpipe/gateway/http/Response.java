@@ -62,15 +62,14 @@ record Response(int status, String contentType, String body, Map<String, String>
     return new Response(selectUndecidedStatus(reason), body);
   }
 
-  static Response fromMissedClose(Result result) {
-    int day = result.getTradingDay();
+  static Response fromMissedClose(Reason reason, int day) {
     String error =
         "trading day %s closed without executing this request, but an undated attempt may still be executed. For a decision, set trading_day to %s"
             .formatted(day, -(day + 1));
     return new Response(
         HTTP_CONFLICT,
         createObject()
-            .put("reason", result.getReason().toString())
+            .put("reason", reason.toString())
             .put("trading_day", day)
             .put("error", error));
   }

@@ -256,6 +256,15 @@ class FixTradingDayTest {
   }
 
   @Test
+  void aCloseDuringTheSearchDoesNotExpireARequestOfAKeptDay() {
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerCall(ASSUMED, Reason.ID_CONFLICT, 2, false);
+    pipeline.answerQuery(3, Reason.MALFORMED, 3, false);
+    pipeline.answerQuery(1, Reason.DAY_EXPIRED, 1, false);
+    connection.expectMessage("150=A", "58=unknown: day_changed");
+  }
+
+  @Test
   void aClockErrorSearchesYesterdayAlthoughTodayHasTheId() {
     connection.sendMessage('D', 2, ORDER.replace("-12:00", "-10:00"));
     pipeline.answerQuery(UNDATED, Reason.OK, 2, true);

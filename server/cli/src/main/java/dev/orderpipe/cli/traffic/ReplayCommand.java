@@ -143,6 +143,11 @@ public final class ReplayCommand implements Callable<Integer> {
               + " their results name. Set their trading_day to that day for those decisions, or to"
               + " the next day to execute them again.");
     }
+    if (counts.getCount(Reason.DAY_CHANGED) > 0) {
+      output.println(
+          "The day_changed rows were not executed before their assumed day closed. For their"
+              + " decisions, send them again with the trading_day of their results.");
+    }
     if (counts.getCount(Reason.DAY_EXPIRED) > 0) {
       output.println(
           "The day_expired rows were not executed now, but may have been accepted on an earlier"

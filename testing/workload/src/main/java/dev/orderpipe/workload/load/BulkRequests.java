@@ -60,7 +60,8 @@ final class BulkRequests implements RequestSource {
   }
 
   @Override
-  public void onResult(long index, Result result, long nowNs) {
+  public void onResult(long index, Result reportedResult, long nowNs) {
+    Result result = reportedResult.getDatedResult();
     pendingCount--;
     if (result.getOutcome().isDecision() || result.getReason() == Reason.DAY_EXPIRED) {
       answeredCount++;

@@ -78,7 +78,9 @@ final class LoadSender implements RequestSource {
   }
 
   @Override
-  public void onResult(long tag, Result result, long nowNs) {
+  public void onResult(long tag, Result reportedResult, long nowNs) {
+    // The checker needs each day's decision, and the model knows that the next day may differ.
+    Result result = reportedResult.getDatedResult();
     long number = tag & ~RESUBMITTED_BIT;
     boolean resubmitted = number != tag;
     boolean isFinal =

@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.history.Answer;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -79,12 +80,15 @@ final class ResultWriter implements Closeable {
     line.append('\n');
   }
 
-  /** Without a decision, the day of an undated row is only assumed, and therefore negative. */
+  /** Returns the library's signed day: unless the cluster named it, it may be only assumed. */
   private static int selectRetryDay(RequestRow row, Answer answer) {
-    if (answer.getReason().outcome().isDecision()) {
+    Reason reason = answer.getReason();
+    if (reason.outcome().isDecision() || reason == Reason.DAY_EXPIRED) {
       return answer.getTradingDay();
     }
-    return row.tradingDay == Request.CURRENT_TRADING_DAY ? -answer.getTradingDay() : row.tradingDay;
+    return row.tradingDay == Request.CURRENT_TRADING_DAY || reason == Reason.DAY_CHANGED
+        ? -answer.getTradingDay()
+        : row.tradingDay;
   }
 
   private void writeLine(ByteBuffer bytes) throws IOException {

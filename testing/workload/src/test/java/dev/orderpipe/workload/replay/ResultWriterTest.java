@@ -8,6 +8,8 @@ import dev.orderpipe.workload.history.Answer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResultWriterTest {
   @Test
@@ -27,6 +29,25 @@ class ResultWriterTest {
             2,refused,unavailable,0,,false,812,
             3,unknown,timeout,0,,false,812,-7
             """);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, DAY_EXPIRED, 7",
+    "-9, DAY_EXPIRED, 7",
+    "0, DAY_CHANGED, -7",
+    "-6, DAY_CHANGED, -7"
+  })
+  void writesTheDayThatTheLibraryReported(int rowDay, Reason reason, int expectedDay)
+      throws IOException {
+    RequestRow row = new RequestRow();
+    row.tradingDay = rowDay;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (ResultWriter writer = new ResultWriter(output, /* arriveInRowOrder= */ true)) {
+      writer.writeResult(row, 0, new Answer().setResult(reason, 0, false, false).setTimes(7, 0));
+    }
+
+    assertThat(output.toString(US_ASCII)).endsWith("," + expectedDay + "\n");
   }
 
   private static void writeResult(ResultWriter writer, long rowNumber, Answer answer)

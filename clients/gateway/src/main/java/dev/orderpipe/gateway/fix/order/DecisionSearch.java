@@ -261,13 +261,23 @@ final class DecisionSearch {
 
   /** Passes on what a retry gets if {@code day} has the ID, and otherwise the query's result. */
   private void findEqualRequest(int day, Pipeline.Listener listener) {
+    Pipeline.Listener keptDayListener =
+        result -> {
+          if (result.getReason() == Reason.DAY_EXPIRED) {
+            // A close dropped the searched day, which need not be the day of the request.
+            isBlocking = false;
+            finishPending(DAY_CHANGED);
+          } else {
+            listener.onResult(result);
+          }
+        };
     submitRequest(
         createDecisionQuery(day),
         result -> {
           if (result.isDuplicate()) {
-            submitContent(result.getTradingDay(), listener);
+            submitContent(result.getTradingDay(), keptDayListener);
           } else {
-            listener.onResult(result);
+            keptDayListener.onResult(result);
           }
         });
   }

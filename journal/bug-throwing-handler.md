@@ -1,0 +1,11 @@
+# A result handler that threw stalled its session
+
+**Found by** a review of the journal and the code (a model).
+
+**Symptom.** After one exception from the handler of a `Gateway`, a caller that went on polling did not get exactly one result for each other request.
+
+**Cause.** The exception left the window in the middle of a run of replies. A run is confirmed only from its start.
+
+**Fix.** The first exception is held, and rethrown at the end of `doWork` or `close`.
+
+**Cost.** None. **Test.** `GatewayOutcomeTest.aHandlerThatThrowsStillGetsEveryResultOnce`.

@@ -3,7 +3,11 @@ package dev.orderpipe.gateway.http;
 import static dev.orderpipe.gateway.http.HttpFixture.DEPOSIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.LibraryInternals;
+import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +55,18 @@ class HttpTradingDayTest {
     fixture.addResult(reason, 4);
     assertThat(postDeposit(addDay(4))).contains(" 200 ", "rejected");
     assertThat(fixture.submittedDays).containsExactly(-4, 4);
+  }
+
+  @Test
+  void anOrderThatMissedAnAssumedDayHasNoRejectedStatus() throws IOException {
+    Result status = Result.create(Reason.OK, 0, 4, 8, /* duplicate= */ false);
+    LibraryInternals.setOrderState(
+        status, new OrderState(OrderStatus.REJECTED, 7, Reason.DAY_CLOSED, null, null, 0, 0, 0, 0));
+    fixture.answers.add(Answer.fromResult(status));
+    String head =
+        fixture.head.replace("POST /v1/deposits", "GET /v1/accounts/1/orders/A?trading_day=-4");
+
+    assertThat(fixture.exchangeText(head + "\r\n")).contains(" 409 ").doesNotContain("rejected");
   }
 
   @Test

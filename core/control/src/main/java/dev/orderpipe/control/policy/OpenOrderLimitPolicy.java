@@ -39,17 +39,26 @@ public final class OpenOrderLimitPolicy implements Policy {
     long maxAccountRows =
         Math.min(
             settings.accountCount() / settings.partitionCount() + SPARE_ACCOUNT_ROWS,
-            capacity / 2 / ORDERS_PER_ACCOUNT);
+            countMaxAccountRows(capacity));
     long maxOpenOrders =
         Math.min(settings.maxOpenOrders(), capacity - ORDERS_PER_ACCOUNT * maxAccountRows);
     OpenOrderLimit current = state.getOpenOrderLimit();
-    if (reportCount < NodeId.GROUP_SIZE) {
+    long provenCapacity = current.getRequiredCapacity();
+    if (reportCount < NodeId.GROUP_SIZE && provenCapacity > 0) {
       // The absent replica may be the one that the current limits were chosen for.
-      maxAccountRows = Math.min(maxAccountRows, current.maxAccountRows());
-      maxOpenOrders = Math.min(maxOpenOrders, current.maxOpenOrders());
+      // Their memory may still be divided anew, for the accounts of a resize.
+      maxAccountRows =
+          Math.min(
+              maxAccountRows,
+              Math.max(current.maxAccountRows(), countMaxAccountRows(provenCapacity)));
+      maxOpenOrders = Math.min(maxOpenOrders, provenCapacity - ORDERS_PER_ACCOUNT * maxAccountRows);
     }
     return maxOpenOrders == current.maxOpenOrders() && maxAccountRows == current.maxAccountRows()
         ? null
         : new OpenOrderLimit(maxOpenOrders, maxAccountRows);
+  }
+
+  private static long countMaxAccountRows(long capacity) {
+    return capacity / 2 / ORDERS_PER_ACCOUNT;
   }
 }

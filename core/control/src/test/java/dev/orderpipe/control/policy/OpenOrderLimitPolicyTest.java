@@ -43,6 +43,17 @@ class OpenOrderLimitPolicyTest {
   }
 
   @Test
+  void addsTheAccountsOfAResizeWithoutAReportOfEveryReplica() {
+    configureAccounts(60_000);
+    reportCapacities(9_000_000, 4_000_000, 5_000_000);
+
+    configureAccounts(500_000);
+
+    assertThat(reportCapacities(9_000_000, 0, 5_000_000))
+        .containsExactly(new OpenOrderLimit(2_800_000, 600_000));
+  }
+
+  @Test
   void keepsALowCeilingWithoutAReportOfEveryReplica() {
     runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 60_000, 8), 1, 2));
 

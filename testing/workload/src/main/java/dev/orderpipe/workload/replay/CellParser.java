@@ -19,10 +19,11 @@ final class CellParser {
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
 
-  /** As in 1.23457E+11, 1234.0 or 1,234. A hexadecimal ID has no plus sign. */
+  /** As in 1E+11, 1.23457E11, 1234.0 or 1,234. A hexadecimal ID has no plus sign or point. */
   private static final Pattern REFORMATTED_INTEGER =
       Pattern.compile(
-          " *([1-9]([.,][0-9]+)?[eE]\\+[0-9]{2,3}|[0-9]+[.,]00?|[1-9][0-9]{0,2}(,[0-9]{3})+) *");
+          " *([1-9]([.,][0-9]+)?[eE]\\+[0-9]{1,3}|[1-9][.,][0-9]+[eE][0-9]{1,3}|[0-9]+[.,]00?|[1-9][0-9]{0,2}(,[0-9]{3})+)"
+              + " *");
 
   private static final int CENT_DECIMALS = 2;
   private static final BigInteger TWO_ZEROS = BigInteger.valueOf(100);

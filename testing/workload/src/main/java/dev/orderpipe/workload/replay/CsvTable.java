@@ -115,21 +115,33 @@ final class CsvTable {
     return reader;
   }
 
+  /** A short row of column names is a title if a header follows, and otherwise a wrong header. */
   private String readHeaderLine(BufferedReader reader) throws IOException {
+    String shortHeader = null;
+    long shortHeaderLineNumber = 0;
     while (true) {
       lineNumber++;
       String line = reader.readLine();
-      if (line == null) {
+      if (line == null && shortHeader != null) {
+        lineNumber = shortHeaderLineNumber;
+        return shortHeader;
+      } else if (line == null) {
         throw new MalformedFileException(
             lineNumber,
             "the file is empty, or lacks a header with the columns " + REQUIRED_COLUMNS);
       }
-      if (splitCells(line).filter(cell -> Column.findByHeader(cell).isPresent()).count()
-          >= MIN_HEADER_NAMES) {
+      boolean namesColumns =
+          splitCells(line).filter(cell -> Column.findByHeader(cell).isPresent()).count()
+              >= MIN_HEADER_NAMES;
+      boolean isShort =
+          splitCells(maskQuotedText(line.replace("\"\"", ""))).count() < REQUIRED_COLUMNS.size();
+      if (namesColumns && isShort) {
+        shortHeader = line;
+        shortHeaderLineNumber = lineNumber;
+      } else if (namesColumns) {
         return line;
-      }
-      // Skipping such a row could omit a request.
-      if (splitCells(maskQuotedText(line.replace("\"\"", ""))).count() >= REQUIRED_COLUMNS.size()) {
+      } else if (!isShort) {
+        // Skipping such a row could omit a request.
         throw new MalformedFileException(
             lineNumber,
             "the row has too many cells for a title, but is no header with the columns "

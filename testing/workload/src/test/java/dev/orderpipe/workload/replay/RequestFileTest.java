@@ -101,6 +101,8 @@ class RequestFileTest {
         Named.of("quoted title with commas", "\"Friday, January 8, 2027\",,,\n" + CLEAN),
         Named.of("plain title with commas", "Friday, January 8, 2027\n" + CLEAN.replace(',', ';')),
         Named.of("title of two lines", "\"Desk 4,\nFriday, January 8\",,,\n" + CLEAN),
+        Named.of("title with column names", "\"Sorted by, account, symbol, side\",,,\n" + CLEAN),
+        Named.of("title of column names", "Account,Symbol,Side\n" + CLEAN),
         Named.of("title with three cells", "Account,17,January 8\n" + CLEAN),
         Named.of(
             "semicolon in a header", CLEAN.replaceAll("(?m)^", ",").replaceFirst(",", "\"a;b\",")),
@@ -185,6 +187,7 @@ class RequestFileTest {
           0,1,deposit,1E+04,a,,,,,1,                    | account: must be written with all its
           0,1,deposit,1,1.23457E+11,,,,,1,              | id: '1.23457E+11' may be a number
           0,1,deposit,1,"1,23457E+11",,,,,1,            | id: '1,23457E+11' may be a number
+          0,1,deposit,1,1.23457E11,,,,,1,               | id: '1.23457E11' may be a number
           0,1,cancel,1,a,,,,,,1e+15                     | order_id: '1e+15' may be a number
           0,1,fill,1,a,,,1,1,,1234.0                    | order_id: '1234.0' may be a number
           0,1,deposit,1,"123,456",,,,,1,                | id: '123,456' may be a number
@@ -217,6 +220,7 @@ class RequestFileTest {
         "'0,1,deposit,1,a,1\n"
             + "time_us,gateway,type,account,id,amount' | line 1: the row has too many",
         "'Title\ntime,gateway,type,account,id' | line 2, column time_us: missing",
+        "'Title\ntype,account,id,amount\ndeposit,1,a,1' | line 2, column time_us: missing",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

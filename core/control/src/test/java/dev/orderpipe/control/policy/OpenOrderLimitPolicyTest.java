@@ -44,10 +44,8 @@ class OpenOrderLimitPolicyTest {
 
   @Test
   void addsTheAccountsOfAResizeWithoutAReportOfEveryReplica() {
-    configureAccounts(60_000);
-    reportCapacities(9_000_000, 4_000_000, 5_000_000);
-
     configureAccounts(500_000);
+    runner.log.appendRecord(new OpenOrderLimit(3_680_000, 160_000));
 
     assertThat(reportCapacities(9_000_000, 0, 5_000_000))
         .containsExactly(new OpenOrderLimit(2_800_000, 600_000));

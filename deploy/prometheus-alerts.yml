@@ -86,7 +86,7 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node }} lacks audit records of the current or the previous day, so they have fewer than three copies
+          summary: Node {{ $labels.node }} lacks audit records of the current or the previous day, or has not verified them since its start, so they may have fewer than three copies
       - alert: OrderpipeAuditArchiveFailing
         expr: orderpipe_audit_archive_failing == 1
         labels: {severity: critical}

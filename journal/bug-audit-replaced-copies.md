@@ -22,9 +22,7 @@ Two of the first 700 seeds without the excuse failed:
 
 - Seed 1026 lost days before the previous one, because a new record that began on such a day copied nothing older. It now copies earlier
   days while they fit its retention, and waits for them unless no peer has supplied anything for a minute.
-- Seed 1229 flipped a bit on one disk, and reverted the other two before any read had found it. Waiting for a verification after each
-  start was not built: it takes hours for a peak day, and a dead sequencer could not be replaced meanwhile. The simulator now counts a
-  corrupted sequencer's disk as faulty until its first pass. The case stays as a test that is expected to fail.
+- Seed 1229 lost rows to [silent damage](bug-audit-silent-damage.md), whose fix also made the rule for `recovering` stricter.
 
 **Cost.** A second sequencer can move only after the first has its refill: over half an hour for a peak day. If a sequencer dies before
 its peers have learned that it lacks their common gap, it cannot be replaced until that gap is older than the two days.

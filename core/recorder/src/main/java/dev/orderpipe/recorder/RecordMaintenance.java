@@ -20,7 +20,9 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private static final Logger LOG = LoggerFactory.getLogger(RecordMaintenance.class);
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** Limits a refill to about 13 MB/s of compressed blocks, and spaces deletions. */
+  /**
+   * Limits a refill to about 13 MB/s and the first verification to 32 MB/s, and spaces deletions.
+   */
   private static final long BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long LIMITS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
@@ -36,8 +38,9 @@ final class RecordMaintenance implements Agent, Worker.Job {
    *
    * @param refilledVersion the record had no gap that a peer might fill
    * @param gaplessVersion the required days had no gap at all
+   * @param isVerified no file had damage from before this process
    */
-  private record Assessment(long refilledVersion, long gaplessVersion) {}
+  private record Assessment(long refilledVersion, long gaplessVersion, boolean isVerified) {}
 
   private final RecorderContext context;
   private final RecordStore store;
@@ -53,7 +56,8 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private boolean refusesOrders;
 
   // A job publishes these before a copy to the archive can block it.
-  private volatile Assessment assessment = new Assessment(NO_VERSION, NO_VERSION);
+  private volatile Assessment assessment =
+      new Assessment(NO_VERSION, NO_VERSION, /* isVerified= */ false);
   private volatile boolean isFull;
 
   // While a job runs, only it uses these fields.
@@ -85,6 +89,10 @@ final class RecordMaintenance implements Agent, Worker.Job {
 
   boolean isGapless() {
     return assessment.gaplessVersion() == store.getGapVersion();
+  }
+
+  boolean isVerified() {
+    return assessment.isVerified();
   }
 
   boolean isFull() {
@@ -142,7 +150,9 @@ final class RecordMaintenance implements Agent, Worker.Job {
     assessGaps();
     if (!hasProgressed) {
       scrubber.truncateRepairedFiles();
+      boolean isFirstPass = !scrubber.isVerified();
       scrubber.verifyNextBlocks(startNs);
+      hasProgressed = isFirstPass;
     }
   }
 
@@ -163,7 +173,8 @@ final class RecordMaintenance implements Agent, Worker.Job {
       assessment =
           new Assessment(
               unavailableGaps.containsGaps(gaps) && !awaitsEarlierDays ? version : NO_VERSION,
-              gaps.isEmpty() ? version : NO_VERSION);
+              gaps.isEmpty() ? version : NO_VERSION,
+              scrubber.isVerified());
     }
   }
 

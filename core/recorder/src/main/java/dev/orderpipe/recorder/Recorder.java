@@ -58,6 +58,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private long storedCheckpointIndex;
   private long stableIndex;
   private long syncedDecisionBytes;
+  private boolean wasRefilled;
 
   /** Also adds the feed to the services of the node's TCP port. */
   public Recorder(RecorderContext context, LogMember log) {
@@ -107,7 +108,17 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   }
 
   @Override
-  public boolean isRefilled() {
+  public boolean isVerifiedCopy() {
+    // A gap that the verification finds precedes its end, so the order of the reads matters.
+    return open != null && open.maintenance().isVerified() && isRefilled();
+  }
+
+  @Override
+  public boolean isRefilling() {
+    return open == null || !wasRefilled || !open.maintenance().isRefilled();
+  }
+
+  private boolean isRefilled() {
     return open != null
         && Math.min(open.writer().getDurableIndex(), open.store().getLastIndex()) >= stableIndex
         && open.maintenance().isRefilled();
@@ -134,7 +145,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     limitGauge.set(isFailing || maintenance.isFull() || decisions.hasLargeBacklog(nowNs) ? 1 : 0);
     lag.addSample(commitIndex, nowNs);
     boolean hasEnd = isConnected && !isFailing && lag.isCurrent(open.store().getLastIndex());
-    completeGauge.set(hasEnd && maintenance.isGapless() ? 1 : 0);
+    completeGauge.set(hasEnd && maintenance.isVerified() && maintenance.isGapless() ? 1 : 0);
+    wasRefilled |= isConnected && isRefilled();
   }
 
   @Override

@@ -66,7 +66,7 @@ final class Announcer {
     report
         .recovering(Flags.encode(!caughtUp))
         .lowDisk(Flags.encode(lowDisk || auditRecord.isAtLimit()))
-        .holdsAuditRecord(Flags.encode(caughtUp && auditRecord.isRefilled()))
+        .holdsAuditRecord(Flags.encode(caughtUp && auditRecord.isVerifiedCopy()))
         .reachableNodes(monitor.getReachableNodes())
         .epochMicros(monitor.getClusterClock().getLocalMicros())
         .commitIndex(log.getCommitIndex())
@@ -79,11 +79,15 @@ final class Announcer {
     monitor.onSequencerReport(self, transport.getBootId(), ownReport);
   }
 
-  /** Returns whether a row may have fewer than two copies because this sequencer lacks it. */
+  /**
+   * Returns whether a row may have fewer than two intact copies. The peers' reports do not excuse a
+   * refill, because one of their copies may have been damaged since its verification.
+   */
   boolean isAuditRecordDegraded() {
-    return !auditRecord.isRefilled()
-        && !(monitor.holdsAuditRecord(self.getPeer(0))
-            && monitor.holdsAuditRecord(self.getPeer(1)));
+    return auditRecord.isRefilling()
+        || (!auditRecord.isVerifiedCopy()
+            && !(monitor.holdsAuditRecord(self.getPeer(0))
+                && monitor.holdsAuditRecord(self.getPeer(1))));
   }
 
   void sendClusterState(boolean available) {

@@ -5,9 +5,17 @@ public interface AuditRecord {
   /** Returns the newest checkpoint that this sequencer may report as stored. */
   long getStoredCheckpointIndex();
 
-  /** Returns whether it durably has every row through the stable checkpoint that a peer has. */
-  default boolean isRefilled() {
+  /**
+   * Returns whether it durably has every row through the stable checkpoint that a peer has, and
+   * this process has written or read each.
+   */
+  default boolean isVerifiedCopy() {
     return true;
+  }
+
+  /** Returns whether it has yet to copy the rows that it lacked at its start, or has lost since. */
+  default boolean isRefilling() {
+    return false;
   }
 
   /** Returns whether it cannot take further orders. That counts like a low disk. */

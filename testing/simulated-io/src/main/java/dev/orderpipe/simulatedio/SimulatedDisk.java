@@ -21,6 +21,7 @@ public final class SimulatedDisk implements Disk {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private Directory directory = new Directory();
+  private long totalBytes = DEFAULT_CAPACITY_BYTES;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long maxOpenFiles = Long.MAX_VALUE;
   private long minLatencyNs = 100_000;
@@ -69,6 +70,11 @@ public final class SimulatedDisk implements Disk {
   /** A write that would grow the files beyond {@code capacityBytes} throws an IOException. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Sets the reported size, which limits no write. */
+  public void setTotalBytes(long totalBytes) {
+    this.totalBytes = totalBytes;
   }
 
   public long getUsedBytes() {
@@ -150,7 +156,7 @@ public final class SimulatedDisk implements Disk {
   /** A lower capacity stands for space that other programs have taken. */
   @Override
   public long getTotalBytes() {
-    return DEFAULT_CAPACITY_BYTES;
+    return totalBytes;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Principals;
@@ -18,7 +19,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults after which a new subscriber must still read every row, with its right decision. */
 class AuditRecordSimulationTest {
@@ -42,9 +42,6 @@ class AuditRecordSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "damage that no read has found yet counts as an intact copy",
-      withExceptions = AssertionError.class)
   void isIncompleteOrRepairedSoonAfterSilentDamage() throws IOException {
     SimulatedCluster cluster = startCluster(/* rate= */ 100, /* auditRecordMib= */ 0);
     SimulatedNode damaged = listSequencers(cluster).getFirst();
@@ -55,6 +52,96 @@ class AuditRecordSimulationTest {
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(getMetric(damaged, "audit_failures_total")).isPositive();
+  }
+
+  @Test
+  void losesNoRowIfTwoDisksAreErasedInTurnBesideSilentDamage() throws IOException {
+    SimulatedCluster cluster = startClusterWithManyFiles();
+    List<SimulatedNode> sequencers = listSequencers(cluster);
+    // After a restart, it has the rows only in its files.
+    sequencers.getFirst().crash();
+    sequencers.getFirst().startIfDown();
+    awaitCompleteRecord(cluster, sequencers.getFirst());
+    simulation.runFor(Duration.ofSeconds(3));
+
+    corruptCompleteFiles(sequencers.getFirst());
+    SimulatedNode erased = sequencers.get(1);
+    erased.losePower();
+    erased.getDataDisk().erase();
+    // Delays the refill, as a large record would.
+    erased.getDataDisk().setUnwritableFiles(RecordFile::isRecordFile);
+    erased.startIfDown();
+    simulation.runUntil(() -> isActive(erased), Duration.ofSeconds(1));
+    erased.getDataDisk().setUnwritableFiles(_ -> false);
+    startAndAwaitActive(cluster, erased);
+    eraseDisksInTurn(cluster, sequencers.subList(2, 3));
+
+    assertRecordsAreComplete(cluster);
+  }
+
+  /** Seed 1229. */
+  @Test
+  void restartedSequencerCountsAsACopyOnlyOnceItHasVerifiedItsRecord() throws IOException {
+    SimulatedCluster cluster = startClusterWithManyFiles();
+    List<SimulatedNode> sequencers = listSequencers(cluster);
+
+    for (SimulatedNode sequencer : sequencers.subList(0, 2)) {
+      sequencer.crash();
+      corruptCompleteFiles(sequencer);
+      startAndAwaitActive(cluster, sequencer);
+    }
+    eraseDisksInTurn(cluster, sequencers.subList(2, 3));
+
+    assertRecordsAreComplete(cluster);
+  }
+
+  @Test
+  void isIncompleteAfterARestartUntilItsDamageIsRepaired() throws IOException {
+    SimulatedCluster cluster = startClusterWithManyFiles();
+    SimulatedNode damaged = listSequencers(cluster).getLast();
+    damaged.crash();
+    int fileCount = corruptCompleteFiles(damaged);
+    damaged.startIfDown();
+
+    awaitCompleteRecord(cluster, damaged);
+
+    assertThat(getMetric(damaged, "audit_failures_total")).isEqualTo(fileCount);
+  }
+
+  @Test
+  void isIncompleteAfterTheLossOfItsLastFile() throws IOException {
+    SimulatedCluster cluster = startClusterWithManyFiles();
+    assertRecordsAreComplete(cluster);
+    simulation.runFor(THREE_CHECKPOINTS);
+    SimulatedNode damaged = listSequencers(cluster).getLast();
+
+    damaged.getDataDisk().delete(listRecordFiles(damaged).getLast());
+    // Prevents the refill. The writer is idle, and so does not fail.
+    damaged.getDataDisk().setUnwritableFiles(RecordFile::isRecordFile);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(getMetric(damaged, "audit_complete")).isZero();
+    assertThat(getMetric(damaged, "audit_at_limit")).isZero();
+    assertThat(isActive(damaged)).isFalse();
+  }
+
+  @Test
+  void singleFullRecordStopsGrowing() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 2000, /* auditRecordMib= */ 0);
+    SimulatedNode limited = listSequencers(cluster).getLast();
+    long maxBytes = 1 << 20;
+    limited.crash();
+    limited.getDataDisk().setTotalBytes(2 * maxBytes);
+    limited.startIfDown();
+
+    new ProgressChecker(cluster)
+        .awaitCondition(
+            "the record is full", () -> getMetric(limited, "audit_at_limit") == 1, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(getMetric(limited, "audit_required_bytes")).isBetween(maxBytes * 4 / 5, maxBytes);
+    assertThat(getMetric(limited, "audit_complete")).isZero();
+    assertThat(refusesOrders(cluster)).isFalse();
   }
 
   /** After an accepted data loss, a sequencer's record can end with entries that the log lacks. */
@@ -177,6 +264,18 @@ class AuditRecordSimulationTest {
         .containsExactly(1L, 1L, 0L);
   }
 
+  private SimulatedCluster startClusterWithManyFiles() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 1000, /* auditRecordMib= */ 2);
+    new ProgressChecker(cluster)
+        .awaitCondition(
+            "each record has six files",
+            () ->
+                listSequencers(cluster).stream()
+                    .allMatch(node -> listRecordFiles(node).size() >= 6),
+            TIMEOUT);
+    return cluster;
+  }
+
   private SimulatedCluster startCluster(int rate, long auditRecordMib) throws IOException {
     ClusterSpec spec = ClusterSpec.createDefault();
     ResourceLimits defaults = spec.config().limits();
@@ -206,10 +305,33 @@ class AuditRecordSimulationTest {
     for (SimulatedNode sequencer : sequencers) {
       sequencer.losePower();
       sequencer.getDataDisk().erase();
-      sequencer.startIfDown();
-      new ProgressChecker(cluster)
-          .awaitCondition(sequencer + " is active", () -> isActive(sequencer), TIMEOUT);
+      startAndAwaitActive(cluster, sequencer);
     }
+  }
+
+  private static void startAndAwaitActive(SimulatedCluster cluster, SimulatedNode sequencer) {
+    sequencer.startIfDown();
+    new ProgressChecker(cluster)
+        .awaitCondition(sequencer + " is active", () -> isActive(sequencer), TIMEOUT);
+  }
+
+  /** Damages the first block's body, which a start does not read. Returns the number of files. */
+  private static int corruptCompleteFiles(SimulatedNode sequencer) throws IOException {
+    List<String> names = listRecordFiles(sequencer);
+    for (String name : names.subList(0, names.size() - 1)) {
+      sequencer.getDataDisk().flipBit(name, RecordBlocks.HEADER_BYTES);
+    }
+    return names.size() - 1;
+  }
+
+  private static List<String> listRecordFiles(SimulatedNode sequencer) {
+    return sequencer.getDataDisk().listFiles().stream().filter(RecordFile::isRecordFile).toList();
+  }
+
+  private static void assertRecordsAreComplete(SimulatedCluster cluster) {
+    ProgressChecker progress = new ProgressChecker(cluster);
+    progress.finishRun();
+    progress.awaitCompleteRecords(List.of());
   }
 
   private static long fetchFirstDigest(FeedClient client, int slot) throws IOException {

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 public final class RecordScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(RecordScrubber.class);
   private static final int STEP_BYTES = 256 << 10;
-  private static final long MIN_PASS_INTERVAL_NS = TimeUnit.MINUTES.toNanos(10);
+  private static final int FIRST_PASS_STEP_BYTES = 640 << 10;
+  private static final long MIN_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** The interval of the search for deleted files, and for files that are readable again. */
   private static final long FILE_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -39,6 +40,11 @@ public final class RecordScrubber {
 
   private final RecordStore store;
   private final AtomicLong passCount;
+
+  /** The end of the rows that this process has not written. */
+  private final long initialLastSequence;
+
+  private boolean isVerified;
   private long nextPassNs = Long.MIN_VALUE;
   private long nextFileCheckNs = Long.MIN_VALUE;
 
@@ -51,6 +57,13 @@ public final class RecordScrubber {
   public RecordScrubber(RecordStore store, Metrics metrics) {
     this.store = store;
     passCount = metrics.register("audit_scrub_passes_total");
+    initialLastSequence = store.getLastSequence();
+    isVerified = initialLastSequence == 0;
+  }
+
+  /** Returns whether this process has written or read every block that the store has. */
+  public boolean isVerified() {
+    return isVerified;
   }
 
   /** Excludes the damaged part of {@code file} at once, because a read of it has failed. */
@@ -88,9 +101,9 @@ public final class RecordScrubber {
     try {
       readBlocks(file);
     } catch (IOException e) {
-      RecordFile intactPart = verifiedPart;
+      // After a failure that indicates no damage, the next step reads the same blocks.
+      excludeDamagedPart(file, verifiedPart, e);
       selectNextFile();
-      excludeDamagedPart(file, intactPart, e);
       throw e;
     }
   }
@@ -151,7 +164,8 @@ public final class RecordScrubber {
   private void readBlocks(RecordFile file) throws IOException {
     try (RecordFileReader reader = new RecordFileReader(store.getDisk(), file.name(), window)) {
       reader.setPosition(verifiedPart == null ? 0 : verifiedPart.length());
-      long endPosition = Math.min(file.length(), reader.getPosition() + STEP_BYTES);
+      int stepBytes = isVerified ? STEP_BYTES : FIRST_PASS_STEP_BYTES;
+      long endPosition = Math.min(file.length(), reader.getPosition() + stepBytes);
       while (reader.getPosition() < endPosition) {
         block.clear();
         verifiedPart = file.withEnd(reader.readBlock(block), reader.getPosition());
@@ -186,6 +200,7 @@ public final class RecordScrubber {
   private void selectNextFile() {
     verifiedPart = null;
     fileSequence = store.getNextFileSequence(fileSequence);
+    isVerified |= fileSequence > initialLastSequence;
     if (fileSequence == Long.MAX_VALUE) {
       passCount.incrementAndGet();
     }

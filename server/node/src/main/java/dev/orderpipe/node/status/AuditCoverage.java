@@ -28,7 +28,9 @@ public record AuditCoverage(Instant start, List<String> warnings) {
     List<String> warnings = new ArrayList<>();
     long copyCount = sumMetric(reports, SummaryMetrics.AUDIT_COMPLETE);
     if (copyCount == 0) {
-      warnings.add("the audit record lacks part of the current or the previous trading day");
+      warnings.add(
+          "the audit record lacks part of the current or the previous trading day, or is not"
+              + " verified yet");
     } else if (copyCount < NodeId.GROUP_SIZE) {
       warnings.add(
           "the audit record is complete on only %d of %d sequencers"

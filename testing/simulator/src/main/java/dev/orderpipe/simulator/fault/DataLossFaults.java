@@ -1,22 +1,18 @@
 package dev.orderpipe.simulator.fault;
 
 import dev.orderpipe.protocol.NodeStatus;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
  * Empty, old and corrupt disks. Two copies cannot survive two losses, so these faults stay with one
- * node of a group until that node has restarted and caught up, and has verified an audit record
- * that may be corrupt.
+ * node of a group until that node has restarted and caught up.
  */
 final class DataLossFaults {
   private final SimulatedCluster cluster;
@@ -26,9 +22,6 @@ final class DataLossFaults {
 
   /** By node name: the last process that started before the damage, and so may be unaware of it. */
   private final Map<String, SimulatedProcess> damagedProcesses = new HashMap<>();
-
-  /** The names of the nodes whose disks may hold corrupt files, which only a read reveals. */
-  private final Set<String> corruptedNames = new HashSet<>();
 
   DataLossFaults(SimulatedCluster cluster, TargetSelector targets, RandomGenerator random) {
     this.cluster = cluster;
@@ -66,7 +59,6 @@ final class DataLossFaults {
     if (random.nextBoolean()) {
       stopNode(node);
     }
-    corruptedNames.add(node.getName());
     node.beginDiskFault();
     for (int count = Draws.drawLogUniform(random, 1, 8); count > 0; count--) {
       node.getDataDisk().flipRandomBit();
@@ -92,17 +84,9 @@ final class DataLossFaults {
     return node;
   }
 
-  /** An old disk can be a copy of a corrupt one, so the suspicion returns with each restart. */
-  private boolean mayHideCorruptAuditFile(SimulatedNode node) {
-    return node.getRole() == Role.SEQUENCER
-        && corruptedNames.contains(node.getName())
-        && node.getProcess().getMetrics().register("audit_scrub_passes_total").get() == 0;
-  }
-
   private boolean isDamaged(SimulatedNode node) {
     if (!node.getProcess().equals(damagedProcesses.get(node.getName()))
-        && node.getStatus().filter(NodeStatus::caughtUp).isPresent()
-        && !mayHideCorruptAuditFile(node)) {
+        && node.getStatus().filter(NodeStatus::caughtUp).isPresent()) {
       damagedProcesses.remove(node.getName());
     }
     return damagedProcesses.containsKey(node.getName());

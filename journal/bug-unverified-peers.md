@@ -9,9 +9,12 @@ checkpoint. They also fenced a healthy node beside a peer whose disk was full, w
 A running node needs both peers verified, and with free disk space, unless it is a replica that leaves a low disk itself. A replica that
 cannot catch up in an unavailable partition verifies after 5 s, because two dead peers would otherwise never be replaced.
 
-Reporting the replica as `recovering` until then was rejected: it answers correctly, and 25 GB take 13 minutes. So a corrupt file on a
-restarted replica still counts as a faulty disk until the pass ends, and an operator who erases a second disk by hand must wait for it.
+At first the replica stayed `active`, because it answers correctly and 25 GB take 13 minutes. An operator who then erased a second disk
+lost the stage. Now `status` reports it as `recovering` until it has verified its files, or both peers hold a verified stable checkpoint.
+The second case keeps the usual rejoin as short as it was.
 
-**Cost.** After a restart of its peers, a move waits for their verification, at 32 MB/s. The replica report has one more byte.
+**Cost.** After a restart of its peers, a move waits for their verification, at 32 MB/s. After a restart of a whole stage, so does
+`active`, although requests are served. The replica report has one more byte.
 
-**Tests.** `ReplacementRulesTest`, `FileScrubberTest`, `SlotMoveTest.healthyReplicaStaysBesideAPeerWithAFullDisk`.
+**Tests.** `ReplacementRulesTest`, `FileScrubberTest`, `SlotMoveTest.healthyReplicaStaysBesideAPeerWithAFullDisk`,
+`StatusSimulationTest.replicaWithCorruptFilesIsActiveOnlyOnceAnotherDiskMayBeErased`.

@@ -22,6 +22,7 @@ import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.BackgroundTurns;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,12 @@ import org.slf4j.LoggerFactory;
  * be discarded. A start, a rejoin and a rewind differ only in their {@link DiscardCause}.
  */
 public final class ReplicaService implements NodeService {
+  /** 1 until this process has written or read every file of its newest checkpoint. */
+  public static final String UNVERIFIED_METRIC = "replica_checkpoint_unverified";
+
+  /** 1 while its newest checkpoint precedes the stable one. */
+  public static final String OUTDATED_METRIC = "replica_checkpoint_outdated";
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaService.class);
 
   private final ClusterStateDecoder clusterState = new ClusterStateDecoder();
@@ -47,6 +54,8 @@ public final class ReplicaService implements NodeService {
   private final DiskSpaceMonitor diskSpace;
   private final Reporter reporter;
   private final BackgroundTurns turns;
+  private final AtomicLong unverifiedGauge;
+  private final AtomicLong outdatedGauge;
   private @Nullable RunningStage running;
   private ReplicaState state = ReplicaState.LOADING;
 
@@ -80,6 +89,8 @@ public final class ReplicaService implements NodeService {
     turns = context.snapshots().getFileStore().getTurns();
     turns.assignSlot(context.self().slot(), environment.getClock());
     stateNonce = createStateNonce();
+    unverifiedGauge = context.getMetrics().register(UNVERIFIED_METRIC);
+    outdatedGauge = context.getMetrics().register(OUTDATED_METRIC);
     for (DiscardCause cause : DiscardCause.values()) {
       context.getMetrics().register(cause.getMetricName());
     }
@@ -185,7 +196,10 @@ public final class ReplicaService implements NodeService {
     if (running != null) {
       diskSpace.setSnapshotFileCount(running.getSnapshotFileCount());
     }
-    reporter.setFilesVerified(running != null && running.hasVerifiedFiles());
+    boolean isVerified = running != null && running.hasVerifiedFiles();
+    unverifiedGauge.setRelease(isVerified ? 0 : 1);
+    outdatedGauge.setRelease(checkpoint.index() < view.getStableCheckpoint().index() ? 1 : 0);
+    reporter.setFilesVerified(isVerified);
     reporter.setCondition(view.getEpoch(), stateNonce, state, checkpoint);
   }
 

@@ -8,7 +8,6 @@ import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.node.status.ClusterStatus;
-import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -128,7 +127,7 @@ public final class Rebuild {
             .toList();
     ClusterStatus status = cluster.queryStatus(nodes, /* includeMetrics= */ false);
     for (NodeConfig node : nodes) {
-      if (status.getSummary(node).getState() == NodeState.ACTIVE) {
+      if (status.getSummary(node).isServing()) {
         throw CommandException.forBadInput(
             node.name()
                 + " is active, so its stage needs no rebuild: the other replicas copy its state");

@@ -1,6 +1,5 @@
 package dev.orderpipe.monitor;
 
-import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
@@ -56,7 +55,7 @@ record ReplyTraffic(long rate, long acceptedRate, long rejectedRate, @Nullable L
   }
 
   private static boolean isActiveReplyReplica(NodeSummary node) {
-    return node.node().id().role() == Role.REPLY && node.getState() == NodeState.ACTIVE;
+    return node.node().id().role() == Role.REPLY && node.isServing();
   }
 
   private static long countAnswers(Map<String, Long> increases) {

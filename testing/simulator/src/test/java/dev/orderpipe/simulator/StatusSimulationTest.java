@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.ServiceState;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
+import dev.orderpipe.storage.FileHeader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +81,38 @@ class StatusSimulationTest {
 
     assertThat(getStatus().describeState()).contains("unresponsive: risk-1, risk-2");
     assertThat(getStatus().getWorstPartition().tradingDay()).isEqualTo(1);
+  }
+
+  /** Seed 314,726: only the restarted replica and one peer hold the stable checkpoint. */
+  @Test
+  void replicaWithCorruptFilesIsActiveOnlyOnceAnotherDiskMayBeErased() throws IOException {
+    List<SimulatedNode> replicas = cluster.getGroup(0, Role.REPLY);
+    SimulatedNode corrupted = replicas.get(0);
+    SimulatedNode erased = replicas.get(1);
+    SimulatedNode outdated = replicas.get(2);
+    outdated.crash();
+    simulation.runFor(Duration.ofSeconds(15));
+    SimulatedDisk disk = corrupted.getDataDisk();
+    List<String> oldFiles = new ArrayList<>(disk.listFiles());
+    oldFiles.removeAll(outdated.getDataDisk().listFiles());
+    simulation.runFor(Duration.ofSeconds(25));
+    corrupted.crash();
+    oldFiles.retainAll(disk.listFiles());
+    corrupted.beginDiskFault();
+    disk.flipBit(oldFiles.getFirst(), FileHeader.LENGTH);
+    corrupted.endDiskFault();
+    corrupted.startIfDown();
+    assertThat(
+            simulation.runUntil(
+                () -> getStatus().getSummary(corrupted.getConfig()).getState() == NodeState.ACTIVE,
+                Duration.ofSeconds(30)))
+        .isTrue();
+
+    erased.losePower();
+    erased.getDataDisk().erase();
+    replicas.forEach(SimulatedNode::startIfDown);
+
+    new ProgressChecker(cluster).finishRun();
   }
 
   private void awaitState(ServiceState expected) {

@@ -10,17 +10,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param report null if the node did not answer
  * @param ejectionCause null unless the node is ejected; it may also be down or recovering
+ * @param awaitsVerification whether its stage depends on files that this replica has not verified
  */
 public record NodeSummary(
-    NodeConfig node, @Nullable NodeReport report, boolean leader, @Nullable String ejectionCause) {
+    NodeConfig node,
+    @Nullable NodeReport report,
+    boolean leader,
+    @Nullable String ejectionCause,
+    boolean awaitsVerification) {
   public NodeState getState() {
     if (report == null) {
       return NodeState.DOWN;
     }
-    if (!report.status().caughtUp()) {
+    if (!report.status().caughtUp() || awaitsVerification) {
       return NodeState.RECOVERING;
     }
     return ejectionCause == null ? NodeState.ACTIVE : NodeState.EJECTED;
+  }
+
+  /** Returns whether the node is active, or will be once it has verified its files. */
+  public boolean isServing() {
+    return report != null && report.status().caughtUp() && ejectionCause == null;
   }
 
   public boolean isWarmingUp() {

@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
+import dev.orderpipe.replica.ReplicaService;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,9 +57,31 @@ final class PartitionReports {
     for (NodeConfig node : nodes) {
       boolean leader = node.equals(newestSequencer) && getStatus(node).leader();
       summaries.add(
-          new NodeSummary(node, reports.get(node), leader, ejectionCauses.get(node.id())));
+          new NodeSummary(
+              node,
+              reports.get(node),
+              leader,
+              ejectionCauses.get(node.id()),
+              awaitsVerification(node)));
     }
     return summaries;
+  }
+
+  /** Unread files may be corrupt, so they count as a faulty disk unless both peers' are intact. */
+  private boolean awaitsVerification(NodeConfig node) {
+    NodeReport report = reports.get(node);
+    return report != null
+        && report.getMetric(ReplicaService.UNVERIFIED_METRIC) != 0
+        && streamAnswering(node.id().role()).filter(this::holdsVerifiedCheckpoint).count()
+            < NodeId.MAJORITY;
+  }
+
+  private boolean holdsVerifiedCheckpoint(NodeConfig replica) {
+    NodeReport report = reports.get(replica);
+    return report != null
+        && report.status().caughtUp()
+        && report.getMetric(ReplicaService.UNVERIFIED_METRIC) == 0
+        && report.getMetric(ReplicaService.OUTDATED_METRIC) == 0;
   }
 
   PartitionStatus summarizePartition() {

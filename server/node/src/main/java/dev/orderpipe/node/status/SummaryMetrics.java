@@ -2,6 +2,7 @@ package dev.orderpipe.node.status;
 
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.protocol.config.TuningConfig;
+import dev.orderpipe.replica.ReplicaService;
 import java.util.List;
 
 /** The gauges that a status report includes even if no metrics were requested. */
@@ -31,6 +32,8 @@ public final class SummaryMetrics {
           FREE_DISK_BYTES,
           DiskSpaceMonitor.SNAPSHOT_FILES_METRIC,
           DiskSpaceMonitor.MAX_SNAPSHOT_FILES_METRIC,
+          ReplicaService.UNVERIFIED_METRIC,
+          ReplicaService.OUTDATED_METRIC,
           AUDIT_START_SECONDS,
           AUDIT_COMPLETE,
           AUDIT_REQUIRED_BYTES,

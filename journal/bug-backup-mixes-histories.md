@@ -22,7 +22,6 @@ record to the checkpoint. A failed fetch looked like a discarded range, and `res
 Comparing only the digests at file boundaries would read less, but one file can come from several sequencers. While reading the code,
 a further case appeared: a gap beside a foreign file can end inside an entry, and the fetch then looped for ever.
 
-**Cost.** Every backup reads and decompresses the target's whole record, where it read two days. This was not timed. A record that
-starts after an upgrade is accepted if the backup has a pre-upgrade log, without proof that the two meet.
+**Cost.** Every backup reads and decompresses the target's whole record, where it read two days. This was not timed.
 
 **Tests.** `RecordUpdaterTest`, and `RestoreTest`, which reads a whole and a mixed backup that `5851d0f4` wrote.

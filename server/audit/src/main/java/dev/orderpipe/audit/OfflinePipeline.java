@@ -36,6 +36,13 @@ public final class OfflinePipeline implements AutoCloseable {
     stage.loadCheckpoint(start);
   }
 
+  /** Adds all stages before the first entry, with the snapshots of {@code files} available. */
+  void addInitialStages(LocalFiles files, WorkDirectory work) throws IOException {
+    for (Role role : Role.STAGES) {
+      addStage(role, work.createDisk(files.listSnapshotFiles(role)), CheckpointId.INITIAL);
+    }
+  }
+
   /** Returns the last stage's output, which is valid until the next call. */
   public BatchReader applyEntry(BatchReader requests, long logDigest) throws IOException {
     BatchReader batch = requests;

@@ -3,10 +3,8 @@ package dev.orderpipe.audit;
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedHandler;
 import java.io.IOException;
@@ -126,9 +124,7 @@ final class PartitionAudit {
       printLine(missingCount + " entries of the log are corrupt or missing");
     }
     try (OfflinePipeline stages = new OfflinePipeline(files.cluster().config())) {
-      for (Role role : Role.STAGES) {
-        stages.addStage(role, work.createDisk(files.listSnapshotFiles(role)), CheckpointId.INITIAL);
-      }
+      stages.addInitialStages(files, work);
       LogReplay replay = new LogReplay(stages, checkpoints, olderLog.lastIndex(), merger);
       LogAudit.readEntries(disks, entry -> replayEntry(replay, entry));
       replay.findOmissionCause().ifPresent(this::printLine);

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.recorder.store.RecordStore;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.GatewayLock;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,7 +55,9 @@ public final class Backup {
         requiredSequences.set(partition, Math.max(savedSequence, requiredSequences.get(partition)));
       }
     }
-    ConfigurationCopy.saveConfiguration(cluster.directory().path(), directory.path(), report);
+    Path source = cluster.directory().path();
+    ConfigurationCopy.saveConfiguration(
+        source, directory.path(), GatewayLock.isHeld(source), report);
     PreUpgradeCopy.copyFiles(cluster.config().getNodes(), cluster.directory(), directory);
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       copyPartition(partition, requiredSequences.get(partition));
@@ -111,10 +114,11 @@ public final class Backup {
       }
     }
     RequiredDays.describeGap(
-            RequiredDays.getFirstDay(copy.point()),
+            copy.point(),
             copy.record().chain(),
-            record.listFiles(),
-            PreUpgradeCopy.hasLog(cluster.config(), partition, directory))
+            record.getDisk(),
+            new Cluster(directory, cluster.config()),
+            partition)
         .ifPresent(
             gap ->
                 omissions.add(

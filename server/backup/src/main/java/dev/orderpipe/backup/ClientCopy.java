@@ -8,21 +8,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The clients in a backup directory. Deleting its file revokes a client, so a restore gets only
- * those that the last backup saw. The others keep their content under a name that it ignores.
+ * The clients in a backup directory. Deleting its file on the gateways' machines revokes a client,
+ * and other copies may remain. So a restore gets only those that a running gateway admitted during
+ * the last backup. The others keep their content under a name that it ignores.
  */
 final class ClientCopy {
   private static final String DIRECTORY_NAME = "clients";
   private static final String ACTIVE_GLOB = "*.json";
+
+  /** Marks the concatenation of a client's revoked files. */
   private static final String REVOKED_SUFFIX = ".revoked";
 
-  /** Marks a client that may have been revoked, because the last backup saw no client directory. */
+  /** Marks a client that may have been revoked, because the last backup saw no running gateway. */
   private static final String UNCONFIRMED_SUFFIX = ".unconfirmed";
 
   private static final Pattern PASSWORD_HASH =
@@ -30,24 +33,29 @@ final class ClientCopy {
 
   private ClientCopy() {}
 
-  static void saveClients(Path cluster, Path backup, Consumer<String> report) throws IOException {
+  /** Only with {@code hasRunningGateway} are the files of {@code cluster} known to be current. */
+  static void saveClients(
+      Path cluster, Path backup, boolean hasRunningGateway, Consumer<String> report)
+      throws IOException {
     Path source = cluster.resolve(DIRECTORY_NAME);
     Path target = backup.resolve(DIRECTORY_NAME);
-    if (Files.isDirectory(source)) {
-      revokeMissingClients(source, target, report);
-      for (Path file : FileTrees.listFiles(source, ACTIVE_GLOB)) {
-        saveClient(file, target, report);
-      }
+    boolean isConfirmed = hasRunningGateway && Files.isDirectory(source);
+    if (isConfirmed) {
+      revokeReplacedClients(source, target, report);
     } else {
       for (Path file : FileTrees.listFiles(target, ACTIVE_GLOB)) {
         Files.move(file, appendSuffix(file, UNCONFIRMED_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
       }
-      if (!listUnconfirmedClients(target).isEmpty()) {
-        report.accept(
-            source
-                + " does not exist, so a restore omits the earlier clients, which may have been"
-                + " revoked. To save them, repeat the backup on a machine with that directory.");
-      }
+    }
+    for (Path file : FileTrees.listFiles(source, ACTIVE_GLOB)) {
+      saveClient(file, target, isConfirmed, report);
+    }
+    if (!isConfirmed && !listUnconfirmedClients(target).isEmpty()) {
+      report.accept(
+          "No running gateway uses "
+              + source
+              + ", so a restore omits the earlier clients and those in it, which may have been"
+              + " revoked. To confirm them, repeat the backup from a running gateway's directory.");
     }
     if (Files.exists(target)) {
       Directories.syncPath(target);
@@ -64,47 +72,55 @@ final class ClientCopy {
     }
     for (Path file : listUnconfirmedClients(source)) {
       report.accept(
-          "Omitted %s, because the last backup saw no clients. Unless that client was revoked, copy it to %s/%s."
+          "Omitted %s, because no running gateway confirmed it at the last backup. Unless that client was revoked, copy it to %s/%s."
               .formatted(file, DIRECTORY_NAME, getActiveName(file)));
     }
   }
 
-  private static void revokeMissingClients(Path source, Path target, Consumer<String> report)
+  /** Revokes the saved clients whose files are deleted, or have another password. */
+  private static void revokeReplacedClients(Path source, Path target, Consumer<String> report)
       throws IOException {
     for (Path file : FileTrees.listFiles(target, ACTIVE_GLOB + "{," + UNCONFIRMED_SUFFIX + "}")) {
       String name = getActiveName(file);
-      if (Files.notExists(source.resolve(name))) {
-        Files.move(file, target.resolve(name + REVOKED_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
+      Path current = source.resolve(name);
+      boolean isDeleted = Files.notExists(current);
+      if (isDeleted || !readPasswordHashes(file).containsAll(readPasswordHashes(current))) {
+        Path revoked = target.resolve(name + REVOKED_SUFFIX);
+        ConfigurationCopy.writeFile(
+            revoked, (readContent(revoked) + readContent(file)).getBytes(ISO_8859_1));
+        Files.delete(file);
+      }
+      if (isDeleted) {
         report.accept(source + " lacks " + name + ", so a restore omits that client.");
       }
     }
   }
 
   /** A machine that missed a revocation still has the file, which must not revive the client. */
-  private static void saveClient(Path file, Path target, Consumer<String> report)
-      throws IOException {
+  private static void saveClient(
+      Path file, Path target, boolean isConfirmed, Consumer<String> report) throws IOException {
     Path active = target.resolve(file.getFileName());
     Path revoked = appendSuffix(active, REVOKED_SUFFIX);
-    if (hasSamePassword(file, revoked) && !hasSamePassword(file, active)) {
+    Path unconfirmed = appendSuffix(active, UNCONFIRMED_SUFFIX);
+    if (!Collections.disjoint(readPasswordHashes(file), readPasswordHashes(revoked))) {
       report.accept(
           "An earlier backup found %s revoked, so it is not saved. If it is valid again, delete %s."
               .formatted(file, revoked));
       return;
     }
     Directories.createDurably(target);
-    ConfigurationCopy.replaceFile(file, target);
-    Files.deleteIfExists(appendSuffix(active, UNCONFIRMED_SUFFIX));
+    ConfigurationCopy.writeFile(isConfirmed ? active : unconfirmed, Files.readAllBytes(file));
+    if (isConfirmed) {
+      Files.deleteIfExists(unconfirmed);
+    }
   }
 
-  private static boolean hasSamePassword(Path file, Path copy) throws IOException {
-    return Files.exists(copy) && readPasswordHash(file).equals(readPasswordHash(copy));
+  private static List<String> readPasswordHashes(Path file) throws IOException {
+    return PASSWORD_HASH.matcher(readContent(file)).results().map(field -> field.group(1)).toList();
   }
 
-  /** Returns the whole content of a malformed file. */
-  private static String readPasswordHash(Path file) throws IOException {
-    String content = Files.readString(file, ISO_8859_1);
-    Matcher field = PASSWORD_HASH.matcher(content);
-    return field.find() ? field.group(1) : content;
+  private static String readContent(Path file) throws IOException {
+    return Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1);
   }
 
   private static List<Path> listUnconfirmedClients(Path directory) throws IOException {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -49,11 +50,12 @@ final class ConfigurationCopy {
   }
 
   /** Replaces each file of {@code backup} atomically. */
-  static void saveConfiguration(Path cluster, Path backup, Consumer<String> report)
+  static void saveConfiguration(
+      Path cluster, Path backup, boolean hasRunningGateway, Consumer<String> report)
       throws IOException {
     Directories.createDurably(PartitionBackup.getPartitionDirectory(backup, 0));
     replaceFile(new ClusterDirectory(cluster).getConfigFile(), backup);
-    ClientCopy.saveClients(cluster, backup, report);
+    ClientCopy.saveClients(cluster, backup, hasRunningGateway, report);
   }
 
   static void restoreConfiguration(Path backup, Path cluster, Consumer<String> report)
@@ -64,9 +66,15 @@ final class ConfigurationCopy {
 
   /** Copies {@code file} into {@code directory}, atomically and durably. */
   static void replaceFile(Path file, Path directory) throws IOException {
+    writeFile(directory.resolve(file.getFileName()), Files.readAllBytes(file));
+  }
+
+  /** Replaces {@code file} atomically and durably. */
+  static void writeFile(Path file, byte[] content) throws IOException {
+    Path directory = Objects.requireNonNull(file.getParent());
     Path temporary = directory.resolve(TEMPORARY_NAME);
-    Directories.syncPath(Files.write(temporary, Files.readAllBytes(file)));
-    Files.move(temporary, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    Directories.syncPath(Files.write(temporary, content));
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     Directories.syncPath(directory);
   }
 }

@@ -1,9 +1,6 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.io.system.Directories;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.PreUpgradeFiles;
@@ -30,18 +27,6 @@ final class PreUpgradeCopy {
         }
       }
     }
-  }
-
-  /** Returns whether {@code backup} has the pre-upgrade log of a sequencer of {@code partition}. */
-  static boolean hasLog(ClusterConfig config, int partition, ClusterDirectory backup)
-      throws IOException {
-    for (NodeId id : NodeId.getGroup(Role.SEQUENCER)) {
-      Path directory = getCopyDirectory(backup, config.getNode(partition, id));
-      if (!FileTrees.listFiles(directory, "*.segment").isEmpty()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A restored node has generation 0, so its directory has the node's name. */

@@ -1,8 +1,10 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.PreUpgradeRows;
 import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.recorder.store.RecordFile;
-import java.util.List;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.supervisor.Cluster;
+import java.io.IOException;
 import java.util.Optional;
 
 /** The part of an audit record that a cluster needs: the current and the previous trading day. */
@@ -16,15 +18,34 @@ final class RequiredDays {
   /**
    * Describes what {@code chain} lacks of those days, if anything.
    *
-   * @param files all files of the record, oldest first
-   * @param hasPreUpgradeLog whether the backup has the log from before the record's start
+   * @param record the disk with the files of {@code chain}
+   * @param backup its pre-upgrade directories may supply the rows before {@code chain}
    */
   static Optional<String> describeGap(
-      int firstDay, RecordChain chain, List<RecordFile> files, boolean hasPreUpgradeLog) {
+      RestorePoint point, RecordChain chain, Disk record, Cluster backup, int partition)
+      throws IOException {
+    if (chain.coversDay(getFirstDay(point))) {
+      return Optional.empty();
+    }
     long lastSequence = chain.getFirstSequence() - 1;
-    boolean isRecordStart =
-        !chain.parts().isEmpty() && files.getFirst().firstSequence() > lastSequence;
-    if (chain.coversDay(firstDay) || (isRecordStart && hasPreUpgradeLog)) {
+    PreUpgradeRows rows =
+        PreUpgradeRows.replayThrough(backup, partition, lastSequence).orElse(null);
+    if (rows != null && precedesChain(rows, point, chain, record)) {
+      int endDay =
+          chain.parts().isEmpty()
+              ? point.getTradingDay()
+              : chain.parts().getFirst().file().tradingDay();
+      return rows.getFirstSequence() == 1 || endDay - rows.getCloseCount() < getFirstDay(point)
+          ? Optional.empty()
+          : Optional.of(
+              formatGap(rows.getFirstSequence() - 1, "missing from the log before the upgrade"));
+    }
+    return describeGap(getFirstDay(point), chain);
+  }
+
+  /** Describes what {@code chain} alone lacks from {@code firstDay} on, if anything. */
+  static Optional<String> describeGap(int firstDay, RecordChain chain) {
+    if (chain.coversDay(firstDay)) {
       return Optional.empty();
     }
     RecordChain.Defect defect = chain.defect();
@@ -35,8 +56,18 @@ final class RequiredDays {
                 .formatted(
                     defect.file().name(),
                     defect.isCorrupt() ? "is corrupt" : "belongs to another history");
-    return Optional.of(
-        "the audit record of the current and the previous trading day is incomplete: sequence"
-            + " number %d is %s".formatted(lastSequence, cause));
+    return Optional.of(formatGap(chain.getFirstSequence() - 1, cause));
+  }
+
+  private static boolean precedesChain(
+      PreUpgradeRows rows, RestorePoint point, RecordChain chain, Disk record) throws IOException {
+    return chain.parts().isEmpty()
+        ? rows.getLastDigest() == point.getCheckpoint().logDigest()
+        : chain.parts().getFirst().isSuccessorOf(record, rows.getLastDigest());
+  }
+
+  private static String formatGap(long lastSequence, String cause) {
+    return "the audit record of the current and the previous trading day is incomplete: sequence"
+        + " number %d is %s".formatted(lastSequence, cause);
   }
 }

@@ -152,8 +152,7 @@ public final class Restore {
         new ChainVerifier(record)
             .verifyChain(files, point.getSequence(), point.getCheckpoint().logDigest(), firstDay);
     Optional<String> gap =
-        RequiredDays.describeGap(
-            firstDay, chain, files, PreUpgradeCopy.hasLog(config, partition, backup));
+        RequiredDays.describeGap(point, chain, record, new Cluster(backup, config), partition);
     if (gap.isPresent() && !acceptsAuditGap) {
       throw CommandException.forFailure(
           "in partition %d %s. To restore the state with only the later rows, add --accept-audit-gap"

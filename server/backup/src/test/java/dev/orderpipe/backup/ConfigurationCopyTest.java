@@ -18,6 +18,7 @@ class ConfigurationCopyTest {
   @TempDir private Path cluster;
   @TempDir private Path backup;
   @TempDir private Path restored;
+  private boolean hasRunningGateway = true;
 
   @BeforeEach
   void saveTwoClients() throws IOException {
@@ -71,6 +72,50 @@ class ConfigurationCopyTest {
   }
 
   @Test
+  void restoresNoClientOfADirectoryWithoutARunningGateway() throws IOException {
+    hasRunningGateway = false;
+    Files.writeString(cluster.resolve("clients/c.json"), "revoked on the gateways");
+
+    assertThat(backUpAndRestoreClients()).isEmpty();
+    assertThat(backup.resolve("clients/c.json.unconfirmed")).hasContent("revoked on the gateways");
+  }
+
+  @Test
+  void directoryWithoutARunningGatewayRevokesNoClient() throws IOException {
+    writeClient("valid", "1");
+    saveConfiguration();
+    hasRunningGateway = false;
+    Files.delete(cluster.resolve("clients/a.json"));
+    saveConfiguration();
+    hasRunningGateway = true;
+    writeClient("valid", "1");
+
+    assertThat(backUpAndRestoreClients()).hasSize(2);
+  }
+
+  @Test
+  void remembersEveryRevokedPassword() throws IOException {
+    revokeClientWithPassword("oldest");
+    revokeClientWithPassword("old");
+    writeClient("oldest", "1");
+
+    assertThat(backUpAndRestoreClients()).map(Files::readString).containsExactly("second");
+  }
+
+  @Test
+  void doesNotReviveAReplacedPassword() throws IOException {
+    writeClient("old", "1");
+    saveConfiguration();
+    writeClient("new", "1");
+    saveConfiguration();
+    writeClient("old", "1");
+
+    assertThat(backUpAndRestoreClients())
+        .map(Files::readString)
+        .noneMatch(content -> content.contains("old"));
+  }
+
+  @Test
   void savesARevokedNameWithANewPassword() throws IOException {
     revokeClientWithPassword("old");
     writeClient("new", "1");
@@ -113,7 +158,7 @@ class ConfigurationCopyTest {
   }
 
   private void saveConfiguration() throws IOException {
-    ConfigurationCopy.saveConfiguration(cluster, backup, messages::add);
+    ConfigurationCopy.saveConfiguration(cluster, backup, hasRunningGateway, messages::add);
   }
 
   private List<Path> backUpAndRestoreClients() throws IOException {

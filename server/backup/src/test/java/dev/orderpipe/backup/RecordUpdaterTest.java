@@ -10,7 +10,6 @@ import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,19 +83,18 @@ class RecordUpdaterTest {
     RecordUpdater.Result result = updateRecord(source, 60);
 
     assertThat(result.gaps()).containsExactly(new Gap(11, 34));
-    assertThat(describeGap(5, result, /* hasPreUpgradeLog= */ false)).isEmpty();
-    assertThat(describeGap(4, result, /* hasPreUpgradeLog= */ true).orElseThrow())
+    assertThat(RequiredDays.describeGap(5, result.chain())).isEmpty();
+    assertThat(RequiredDays.describeGap(4, result.chain()).orElseThrow())
         .contains("sequence number 34 is missing");
   }
 
   @Test
-  void acceptsALateStartOnlyWithThePreUpgradeLog() throws IOException {
+  void reportsALateStartAsAGap() throws IOException {
     source.setFirstRetainedSequence(5);
 
     RecordUpdater.Result result = updateRecord(source, 10);
 
-    assertThat(describeGap(0, result, /* hasPreUpgradeLog= */ true)).isEmpty();
-    assertThat(describeGap(0, result, /* hasPreUpgradeLog= */ false)).isPresent();
+    assertThat(RequiredDays.describeGap(0, result.chain())).isPresent();
   }
 
   private RecordUpdater.Result updateRecord(FakeRecordSource history, int lastSequence)
@@ -113,11 +111,6 @@ class RecordUpdaterTest {
       assertThat(part.file().lastDigest())
           .isEqualTo(source.getDigest((int) part.file().lastSequence()));
     }
-  }
-
-  private Optional<String> describeGap(
-      int firstDay, RecordUpdater.Result result, boolean hasPreUpgradeLog) throws IOException {
-    return RequiredDays.describeGap(firstDay, result.chain(), listFiles(), hasPreUpgradeLog);
   }
 
   private String corruptFirstFile() throws IOException {

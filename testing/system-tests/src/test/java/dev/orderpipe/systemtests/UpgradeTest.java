@@ -3,6 +3,7 @@ package dev.orderpipe.systemtests;
 import static dev.orderpipe.systemtests.CsvRows.getValues;
 import static dev.orderpipe.systemtests.CsvRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.backup.Restore;
@@ -14,6 +15,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +77,25 @@ class UpgradeTest {
     Restore.restoreCluster(backup, restored);
     fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
     assertAuditHasAllDecisions();
+  }
+
+  @Test
+  void backupFailsIfTheOldLogEndsBeforeTheAuditRecord() throws Exception {
+    unpackRelease("4346c72");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    for (Path file : FileTrees.listTree(directory.resolve("cluster/data"))) {
+      if (file.getParent().endsWith("pre-upgrade") && file.toString().endsWith(".segment")) {
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 32 << 10, bytes.length, (byte) 0);
+        Files.write(file, bytes);
+      }
+    }
+    Path backup = directory.resolve("backup");
+
+    assertThat(fixture.runCommand("backup", backup.toString()).assertExitCode(1).errorOutput())
+        .contains("has the current state", "is incomplete");
+    assertThatThrownBy(() -> Restore.restoreCluster(backup, directory.resolve("restored")))
+        .hasMessageContaining("--accept-audit-gap");
   }
 
   /** After a failed copy and a restart, this release renamed the archive and began another. */

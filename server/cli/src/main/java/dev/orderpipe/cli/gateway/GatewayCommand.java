@@ -9,10 +9,12 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.supervisor.GatewayLock;
 import dev.orderpipe.supervisor.PublicFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Logging;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,8 +75,23 @@ public final class GatewayCommand implements Callable<Integer> {
     if (fix != null && warmUpSeconds > 0) {
       warmUpFix(frontEnds.fieldPolicy());
     }
-    throw CommandException.forFencedNode(
-        GatewayServer.serveClients(access, settings, frontEnds, () -> reportReadiness(frontEnds)));
+    try (Closeable _ = lockClients()) {
+      throw CommandException.forFencedNode(
+          GatewayServer.serveClients(
+              access, settings, frontEnds, () -> reportReadiness(frontEnds)));
+    }
+  }
+
+  /** A gateway also runs from a read-only directory. */
+  private Closeable lockClients() {
+    try {
+      return GatewayLock.acquireLock(directory.getDirectory().path());
+    } catch (IOException e) {
+      spec.commandLine()
+          .getErr()
+          .println("warning: a backup cannot confirm this directory's clients: " + e);
+      return () -> {};
+    }
   }
 
   private void warmUpFix(FieldPolicy policy) {

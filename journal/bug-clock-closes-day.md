@@ -16,8 +16,12 @@ early.
 disks and inputs as one that was down for eight hours, after which the day must close. No node can tell the two apart.
 
 **Cost.** On a single machine, a true correction forwards, or a suspension, delays that day's close by its length, if
-the result is less than 48 hours away. So does a step forwards that is undone while the cluster is stopped, as an
-independent tester (a model) showed.
+the result is less than 48 hours away.
 
-**Tests.** In `TradingDayPolicyTest`: the two `sharedClock` tests, `laterLeaderRestoresTheDayAfterAllClocksWereBehind`
+**A regression of the fix.** A step that was undone while the cluster was stopped still delayed the close, as an
+independent tester (a model) showed. Each step is now logged with the machine's boot time by the stepped clock. A leader
+that computes another boot time discards the steps, because the clock was set, or the machine rebooted, unobserved.
+
+**Tests.** In `TradingDayPolicyTest`: the two `sharedClock` tests, `closesOnTimeAfterASharedClockWasCorrectedDuringARestart`,
+`laterLeaderRestoresTheDayAfterAllClocksWereBehind`
 and `restartedLeaderStampsTheTimeOfItsPeersAtOnce`.

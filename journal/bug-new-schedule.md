@@ -14,8 +14,11 @@ takes only a close that lies in the future.
 | Close only if the scheduled time follows the day's start | A day that has been open for a week closes when the schedule is added |
 | Owe no close that a running cluster has passed | An idle cluster logs nothing, so it looks like a downtime |
 
-**Cost.** Sequencer snapshot 3, and a new log record. An older log names no schedule, so a close that falls into the stop
-for the upgrade is not made up, which an independent tester (a model) then showed on real processes. The time of the old
-log's last batch could tell that from a schedule that the upgrade adds; that is untried.
+**Cost.** Sequencer snapshot 3, and a new log record.
 
-**Tests.** `TradingDayPolicyTest.closesWhenTheNewScheduleIsNextDue` and the two `owesNoClose` tests.
+**A regression of the fix.** An older log names no schedule, so the first version skipped a close that fell into the stop
+for the upgrade, as an independent tester (a model) showed. That close is now made up unless the old log has a request
+after it. So a schedule that is added with the upgrade also closes the day at the start, if its first close of that day
+lies after the last request. The two logs are equal.
+
+**Tests.** In `TradingDayPolicyTest`: `closesWhenTheNewScheduleIsNextDue`, and the `owesNoClose` and `makesUpAClose` tests.

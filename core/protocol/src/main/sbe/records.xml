@@ -254,6 +254,7 @@
     <field name="originalEpochDay" id="7" type="int32"/>
     <field name="originalStartMicros" id="8" type="int64"/>
     <field name="originalPreviousStartMicros" id="9" type="int64"/>
+    <field name="bootMicros" id="10" type="int64"/>
   </sbe:message>
 
   <!-- A DayPlanned without a ClosePlan, in older logs. -->

@@ -5,6 +5,11 @@ public interface Clock {
   /** Returns non-negative monotonic time, comparable only within this process. */
   long getMonotonicNs();
 
+  /** Returns the time from the machine's boot to the zero of {@link #getMonotonicNs}. */
+  default long getMonotonicOriginNs() {
+    return 0;
+  }
+
   /** Returns wall-clock time since the Unix epoch. It may jump, so safety never depends on it. */
   long getEpochMicros();
 

@@ -44,7 +44,8 @@ final class Leader {
       Stamper stamper,
       SessionIntake intake,
       BatchController batching,
-      List<Policy> abdicatingPolicies) {
+      List<Policy> abdicatingPolicies,
+      long lastRequestMicros) {
     this.log = log;
     this.monitor = monitor;
     this.stamper = stamper;
@@ -61,7 +62,10 @@ final class Leader {
     policies.addAll(abdicatingPolicies);
     policies.add(
         new TradingDayPolicy(
-            settings.endOfDay(), monitor.getClusterClock(), settings.sharedClock()));
+            settings.endOfDay(),
+            monitor.getClusterClock(),
+            settings.sharedClock(),
+            lastRequestMicros));
     policies.add(new OpenOrderLimitPolicy());
   }
 

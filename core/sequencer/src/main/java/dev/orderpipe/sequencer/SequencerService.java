@@ -10,6 +10,7 @@ import dev.orderpipe.control.replacement.ReplacementContext;
 import dev.orderpipe.control.replacement.SlotReplacer;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecordEncoder;
+import dev.orderpipe.control.state.LastRequestTime;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Disk;
@@ -49,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class SequencerService implements NodeService, LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(SequencerService.class);
 
+  private final LastRequestTime lastRequest = new LastRequestTime();
   private final SequencerState committed = new SequencerState();
   private final StallDetector stallDetector = new StallDetector();
   private final NodeId self;
@@ -181,6 +183,7 @@ public final class SequencerService implements NodeService, LogListener {
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     window.recordBatch(index, length);
     batching.recordCommit(index);
+    lastRequest.recordBatch(payload, offset, length);
     if (commits.applyEntry(index, view, digest, payload, offset, length)) {
       heartbeat.requestTick();
     } else {
@@ -195,6 +198,7 @@ public final class SequencerService implements NodeService, LogListener {
   @Override
   public void restoreSnapshot(long index, long digest, byte[] state) {
     commits.restoreSnapshot(index, digest, state);
+    lastRequest.recordSnapshot();
     auditRecord.onSnapshot(index, committed.getTradingDay().number());
     warnIfSettingsDiffer();
   }
@@ -213,7 +217,17 @@ public final class SequencerService implements NodeService, LogListener {
         List.of(
             replacer.startLeading(log::abdicate),
             new HandoverPolicy(self, log::offerHandover, monitor.getObservedNs()));
-    leader = new Leader(settings, environment, log, monitor, stamper, intake, batching, policies);
+    leader =
+        new Leader(
+            settings,
+            environment,
+            log,
+            monitor,
+            stamper,
+            intake,
+            batching,
+            policies,
+            lastRequest.getEpochMicros());
   }
 
   private void warnIfSettingsDiffer() {

@@ -94,6 +94,11 @@ public final class ClusterClock implements Clock {
     return totalStepMicros;
   }
 
+  /** Returns when this machine booted, by the agreed time. Only a step changes the result. */
+  public long getBootMicros() {
+    return offsetMicros - TimeUnit.NANOSECONDS.toMicros(getMonotonicOriginNs());
+  }
+
   /** Returns whether the other two members' clocks outvote that of {@code slot}. */
   public boolean isOutvoted(int slot) {
     return agreed && offsetsMicros[slot] != NO_TIME && !isClose(offsetsMicros[slot], offsetMicros);
@@ -119,6 +124,11 @@ public final class ClusterClock implements Clock {
   @Override
   public long getMonotonicNs() {
     return localClock.getMonotonicNs();
+  }
+
+  @Override
+  public long getMonotonicOriginNs() {
+    return localClock.getMonotonicOriginNs();
   }
 
   private long getMonotonicMicros() {

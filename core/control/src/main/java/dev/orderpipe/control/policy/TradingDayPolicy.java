@@ -3,6 +3,7 @@ package dev.orderpipe.control.policy;
 import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.health.ClusterHealth;
 import dev.orderpipe.control.state.ClosePlan;
+import dev.orderpipe.control.state.ClosePlan.ClockSteps;
 import dev.orderpipe.control.state.ClosePlan.Dating;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.DayStarted;
@@ -27,6 +28,7 @@ public final class TradingDayPolicy implements Policy {
   private final CloseCalendar calendar;
   private final ClusterClock clock;
   private final boolean sharedClock;
+  private final long lastRequestMicros;
 
   private int observedDay;
   private long observedSinceNs;
@@ -41,9 +43,14 @@ public final class TradingDayPolicy implements Policy {
    * @param schedule null if days close by command only
    * @param sharedClock whether all sequencers read one clock, so that their agreement on a step is
    *     no evidence
+   * @param lastRequestMicros no request of an earlier view has a later timestamp
    */
   public TradingDayPolicy(
-      @Nullable EndOfDaySchedule schedule, ClusterClock clock, boolean sharedClock) {
+      @Nullable EndOfDaySchedule schedule,
+      ClusterClock clock,
+      boolean sharedClock,
+      long lastRequestMicros) {
+    this.lastRequestMicros = lastRequestMicros;
     calendar = new CloseCalendar(schedule);
     this.clock = clock;
     this.sharedClock = sharedClock;
@@ -77,14 +84,24 @@ public final class TradingDayPolicy implements Policy {
       Dating dating = createDating(day, selectStartMicros(day, observedMicros), day.epochDay());
       return createRecord(day, dating, day.plan(), nowMicros);
     }
-    if (sharedClock && stepMicros != 0) {
-      return createRecord(day, getDating(day), day.plan().addClockStep(stepMicros), nowMicros);
+    ClockSteps steps = updateSteps(day.plan().steps(), stepMicros);
+    if (sharedClock && !steps.equals(day.plan().steps())) {
+      return createRecord(day, getDating(day), day.plan().withSteps(steps), nowMicros);
     }
     DayStarted correction = findCorrection(day, nowMicros);
     if (correction != null) {
       return correction;
     }
     return isDue(day, nowMicros) ? new EndOfDay(day.number()) : null;
+  }
+
+  /** After a reboot or an unobserved step, the logged steps say nothing about the clock's error. */
+  private ClockSteps updateSteps(ClockSteps logged, long stepMicros) {
+    if (stepMicros != 0) {
+      return new ClockSteps(logged.totalMicros() + stepMicros, clock.getBootMicros());
+    }
+    long unobservedMicros = Math.abs(clock.getBootMicros() - logged.bootMicros());
+    return unobservedMicros > 2 * ClusterClock.TOLERANCE_MICROS ? ClockSteps.NONE : logged;
   }
 
   /** Keeps the timestamp of the close if the time at which this leader saw the day confirms it. */
@@ -120,7 +137,11 @@ public final class TradingDayPolicy implements Policy {
       int closedEpochDay =
           plan.scheduleId() == ClosePlan.NO_SCHEDULE ? Integer.MAX_VALUE : day.epochDay() - 1;
       Dating dating = createDating(day, day.startMicros(), closedEpochDay);
-      return createRecord(day, skipPastCloses(dating, nowMicros), plan, nowMicros);
+      return createRecord(
+          day,
+          isOwedFromOlderLog(plan, dating) ? dating : skipPastCloses(dating, nowMicros),
+          plan,
+          nowMicros);
     }
     return null;
   }
@@ -132,19 +153,27 @@ public final class TradingDayPolicy implements Policy {
     }
     ClosePlan plan = day.plan();
     int epochDay = plan.isCorrected() ? plan.original().epochDay() : day.epochDay();
-    long remainingMicros = calendar.getCloseMicros(epochDay) - (nowMicros - plan.clockStepMicros());
+    long remainingMicros =
+        calendar.getCloseMicros(epochDay) - (nowMicros - plan.steps().totalMicros());
     return !sharedClock || remainingMicros <= 0 || remainingMicros > MAX_REMAINING_MICROS;
   }
 
   /** A close that was due before the schedule took effect is not owed. */
   private DayStarted createRecord(TradingDay day, Dating dating, ClosePlan plan, long nowMicros) {
     long scheduleId = calendar.getScheduleId();
+    boolean isOwed = plan.scheduleId() == scheduleId || isOwedFromOlderLog(plan, dating);
     return new DayStarted(
         day.number(),
-        (plan.scheduleId() == scheduleId ? dating : skipPastCloses(dating, nowMicros)).epochDay(),
+        (isOwed ? dating : skipPastCloses(dating, nowMicros)).epochDay(),
         dating.startMicros(),
         dating.previousStartMicros(),
         plan.withScheduleId(scheduleId));
+  }
+
+  /** An older log names no schedule. Only a request after the close proves that it had another. */
+  private boolean isOwedFromOlderLog(ClosePlan plan, Dating dating) {
+    return plan.scheduleId() == ClosePlan.UNKNOWN.scheduleId()
+        && calendar.getCloseMicros(dating.epochDay()) > lastRequestMicros;
   }
 
   private Dating createDating(TradingDay day, long startMicros, int closedEpochDay) {

@@ -167,7 +167,7 @@ final class ControlRecordDecoder {
         record.previousStartMicros(),
         new ClosePlan(
             record.scheduleId(),
-            record.clockStepMicros(),
+            new ClosePlan.ClockSteps(record.clockStepMicros(), record.bootMicros()),
             new ClosePlan.Dating(
                 record.originalEpochDay(),
                 record.originalStartMicros(),

@@ -62,7 +62,8 @@ public final class ControlRecordEncoder {
         .startMicros(record.startMicros())
         .previousStartMicros(record.previousStartMicros())
         .scheduleId(record.plan().scheduleId())
-        .clockStepMicros(record.plan().clockStepMicros())
+        .clockStepMicros(record.plan().steps().totalMicros())
+        .bootMicros(record.plan().steps().bootMicros())
         .originalEpochDay(record.plan().original().epochDay())
         .originalStartMicros(record.plan().original().startMicros())
         .originalPreviousStartMicros(record.plan().original().previousStartMicros());

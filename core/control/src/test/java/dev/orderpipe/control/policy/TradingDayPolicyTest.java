@@ -7,10 +7,13 @@ import dev.orderpipe.control.state.ClosePlan;
 import dev.orderpipe.control.state.ControlRecord.Configure;
 import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -24,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the policy on a {@link ClusterClock} with three wall clocks. Slot 0 is the leader. */
 class TradingDayPolicyTest implements Clock {
@@ -34,7 +36,8 @@ class TradingDayPolicyTest implements Clock {
 
   private ClusterClock clock = new ClusterClock(0, this);
   private final PolicyRunner runner =
-      new PolicyRunner(new TradingDayPolicy(SCHEDULE, clock, /* sharedClock= */ false));
+      new PolicyRunner(
+          new TradingDayPolicy(SCHEDULE, clock, /* sharedClock= */ false, Long.MAX_VALUE));
   private final long[] errorsMicros = new long[3];
   private int runningMemberCount = 3;
   private long monotonicMicros;
@@ -214,17 +217,16 @@ class TradingDayPolicyTest implements Clock {
   void owesNoCloseIfTheLogNamesNoSchedule() {
     runner.log.appendRecord(
         new DayStarted(1, 20_000, 20_000 * 86_400_000_000L, 0, ClosePlan.UNKNOWN));
+    startView(SCHEDULE, /* sharedClock= */ false);
 
     expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an older log does not say whether its schedule is the current one",
-      withExceptions = AssertionError.class)
   void makesUpACloseThatFellIntoTheStopForAnUpgrade() {
     int epochDay = (int) LocalDate.of(2027, 3, 13).toEpochDay();
     runner.log.appendRecord(new DayStarted(1, epochDay, trueMicros, 0, ClosePlan.UNKNOWN));
+    startView(SCHEDULE, /* sharedClock= */ false);
 
     waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
 
@@ -232,9 +234,31 @@ class TradingDayPolicyTest implements Clock {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node sees a step of the clock during a downtime",
-      withExceptions = AssertionError.class)
+  void makesUpACloseOfALogWithoutDates() {
+    runner.log.appendStableCheckpoint();
+    startView(SCHEDULE, /* sharedClock= */ false);
+
+    waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
+
+    assertThat(getDay().number()).isEqualTo(2);
+  }
+
+  @Test
+  void owesNoCloseThatARequestOfAnOlderLogFollowed() {
+    int epochDay = (int) LocalDate.of(2027, 3, 13).toEpochDay();
+    runner.log.appendRecord(new DayStarted(1, epochDay, trueMicros, 0, ClosePlan.UNKNOWN));
+    runner.log.appendRecord(
+        new SessionOpened(1, 1, 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)));
+    runner.log.setTimestampMicros(parseMicros("2027-03-13T17:30:00-05:00"));
+    runner.log.appendRequest(1);
+    startView(SCHEDULE, /* sharedClock= */ false);
+
+    waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
+
+    expectCloseAt(Instant.parse("2027-03-14T17:00:00-04:00"), 1);
+  }
+
+  @Test
   void closesOnTimeAfterASharedClockWasCorrectedDuringARestart() {
     startView(SCHEDULE, /* sharedClock= */ true);
     runForSeconds(1);
@@ -282,7 +306,8 @@ class TradingDayPolicyTest implements Clock {
   }
 
   private void startView(@Nullable EndOfDaySchedule schedule, boolean sharedClock) {
-    runner.startView(new TradingDayPolicy(schedule, clock, sharedClock));
+    runner.startView(
+        new TradingDayPolicy(schedule, clock, sharedClock, runner.log.getLastRequestMicros()));
   }
 
   private void expectCloseAt(Instant close, int day) {

@@ -40,7 +40,12 @@ class SequencerStateTest {
           new MembershipChanged(RISK_1, EjectionCause.LAG),
           new Rewind(2, 2),
           new EndOfDay(1),
-          new DayStarted(2, 20_000, 7, 5, new ClosePlan(3, 4, new ClosePlan.Dating(20_001, 9, 6))),
+          new DayStarted(
+              2,
+              20_000,
+              7,
+              5,
+              new ClosePlan(3, new ClosePlan.ClockSteps(4, 8), new ClosePlan.Dating(20_001, 9, 6))),
           new Resize(70_000, 30, 500),
           new OpenOrderLimit(400, 300));
 

@@ -13,6 +13,11 @@ public final class SystemClock implements Clock {
   }
 
   @Override
+  public long getMonotonicOriginNs() {
+    return ORIGIN_NS;
+  }
+
+  @Override
   public long getEpochMicros() {
     Instant now = Instant.now();
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;

@@ -11,6 +11,11 @@ record FaultyClock(Clock delegate, FaultSwitches switches) implements Clock {
   }
 
   @Override
+  public long getMonotonicOriginNs() {
+    return delegate.getMonotonicOriginNs();
+  }
+
+  @Override
   public long getEpochMicros() {
     return delegate.getEpochMicros()
         + TimeUnit.NANOSECONDS.toMicros(switches.getTimingNs(FaultSwitches.Timing.CLOCK_ERROR));

@@ -41,7 +41,7 @@ final class ProcessFaults {
       context.getFaults().killNodes(majority);
       CompletableFuture<Result> probe =
           gateway.submitDeposit(Long.toHexString(context.getRandom().nextLong()));
-      context.measureWait("refusal", _ -> load.getRefusedCount() > refusedCount);
+      context.measureRefusal(refusedCount);
       context.holdOutage();
       checkPromise(
           !probe.isDone() || !probe.join().getOutcome().isDecision(),

@@ -11,21 +11,31 @@ public final class Scenario {
   }
 
   private final String name;
+  private final TimeBound timeBound;
   private final TrafficProfile traffic;
   private final Script script;
 
   Scenario(String name, Script script) {
-    this(name, TrafficProfile.STANDARD, script);
+    this(name, TimeBound.FAILOVER, script);
   }
 
-  Scenario(String name, TrafficProfile traffic, Script script) {
+  Scenario(String name, TimeBound timeBound, Script script) {
+    this(name, timeBound, TrafficProfile.STANDARD, script);
+  }
+
+  Scenario(String name, TimeBound timeBound, TrafficProfile traffic, Script script) {
     this.name = name;
+    this.timeBound = timeBound;
     this.traffic = traffic;
     this.script = script;
   }
 
   public String getName() {
     return name;
+  }
+
+  TimeBound getTimeBound() {
+    return timeBound;
   }
 
   TrafficProfile getTraffic() {

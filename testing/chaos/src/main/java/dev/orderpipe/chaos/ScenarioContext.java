@@ -21,7 +21,7 @@ import java.util.random.RandomGenerator;
 
 /** What a scenario's script uses to select nodes, wait for reactions and record figures. */
 final class ScenarioContext {
-  /** Detects a cluster that never reacts. How fast it reacts is a figure, not an assertion. */
+  /** Detects a cluster that never reacts. {@link TimeBound} has the promised times. */
   static final Duration REACTION_TIMEOUT = Duration.ofSeconds(60);
 
   private final Map<String, Long> figures = new LinkedHashMap<>();
@@ -135,7 +135,18 @@ final class ScenarioContext {
   void measureWait(String event, Predicate<ClusterStatus> condition) throws IOException {
     long startNs = System.nanoTime();
     awaitStatus(event, condition);
-    figures.put(event + "_ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+    recordDuration(event + "_ms", startNs);
+  }
+
+  /** Takes no status samples, each of which would wait for the dead nodes. */
+  void measureRefusal(long previousCount) throws IOException {
+    long startNs = System.nanoTime();
+    awaitValue("a refusal", load::getRefusedCount, count -> count > previousCount);
+    recordDuration(TimeBound.REFUSAL_FIGURE, startNs);
+  }
+
+  private void recordDuration(String figure, long startNs) {
+    figures.put(figure, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
   }
 
   ClusterStatus awaitStatus(String event, Predicate<ClusterStatus> condition) throws IOException {

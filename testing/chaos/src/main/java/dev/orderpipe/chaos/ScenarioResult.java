@@ -8,12 +8,16 @@ import java.util.Map;
 import java.util.StringJoiner;
 
 /**
- * The figures of a scenario in which every promise was kept.
+ * The figures of a scenario in which every promise was kept, except for {@code timeViolations}.
  *
  * @param ejections each as {@code node:cause}, in the order observed
  */
 public record ScenarioResult(
-    String name, Map<String, Long> figures, List<String> ejections, LoadResult load) {
+    String name,
+    Map<String, Long> figures,
+    List<String> ejections,
+    LoadResult load,
+    List<String> timeViolations) {
   static final String TEXT_FORMAT = "%-24s %10s %9s %12s %12s  %s";
   public static final String TEXT_HEADER =
       TEXT_FORMAT.formatted("SCENARIO", "DECIDED", "REFUSED", "P99", "MAX", "REACTION");

@@ -13,6 +13,7 @@ import dev.orderpipe.workload.load.LoadResult;
 import dev.orderpipe.workload.load.LoadScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +38,8 @@ public final class ScenarioRunner implements AutoCloseable {
   }
 
   /**
-   * Fails if a promise is violated; the cluster is unusable after that, and its files are kept.
+   * Fails if a promise other than a time bound is violated; the cluster is unusable after that. Its
+   * files are kept after any violation.
    *
    * @param seed selects the requests and the nodes. Each call needs another.
    */
@@ -55,6 +57,10 @@ public final class ScenarioRunner implements AutoCloseable {
               .formatted(scenario, e.getMessage(), directory.path()),
           e);
     }
+  }
+
+  public Path getDirectory() {
+    return cluster.getCluster().directory().path();
   }
 
   @Override
@@ -80,7 +86,11 @@ public final class ScenarioRunner implements AutoCloseable {
     figures.put("rewinds", (long) after.epoch() - before.epoch());
     List<String> ejections =
         context.getMonitor().getEjections().stream().map(Object::toString).toList();
-    return new ScenarioResult(scenario.getName(), figures, ejections, load);
+    List<String> timeViolations = scenario.getTimeBound().listViolations(load.latency(), figures);
+    if (!timeViolations.isEmpty()) {
+      cluster.keepDirectory();
+    }
+    return new ScenarioResult(scenario.getName(), figures, ejections, load, timeViolations);
   }
 
   private LoadPlan createPlan(Scenario scenario, long seed) {

@@ -14,9 +14,9 @@ public final class Scenarios {
 
   private static List<Scenario> createScenarios() {
     List<Scenario> all = new ArrayList<>();
-    all.add(new Scenario("no-fault", ScenarioContext::holdFault));
-    all.add(new Scenario("replicas-killed", ProcessFaults::killReplicas));
-    all.add(new Scenario("replicas-paused", ProcessFaults::pauseReplicas));
+    all.add(new Scenario("no-fault", TimeBound.NO_PAUSE, ScenarioContext::holdFault));
+    all.add(new Scenario("replicas-killed", TimeBound.NO_PAUSE, ProcessFaults::killReplicas));
+    all.add(new Scenario("replicas-paused", TimeBound.NO_PAUSE, ProcessFaults::pauseReplicas));
     all.add(new Scenario("leader-killed", LeaderFaults::killLeader));
     all.add(new Scenario("leader-paused", LeaderFaults::pauseLeader));
     all.add(new Scenario("leader-isolated", LeaderFaults::isolateLeader));
@@ -38,19 +38,26 @@ public final class Scenarios {
                 context -> loss.injectLoss(context, context.selectNonLeader(role))));
       }
     }
-    all.add(new Scenario("rejoin", TrafficProfile.OPEN_ORDERS, DiskFaults::rejoinRiskReplica));
+    all.add(
+        new Scenario(
+            "rejoin",
+            TimeBound.NO_PAUSE,
+            TrafficProfile.OPEN_ORDERS,
+            DiskFaults::rejoinRiskReplica));
     for (Role role : Role.ALL) {
       all.add(
           new Scenario(
-              "majority-lost-" + role, context -> ProcessFaults.killMajority(context, role)));
+              "majority-lost-" + role,
+              TimeBound.OUTAGE,
+              context -> ProcessFaults.killMajority(context, role)));
     }
     all.add(new Scenario("power-loss-one", ProcessFaults::rebootOneMachine));
-    all.add(new Scenario("power-loss-all", ProcessFaults::rebootAllMachines));
+    all.add(new Scenario("power-loss-all", TimeBound.OUTAGE, ProcessFaults::rebootAllMachines));
     all.add(new Scenario("disk-old", DiskFaults::restoreOldDisk));
     all.add(new Scenario("disk-empty", DiskFaults::eraseDisk));
     all.add(new Scenario("disk-corrupt", DiskFaults::corruptDisk));
     all.add(new Scenario("disk-full-one", DiskFaults::fillOneDisk));
-    all.add(new Scenario("disk-full-two", DiskFaults::fillTwoDisks));
+    all.add(new Scenario("disk-full-two", TimeBound.OUTAGE, DiskFaults::fillTwoDisks));
     for (Role role : Role.STAGES) {
       all.add(
           new Scenario(

@@ -2,11 +2,17 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.JavaCommands;
+import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** An {@code orderpipe} command in its own process. */
@@ -48,6 +54,31 @@ final class CommandProcess implements AutoCloseable {
 
   ProcessHandle getHandle() {
     return process.toHandle();
+  }
+
+  /** Returns the nodes of the temporary cluster that the command starts. */
+  List<ProcessHandle> awaitNodes() throws IOException {
+    return Polling.waitForValue(
+            TIMEOUT,
+            () -> getHandle().children().filter(CommandProcess::isNode).toList(),
+            children -> children.size() == NodeId.COUNT)
+        .orElseThrow();
+  }
+
+  /** Deletes a temporary cluster that a command has left. */
+  static void deleteCluster(Path directory) throws IOException {
+    Cluster cluster = Cluster.open(new ClusterDirectory(directory));
+    cluster.clearSharedMemory(cluster.config().getNodes());
+    FileTrees.deleteTree(directory);
+  }
+
+  /** A zombie has no arguments, although {@link ProcessHandle#isAlive} is true for it. */
+  static boolean isNode(ProcessHandle process) {
+    return getArguments(process).contains("node");
+  }
+
+  static List<String> getArguments(ProcessHandle process) {
+    return process.info().arguments().map(Arrays::asList).orElse(List.of());
   }
 
   /** Sends SIGKILL, and waits for the exit. */

@@ -101,9 +101,17 @@ public final class ChaosCommand implements Callable<Integer> {
       if (!keyValues) {
         output.println(ScenarioResult.TEXT_HEADER);
       }
+      List<String> violations = new ArrayList<>();
       for (Scenario scenario : schedule) {
         ScenarioResult result = runner.runScenario(scenario, random.nextLong(Long.MAX_VALUE));
         output.println(keyValues ? result.formatKeyValues() : result.formatText());
+        result.timeViolations().forEach(violation -> violations.add(scenario + ": " + violation));
+      }
+      if (!violations.isEmpty()) {
+        throw CommandException.forFailure(
+            "every answer matches the model, but time bounds were broken, perhaps because --rate"
+                + " exceeds this machine's capacity (%s). The logs and disks are in %s"
+                    .formatted(String.join("; ", violations), runner.getDirectory()));
       }
     }
     output.println("PASS: every answer matches the model, and all replicas agree.");

@@ -7,6 +7,6 @@ rejoins, backups and the feed.
 oldest to make room. A request with a wrong key ends its connection, as before. The first attempt waited for the body of
 a frame with an invalid length, which an existing test found.
 
-**What remains.** A captured request between nodes is accepted again, and keeps its connection.
+A [captured request](bug-replayed-bulk-request.md) could keep a connection too.
 
 **Test.** `BulkServerTest`.

@@ -13,6 +13,7 @@ public final class BulkMessage {
   private int start;
   private int end;
   private @Nullable MessageSink interimSink;
+  private boolean isLastOfConnection;
 
   /** Returns null unless this is a response on a network that supports interim messages. */
   public @Nullable MessageSink getInterimSink() {
@@ -21,6 +22,15 @@ public final class BulkMessage {
 
   public void setInterimSink(MessageSink sink) {
     interimSink = sink;
+  }
+
+  /** Makes the server close the connection after this response. */
+  public void markLastOfConnection() {
+    isLastOfConnection = true;
+  }
+
+  public boolean isLastOfConnection() {
+    return isLastOfConnection;
   }
 
   /** Returns the backing array, which {@link #claim} may replace. */
@@ -40,6 +50,7 @@ public final class BulkMessage {
   public void clear() {
     start = 0;
     end = 0;
+    isLastOfConnection = false;
   }
 
   /** Appends {@code length} bytes for the caller to write, and returns their offset. */

@@ -51,7 +51,7 @@ final class BulkClient {
       try {
         reused.setIdleTimeoutMs(timeoutMs);
         return readFrom(reused, message);
-      } catch (SocketTimeoutException e) {
+      } catch (SocketTimeoutException | BulkConnection.PeerException e) {
         throw e;
       } catch (IOException _) {
         // The server may have closed the connection. Handlers only read, so a repetition is safe.

@@ -21,6 +21,15 @@ import java.nio.channels.SocketChannel;
  */
 final class BulkConnection implements Closeable {
 
+  /** The peer has answered with an error text. */
+  static final class PeerException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    PeerException(String text) {
+      super("the peer failed: " + text);
+    }
+  }
+
   private static final int INTERIM_BIT = 1 << 30;
   private static final long MESSAGE_TIMEOUT_NS = 30_000_000_000L;
 
@@ -65,7 +74,7 @@ final class BulkConnection implements Closeable {
     int header = ByteBuffer.wrap(target.getArray()).getInt();
     readBytes(header < 0 ? ~header : header & ~INTERIM_BIT, target);
     if (header < 0) {
-      throw new IOException("the peer failed: " + new String(target.toByteArray(), UTF_8));
+      throw new PeerException(new String(target.toByteArray(), UTF_8));
     }
     return (header & INTERIM_BIT) != 0;
   }

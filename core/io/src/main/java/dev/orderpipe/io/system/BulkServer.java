@@ -130,6 +130,9 @@ final class BulkServer implements Closeable {
         return;
       }
       connection.writeMessage(message.getArray(), message.getLength());
+      if (message.isLastOfConnection()) {
+        return;
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
@@ -17,25 +18,38 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Request-response exchanges between nodes, authenticated with the node key. Thread-safe. A
- * response is bound to its request and responder. A request can be replayed, so handlers only read.
+ * response is bound to its request and responder. A request is served at most once.
+ *
+ * <p>After the envelope, a request has the responder's challenge and the time. A response has that
+ * challenge and the body, or only another challenge if the request must be repeated with it.
  */
 public final class BulkTransport {
-  private static final int BODY_OFFSET = EnvelopeEncoder.BLOCK_LENGTH;
+  private static final int ENVELOPE_BYTES = EnvelopeEncoder.BLOCK_LENGTH;
+  private static final int REQUEST_HEADER_BYTES = 2 * Long.BYTES;
+
+  /** The challenge can change again between the first two attempts. */
+  private static final int MAX_ATTEMPTS = 3;
+
   private static final String REQUEST_PURPOSE = "bulk request";
 
   /** The largest request or response. */
   public static final int MAX_MESSAGE_BYTES =
       Network.MAX_BULK_MESSAGE_BYTES
-          - BODY_OFFSET
+          - ENVELOPE_BYTES
+          - REQUEST_HEADER_BYTES
           - BulkCompression.TRAILER_BYTES
           - Authenticator.TAG_BYTES;
 
   private final AtomicLong counter = new AtomicLong();
   private final BulkCompression compression = new BulkCompression();
   private final Map<Byte, Network.BulkHandler> clientServices = new ConcurrentHashMap<>();
+  private final AtomicLongArray challengesByNode = new AtomicLongArray(NodeId.COUNT);
+  private final BulkReplayFilter replayFilter;
+  private final Clock clock;
   private final Network network;
   private final Metrics metrics;
   private final InetSocketAddress localAddress;
@@ -47,6 +61,8 @@ public final class BulkTransport {
       InetSocketAddress localAddress,
       Identity identity,
       NodeDirectory directory) {
+    replayFilter = new BulkReplayFilter(identity.bootId(), environment.getClock());
+    clock = environment.getClock();
     network = environment.getNetwork();
     metrics = environment.getMetrics();
     this.localAddress = localAddress;
@@ -66,27 +82,64 @@ public final class BulkTransport {
           Network.BulkHandler service = request.length == 0 ? null : clientServices.get(request[0]);
           if (service != null) {
             service.handle(request, response);
-            return;
+          } else {
+            serveNodeRequest(request, response, handler, compresses);
           }
-          BulkMessage body = new BulkMessage();
-          body.append(request);
-          openMessage(body, REQUEST_PURPOSE);
-          beginMessage(response, readEnvelope(request).source());
-          handler.handle(body.toByteArray(), response);
-          compression.encodeBody(response, BODY_OFFSET, compresses);
-          sealMessage(response, getResponsePurpose(request));
         });
+  }
+
+  private void serveNodeRequest(
+      byte[] request, BulkMessage response, Network.BulkHandler handler, boolean compresses)
+      throws IOException {
+    BulkMessage body = new BulkMessage();
+    body.append(request);
+    openMessage(body, REQUEST_PURPOSE);
+    long challenge = takeLong(body);
+    takeLong(body); // The time only makes the tag unique.
+    long tag = new Buffer(request).getLong(request.length - Long.BYTES);
+    beginMessage(response, readEnvelope(request).source());
+    switch (replayFilter.admitRequest(challenge, tag)) {
+      case ADMITTED -> {
+        appendLong(response, challenge);
+        int bodyOffset = response.getLength();
+        handler.handle(body.toByteArray(), response);
+        compression.encodeBody(response, bodyOffset, compresses);
+      }
+      case OUTDATED_CHALLENGE -> {
+        appendLong(response, replayFilter.getChallenge());
+        response.markLastOfConnection(); // The request may be an old replay.
+      }
+      case REPLAY -> throw countRejection(Rejection.REPLAY);
+    }
+    sealMessage(response, getResponsePurpose(request));
   }
 
   /** Blocks until the response or a timeout, so only {@code Worker} jobs call it. */
   public void exchange(NodeId target, byte[] body, BulkMessage response) throws IOException {
+    long challenge = challengesByNode.get(target.index());
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      byte[] request = createRequest(target, challenge, body);
+      network.exchange(directory.getAddress(target), request, response);
+      openMessage(response, getResponsePurpose(request));
+      long responseChallenge = takeLong(response);
+      if (responseChallenge == challenge) {
+        compression.decodeBody(response);
+        return;
+      }
+      challenge = responseChallenge;
+      challengesByNode.set(target.index(), challenge);
+    }
+    throw new IOException(target + " changed its challenge in " + MAX_ATTEMPTS + " attempts");
+  }
+
+  private byte[] createRequest(NodeId target, long challenge, byte[] body) {
     BulkMessage request = new BulkMessage();
     beginMessage(request, Endpoints.ofNode(target));
+    appendLong(request, challenge);
+    appendLong(request, clock.getEpochMicros()); // A memory snapshot reverts the counter.
     request.append(body);
     sealMessage(request, REQUEST_PURPOSE);
-    network.exchange(directory.getAddress(target), request.toByteArray(), response);
-    openMessage(response, getResponsePurpose(request.getArray()));
-    compression.decodeBody(response);
+    return request.toByteArray();
   }
 
   /** Returns the response in a new array. */
@@ -102,7 +155,7 @@ public final class BulkTransport {
   }
 
   private void beginMessage(BulkMessage message, int destination) {
-    int offset = message.claim(BODY_OFFSET);
+    int offset = message.claim(ENVELOPE_BYTES);
     identity.writeEnvelope(
         new EnvelopeEncoder().wrap(new Buffer(message.getArray()), offset),
         destination,
@@ -124,14 +177,33 @@ public final class BulkTransport {
       rejection = Rejection.AUTHENTICATION_FAILURE;
     }
     if (rejection != null) {
-      metrics.register(rejection.getMetricName()).incrementAndGet();
-      throw new IOException("rejected a bulk message: " + rejection.getCause());
+      throw countRejection(rejection);
     }
-    message.trim(BODY_OFFSET, Authenticator.TAG_BYTES);
+    message.trim(ENVELOPE_BYTES, Authenticator.TAG_BYTES);
+  }
+
+  private IOException countRejection(Rejection rejection) {
+    metrics.register(rejection.getMetricName()).incrementAndGet();
+    return new IOException("rejected a bulk message: " + rejection.getCause());
+  }
+
+  private long takeLong(BulkMessage message) throws IOException {
+    if (message.getLength() < Long.BYTES) {
+      throw countRejection(Rejection.MALFORMED);
+    }
+    long value = new Buffer(message.getArray()).getLong(message.getOffset());
+    message.trim(Long.BYTES, 0);
+    return value;
+  }
+
+  private static void appendLong(BulkMessage message, long value) {
+    int offset = message.claim(Long.BYTES);
+    new Buffer(message.getArray()).putLong(offset, value);
   }
 
   private static String getResponsePurpose(byte[] request) {
-    return "bulk response " + HexFormat.of().formatHex(request, 0, BODY_OFFSET);
+    return "bulk response "
+        + HexFormat.of().formatHex(request, 0, ENVELOPE_BYTES + REQUEST_HEADER_BYTES);
   }
 
   private static EnvelopeDecoder readEnvelope(byte[] message) {

@@ -90,6 +90,7 @@ class BulkTransportTest {
 
   @Test
   void rejectsResponseToEarlierRequest() throws IOException {
+    sendRequest(client, SERVER); // The first response that the proxy sees must have a body.
     Network proxy = simulation.createProcess("proxy").getNetwork();
     List<byte[]> responses = new ArrayList<>();
     proxy.listen(
@@ -101,7 +102,7 @@ class BulkTransportTest {
     client
         .getSlotChannel()
         .adoptTable(SlotTable.INITIAL.withReplacement(SERVER, TestEndpoint.createAddress(50)));
-    assertThat(sendRequest(client, SERVER)).containsExactly(9, 1);
+    assertThat(sendRequest(client, SERVER)).containsExactly(9, 2);
     assertThatThrownBy(() -> sendRequest(client, SERVER)).hasMessageContaining("tag is invalid");
   }
 

@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.protocol.witness.WitnessRequestDecoder;
 import dev.orderpipe.protocol.witness.WitnessResponseEncoder;
 import java.time.Duration;
@@ -47,6 +48,11 @@ public final class LogWitness {
     this.transport = transport;
     pauses = new PauseDetector(environment.getClock(), MAX_PAUSE);
     markStale();
+  }
+
+  /** Returns the settings that name the cluster and partition of the log. */
+  public TransportSettings getTransportSettings() {
+    return transport.getSettings();
   }
 
   public long getLogIndex() {

@@ -23,7 +23,12 @@ final class WitnessFile implements Worker.Job {
   private static final long WRITE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int DIGEST_OFFSET = Long.BYTES;
   private static final int CHECKSUM_OFFSET = DIGEST_OFFSET + Long.BYTES;
-  private static final int LENGTH = CHECKSUM_OFFSET + Integer.BYTES;
+
+  /** The files of earlier versions end here. */
+  private static final int CLUSTER_ID_OFFSET = CHECKSUM_OFFSET + Integer.BYTES;
+
+  private static final int PARTITION_OFFSET = CLUSTER_ID_OFFSET + Long.BYTES;
+  private static final int LENGTH = PARTITION_OFFSET + Integer.BYTES;
 
   /** The worker owns it while {@link #writing} is set. */
   private final Buffer content = new Buffer(LENGTH);
@@ -41,11 +46,14 @@ final class WitnessFile implements Worker.Job {
     this.disk = disk;
     this.witness = witness;
     worker = environment.createWorker(NAME, Environment.Priority.BACKGROUND);
+    content.putLong(CLUSTER_ID_OFFSET, witness.getTransportSettings().clusterId());
+    content.putInt(PARTITION_OFFSET, witness.getTransportSettings().partition());
 
     try {
       disk.readFileIfExists(NAME, LENGTH)
           .map(Buffer::new)
           .filter(WitnessFile::isIntact)
+          .filter(this::isOfThisPartition)
           .ifPresent(
               stored -> witness.restoreEntry(stored.getLong(0), stored.getLong(DIGEST_OFFSET)));
     } catch (IOException e) {
@@ -86,8 +94,21 @@ final class WitnessFile implements Worker.Job {
     writing = false;
   }
 
+  /** The entry of another log would contradict every view of this one. */
+  private boolean isOfThisPartition(Buffer stored) {
+    boolean matches =
+        stored.capacity() == CLUSTER_ID_OFFSET
+            || (stored.getLong(CLUSTER_ID_OFFSET) == content.getLong(CLUSTER_ID_OFFSET)
+                && stored.getInt(PARTITION_OFFSET) == content.getInt(PARTITION_OFFSET));
+    if (!matches) {
+      LOG.warn("Ignoring the file {}, which belongs to another cluster or partition", NAME);
+    }
+    return matches;
+  }
+
   private static boolean isIntact(Buffer stored) {
-    return stored.capacity() == LENGTH && stored.getInt(CHECKSUM_OFFSET) == computeChecksum(stored);
+    return (stored.capacity() == LENGTH || stored.capacity() == CLUSTER_ID_OFFSET)
+        && stored.getInt(CHECKSUM_OFFSET) == computeChecksum(stored);
   }
 
   private static int computeChecksum(Buffer buffer) {

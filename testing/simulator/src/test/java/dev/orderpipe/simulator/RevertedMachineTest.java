@@ -3,6 +3,7 @@ package dev.orderpipe.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.io.Disk;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.SimulatedDisk;
@@ -47,12 +48,7 @@ class RevertedMachineTest {
   private final List<SimulatedNode> reverted;
 
   RevertedMachineTest() throws IOException {
-    cluster =
-        new SimulatedCluster(
-            simulation,
-            ClusterSpec.createDefault(),
-            GatewaySettings.DEFAULT,
-            Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 200));
+    cluster = createCluster(simulation, ClusterSpec.createDefault());
     progress = new ProgressChecker(cluster);
     progress.awaitLoadStart();
     progress.awaitFullMembership();
@@ -185,6 +181,24 @@ class RevertedMachineTest {
   }
 
   @Test
+  void ignoresTheWitnessFileOfAnotherPartition() throws IOException {
+    Simulation otherSimulation = new Simulation(2);
+    SimulatedCluster other = createCluster(otherSimulation, ClusterSpec.createDefault(2, 3));
+    new ProgressChecker(other).awaitLoadStart();
+    otherSimulation.runFor(SERVICE_DURATION);
+    SimulatedDisk otherDisk = other.getGroup(1, Role.REPLY).getFirst().getDataDisk();
+    byte[] content = otherDisk.readFileIfExists("witness", Disk.BLOCK_SIZE).orElseThrow();
+
+    SimulatedNode witness = holder.getLast();
+    witness.crash();
+    witness.getDataDisk().replaceFile("witness", "witness.tmp", content);
+    witness.startIfDown();
+
+    serveRequests();
+    progress.finishRun();
+  }
+
+  @Test
   void continuesWithoutAMachineAfterARestartOrPauseOfAnotherSequencer() {
     crashNodes(absent);
     serveRequests();
@@ -274,6 +288,15 @@ class RevertedMachineTest {
 
     startNodes(absent);
     progress.finishRun();
+  }
+
+  private static SimulatedCluster createCluster(Simulation simulation, ClusterSpec spec)
+      throws IOException {
+    return new SimulatedCluster(
+        simulation,
+        spec,
+        GatewaySettings.DEFAULT,
+        Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 200));
   }
 
   private List<SimulatedNode> listNodes(int slot) {

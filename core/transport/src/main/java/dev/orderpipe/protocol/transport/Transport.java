@@ -184,6 +184,10 @@ public final class Transport {
     return verifier.getStreams(Endpoints.ofNode(node)).getLostCount();
   }
 
+  public TransportSettings getSettings() {
+    return identity.settings();
+  }
+
   public SlotChannel getSlotChannel() {
     return slotChannel;
   }

@@ -99,7 +99,7 @@
     <!-- From the leader, while the session is open: the address from which it was opened. -->
     <field name="holderHost" id="32" type="IpAddress"/>
     <field name="holderPort" id="33" type="uint16"/>
-    <!-- From the leader that opened the session: the time since then. Otherwise the maximum. -->
+    <!-- From the leader: the time since the session was opened. The maximum if that is unknown. -->
     <field name="holderAgeNanos" id="34" type="int64"/>
     <field name="testCluster" id="31" type="int8"/>
     <!-- The last committed sequence number, and the session's first request that is not committed. -->

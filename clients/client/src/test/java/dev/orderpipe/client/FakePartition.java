@@ -81,7 +81,6 @@ final class FakePartition {
   private final Clock clock;
   private long view;
   private long sessionOpenNs;
-  private long sessionView;
   private int sessionId;
   private long sessionNumber;
   private long sessionNonce;
@@ -194,7 +193,6 @@ final class FakePartition {
       sessionId = toSessionId(client);
       sessionNumber++;
       sessionNonce = open.nonce();
-      sessionView = view;
       sessionOpenNs = clock.getMonotonicNs();
       sessionAddress = client.getAddress();
       sessionStartIndex = records.size();
@@ -274,8 +272,7 @@ final class FakePartition {
         .holderMessageCount(holderMessageCount)
         .putHolderHost(Addresses.encode(holder), 0, Addresses.LENGTH)
         .holderPort(holder.getPort())
-        .holderAgeNanos(
-            view == sessionView ? clock.getMonotonicNs() - sessionOpenNs : Long.MAX_VALUE)
+        .holderAgeNanos(clock.getMonotonicNs() - sessionOpenNs)
         .testCluster(Flags.encode(testCluster))
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
         .committedRequestNumber(getNextRequestNumber())

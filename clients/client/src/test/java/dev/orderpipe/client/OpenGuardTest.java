@@ -12,7 +12,6 @@ import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
@@ -135,9 +134,6 @@ class OpenGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new leader does not know the age of the sessions that it inherits",
-      withExceptions = AssertionError.class)
   void aDelayedProcessDoesNotFenceItsSuccessorAfterAChangeOfLeader() throws IOException {
     SimulatedProcess process = simulation.createProcess("delayed");
     startPausedTool(process);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.control.RelayedEncoder;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -98,6 +99,23 @@ class SessionProtocolTest {
     gateway.target = cluster.waitForLeader();
     gateway.sendRequests(0, 3);
     assertThat(stamps).map(Stamp::requestNumber).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void reportsTheAgeOfASessionAfterARestartOfAllMembers() throws IOException {
+    long openNs = cluster.simulation.getNowNs();
+    NodeId.getGroup(Role.SEQUENCER).forEach(id -> cluster.getMember(id).process().crash());
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    for (NodeId id : NodeId.getGroup(Role.SEQUENCER)) {
+      cluster.restartMember(id);
+    }
+    gateway.target = cluster.waitForLeader();
+    gateway.sendProbe(); // The restarted leader first verifies the gateway's address.
+    gateway.sendProbe();
+
+    assertThat(Duration.ofNanos(gateway.status.holderAgeNanos()))
+        .isCloseTo(
+            Duration.ofNanos(cluster.simulation.getNowNs() - openNs), Duration.ofMillis(100));
   }
 
   @Test

@@ -102,7 +102,7 @@ public final class SequencerState {
         setInitialSettings(configure.settings().withTestCluster(testCluster));
         tradingDay = TradingDay.createFirst(timestampMicros);
       }
-      case SessionOpened opened -> sessions.openSession(opened);
+      case SessionOpened opened -> sessions.openSession(opened, timestampMicros);
       case SessionClosed closed -> sessions.closeSession(closed.sessionId(), batch.getSequence());
       case MembershipChanged change ->
           membership.setCause(change.node(), change.cause(), timestampMicros);

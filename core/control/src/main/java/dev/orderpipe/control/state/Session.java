@@ -2,7 +2,6 @@ package dev.orderpipe.control.state;
 
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Flags;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -13,20 +12,32 @@ import org.jspecify.annotations.Nullable;
  * @param number the sequence number of the record that opened or closed it
  * @param nonce identifies the client that opened it
  * @param address the client's address, or null once the session is closed
+ * @param openMicros the log's timestamp of the opening, or {@link #UNKNOWN_TIME}
  */
-public record Session(long number, long nonce, @Nullable InetSocketAddress address) {
-  static final Session UNUSED = new Session(0, 0, null);
-  static final int MAX_ENCODED_BYTES = 2 * Long.BYTES + 1 + Addresses.LENGTH + Character.BYTES;
+public record Session(
+    long number, long nonce, @Nullable InetSocketAddress address, long openMicros) {
+  /** The {@code openMicros} of a closed session, or of one from a snapshot before version 3. */
+  public static final long UNKNOWN_TIME = 0;
+
+  static final Session UNUSED = new Session(0, 0, null, UNKNOWN_TIME);
+  static final int MAX_ENCODED_BYTES = 3 * Long.BYTES + 1 + Addresses.LENGTH + Character.BYTES;
+
+  private static final byte CLOSED_TAG = 0;
+
+  /** Snapshots before version 3 have the tag 1, and no {@code openMicros}. */
+  private static final byte OPEN_TAG = 2;
 
   static Session readFrom(ByteBuffer input) {
     long number = input.getLong();
     long nonce = input.getLong();
-    if (input.get() == 0) {
-      return new Session(number, nonce, null);
+    byte tag = input.get();
+    if (tag == CLOSED_TAG) {
+      return new Session(number, nonce, null, UNKNOWN_TIME);
     }
     byte[] host = new byte[Addresses.LENGTH];
     input.get(host);
-    return new Session(number, nonce, Addresses.decode(new Buffer(host), 0, input.getChar()));
+    InetSocketAddress address = Addresses.decode(new Buffer(host), 0, input.getChar());
+    return new Session(number, nonce, address, tag == OPEN_TAG ? input.getLong() : UNKNOWN_TIME);
   }
 
   public boolean isOpen() {
@@ -34,9 +45,9 @@ public record Session(long number, long nonce, @Nullable InetSocketAddress addre
   }
 
   void writeTo(ByteBuffer output) {
-    output.putLong(number).putLong(nonce).put(Flags.encode(isOpen()));
+    output.putLong(number).putLong(nonce).put(isOpen() ? OPEN_TAG : CLOSED_TAG);
     if (address != null) {
-      output.put(Addresses.encode(address)).putChar((char) address.getPort());
+      output.put(Addresses.encode(address)).putChar((char) address.getPort()).putLong(openMicros);
     }
   }
 }

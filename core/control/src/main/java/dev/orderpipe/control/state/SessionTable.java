@@ -70,17 +70,19 @@ public final class SessionTable {
     return oldestId;
   }
 
-  void openSession(SessionOpened opened) {
+  void openSession(SessionOpened opened, long timestampMicros) {
     int id = opened.sessionId();
     if (!Sessions.isGateway(id)) {
       overwrittenOperatorNumber = Math.max(overwrittenOperatorNumber, sessions[id].number());
     }
-    sessions[id] = new Session(opened.sessionNumber(), opened.nonce(), opened.address());
+    sessions[id] =
+        new Session(opened.sessionNumber(), opened.nonce(), opened.address(), timestampMicros);
     nextRequestNumbers[id] = 0;
   }
 
   void closeSession(int sessionId, long sequence) {
-    sessions[sessionId] = new Session(sequence, sessions[sessionId].nonce(), null);
+    sessions[sessionId] =
+        new Session(sequence, sessions[sessionId].nonce(), null, Session.UNKNOWN_TIME);
   }
 
   /** Counts one logged request, and returns the number that it must have. */

@@ -63,7 +63,8 @@ class SessionTableTest {
     if (id != NO_SESSION) {
       table.openSession(
           new SessionOpened(
-              id, ++sequence, nonce, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)));
+              id, ++sequence, nonce, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)),
+          /* timestampMicros= */ 1);
     }
     return id;
   }

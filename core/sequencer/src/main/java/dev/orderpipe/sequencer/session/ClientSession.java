@@ -19,7 +19,7 @@ final class ClientSession {
   private final ClientRoute route = new ClientRoute();
   private final byte[] holderHost;
   private final int holderPort;
-  private final boolean isInherited;
+  private final long initialAgeNs;
   private final long creationNs;
   private long lastMessageNs;
   private int messageCount;
@@ -27,10 +27,9 @@ final class ClientSession {
   private long reportedGapNumber;
   private long nextGapReportNs;
 
-  /** {@code isInherited} means that the session was opened in an earlier view. */
-  ClientSession(
-      long number, RequestQueue queue, ClientRoute route, boolean isInherited, long nowNs) {
-    this.isInherited = isInherited;
+  /** {@code ageNs} is the time since the session was opened, or {@link #UNKNOWN_AGE}. */
+  ClientSession(long number, RequestQueue queue, ClientRoute route, long ageNs, long nowNs) {
+    initialAgeNs = ageNs;
     creationNs = nowNs;
     this.number = number;
     this.queue = queue;
@@ -50,7 +49,8 @@ final class ClientSession {
   void encodeHolder(SessionStatusEncoder status, long nowNs) {
     status
         .holderMessageCount(messageCount)
-        .holderAgeNanos(isInherited ? UNKNOWN_AGE : nowNs - creationNs)
+        .holderAgeNanos(
+            initialAgeNs == UNKNOWN_AGE ? UNKNOWN_AGE : initialAgeNs + (nowNs - creationNs))
         .putHolderHost(holderHost, 0, Addresses.LENGTH)
         .holderPort(holderPort);
   }

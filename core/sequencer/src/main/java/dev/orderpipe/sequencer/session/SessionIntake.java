@@ -1,7 +1,9 @@
 package dev.orderpipe.sequencer.session;
 
+import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
+import dev.orderpipe.control.state.Session;
 import dev.orderpipe.control.state.SessionTable;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Sessions;
@@ -11,6 +13,7 @@ import dev.orderpipe.sequencer.session.SessionChanges.OpenRequest;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +56,7 @@ public final class SessionIntake {
         addSession(
             id,
             new ClientRoute().set(Sessions.getPrincipal(id), address, null),
-            /* isInherited= */ true);
+            computeAgeNs(table.getSession(id)));
       }
     }
   }
@@ -166,7 +169,7 @@ public final class SessionIntake {
         long sequence = stamper.getState().getLastSequence() + 1;
         stamper.stampRecord(new SessionOpened(id, sequence, open.nonce(), route.getAddress()));
         removeSession(id);
-        addSession(id, route, /* isInherited= */ false);
+        addSession(id, route, /* ageNs= */ 0);
         return true;
       }
     }
@@ -206,12 +209,21 @@ public final class SessionIntake {
     return session != null && session.getNumber() == sessionNumber ? session : null;
   }
 
-  private void addSession(int id, ClientRoute route, boolean isInherited) {
+  /** An opening in the future shows that the cluster's clock was set back. */
+  private long computeAgeNs(Session session) {
+    long ageMicros = stamper.getTimestampMicros() - session.openMicros();
+    return session.openMicros() == Session.UNKNOWN_TIME
+            || ageMicros < -ClusterClock.TOLERANCE_MICROS
+        ? ClientSession.UNKNOWN_AGE
+        : TimeUnit.MICROSECONDS.toNanos(Math.max(0, ageMicros));
+  }
+
+  private void addSession(int id, ClientRoute route, long ageNs) {
     int credit = Sessions.isGateway(id) ? GATEWAY_CREDIT : OPERATOR_CREDIT;
     RequestQueue queue = new RequestQueue(id, table.getNextRequestNumber(id), credit);
     sessions[id] =
         new ClientSession(
-            table.getSession(id).number(), queue, route, isInherited, clock.getMonotonicNs());
+            table.getSession(id).number(), queue, route, ageNs, clock.getMonotonicNs());
   }
 
   private void removeSession(int id) {

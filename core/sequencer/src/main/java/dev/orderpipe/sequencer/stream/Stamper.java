@@ -48,8 +48,13 @@ public final class Stamper {
     return log.getPreferredPayloadBytes();
   }
 
+  /** Returns the timestamp that a batch would get now. */
+  public long getTimestampMicros() {
+    return clock.getEpochMicros();
+  }
+
   public BatchWriter beginBatch() {
-    batch.beginBatch(state.getLastSequence() + 1, clock.getEpochMicros());
+    batch.beginBatch(state.getLastSequence() + 1, getTimestampMicros());
     return batch;
   }
 

@@ -11,6 +11,7 @@ final class Libc {
   static final int O_CLOEXEC = 0x80000;
 
   static final NativeFunction BIND = new NativeFunction("bind");
+  static final NativeFunction CONNECT = new NativeFunction("connect");
   static final NativeFunction EVENTFD = new NativeFunction("eventfd");
   static final NativeFunction EVENTFD_READ = new NativeFunction("eventfd_read");
   static final NativeFunction EVENTFD_WRITE = new NativeFunction("eventfd_write");

@@ -3,22 +3,33 @@ package dev.orderpipe.io.system;
 import static dev.orderpipe.io.system.SocketAddressCodec.AF_INET;
 import static dev.orderpipe.io.system.SocketAddressCodec.AF_INET6;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A UDP socket that uses segmentation and receive offload, and allocates nothing per datagram. */
 final class LinuxSocket implements Poller.Socket {
-  private static final Logger LOG = LoggerFactory.getLogger(LinuxSocket.class);
+  private record Spare(int descriptor) implements Closeable {
+    @Override
+    public void close() {
+      Libc.closeDescriptor(descriptor);
+    }
+  }
+
   private static final int SOCK_DGRAM = 2;
+  private static final int SOCKET_TYPE = SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC;
+  private static final int DISCARD_PORT = 9;
   private static final int SOL_SOCKET = 1;
   private static final int SO_SNDBUF = 7;
   private static final int SO_RCVBUF = 8;
+  private static final int SO_REUSEPORT = 15;
   private static final int SO_MEMINFO = 55;
+  private static final int MEMINFO_SEND_USED_OFFSET = 8;
+  private static final int MEMINFO_SEND_LIMIT_OFFSET = 12;
   private static final int MEMINFO_DROPS_OFFSET = 32;
   private static final int MEMINFO_LENGTH = 36;
   private static final int IPPROTO_IPV6 = 41;
@@ -34,7 +45,9 @@ final class LinuxSocket implements Poller.Socket {
   private final NativeStruct argument =
       new NativeStruct(Math.max(SocketAddressCodec.LENGTH, MEMINFO_LENGTH));
   private final NativeStruct argumentLength = new NativeStruct(Integer.BYTES);
+  private final SpareSockets<Spare> spares = new SpareSockets<>(this::openSpare);
   private final int descriptor;
+  private final int family;
   private final SocketAddressCodec addressCodec;
   private final InetSocketAddress localAddress;
   private int oldestSendBuffer;
@@ -45,22 +58,22 @@ final class LinuxSocket implements Poller.Socket {
     // A wildcard socket reaches both families, unless the kernel lacks IPv6.
     boolean prefersIpv6 =
         address.getAddress() instanceof Inet6Address || address.getAddress().isAnyLocalAddress();
-    int type = SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC;
-    int ipv6Descriptor = prefersIpv6 ? Libc.SOCKET.call(AF_INET6, type, 0) : -1;
-    descriptor = ipv6Descriptor >= 0 ? ipv6Descriptor : Libc.SOCKET.callChecked(AF_INET, type, 0);
-    addressCodec = new SocketAddressCodec(ipv6Descriptor >= 0 ? AF_INET6 : AF_INET);
+    int ipv6Descriptor = prefersIpv6 ? Libc.SOCKET.call(AF_INET6, SOCKET_TYPE, 0) : -1;
+    descriptor =
+        ipv6Descriptor >= 0 ? ipv6Descriptor : Libc.SOCKET.callChecked(AF_INET, SOCKET_TYPE, 0);
+    family = ipv6Descriptor >= 0 ? AF_INET6 : AF_INET;
+    addressCodec = new SocketAddressCodec(family);
     trySetOption(IPPROTO_IPV6, IPV6_V6ONLY, 0);
     trySetOption(SOL_SOCKET, SO_RCVBUF, Poller.SOCKET_BUFFER_BYTES);
     trySetOption(SOL_SOCKET, SO_SNDBUF, Poller.SOCKET_BUFFER_BYTES);
     trySetOption(SocketMessage.SOL_UDP, UDP_GRO, 1);
     boolean hasOffload = trySetOption(SocketMessage.SOL_UDP, SocketMessage.UDP_SEGMENT, 0);
     for (int i = 0; i < SEND_BUFFER_COUNT; i++) {
-      sendBuffers[i] = new SegmentBuffer(descriptor, addressCodec, hasOffload, failedSends);
+      sendBuffers[i] =
+          new SegmentBuffer(
+              descriptor, this::selectSpareDescriptor, addressCodec, hasOffload, failedSends);
     }
     localAddress = bind(address);
-    if (address.getPort() != 0) {
-      warnIfSendBufferIsSmall();
-    }
   }
 
   int getDescriptor() {
@@ -85,26 +98,50 @@ final class LinuxSocket implements Poller.Socket {
     return getBufferBytes(SO_RCVBUF);
   }
 
-  /** Datagrams that wait for the ARP response of a dead machine occupy the send buffer. */
-  private void warnIfSendBufferIsSmall() throws IOException {
-    int bufferBytes = getBufferBytes(SO_SNDBUF);
-    if (bufferBytes < Poller.SOCKET_BUFFER_BYTES) {
-      LOG.warn(
-          "UDP port {} has a send buffer of {} bytes, so dead machines can block sends to live"
-              + " ones. Set net.core.wmem_max to at least {}.",
-          localAddress.getPort(),
-          bufferBytes,
-          Poller.SOCKET_BUFFER_BYTES);
-    }
-  }
-
   @Override
   public int getOverflowCount() {
+    return readMemoryInfo().getInt(MEMINFO_DROPS_OFFSET);
+  }
+
+  private ByteBuffer readMemoryInfo() {
     argument.bytes.putInt(MEMINFO_DROPS_OFFSET, 0);
     argumentLength.bytes.putInt(0, MEMINFO_LENGTH);
     Libc.GETSOCKOPT.call(
         descriptor, SOL_SOCKET, SO_MEMINFO, argument.address, argumentLength.address);
-    return argument.bytes.getInt(MEMINFO_DROPS_OFFSET);
+    return argument.bytes;
+  }
+
+  /** Returns -1 unless a full send buffer explains the failure of a send to {@code target}. */
+  private int selectSpareDescriptor(InetSocketAddress target) {
+    ByteBuffer memory = readMemoryInfo();
+    if (memory.getInt(MEMINFO_SEND_USED_OFFSET) < memory.getInt(MEMINFO_SEND_LIMIT_OFFSET) / 2) {
+      return -1;
+    }
+    Spare spare = spares.selectSocket(target);
+    return spare == null ? -1 : spare.descriptor();
+  }
+
+  /** The spare receives nothing, because it is connected to a port that sends nothing. */
+  private Spare openSpare(InetSocketAddress target) throws IOException {
+    Spare spare = new Spare(Libc.SOCKET.callChecked(family, SOCKET_TYPE, 0));
+    trySetOption(spare.descriptor(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    trySetOption(spare.descriptor(), SOL_SOCKET, SO_SNDBUF, Poller.SOCKET_BUFFER_BYTES);
+    trySetOption(spare.descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+    trySetOption(SOL_SOCKET, SO_REUSEPORT, 1);
+    try {
+      addressCodec.writeAddress(localAddress, argument.bytes);
+      Libc.BIND.callChecked(spare.descriptor(), argument.address, SocketAddressCodec.LENGTH);
+      addressCodec.writeAddress(
+          new InetSocketAddress(target.getAddress(), DISCARD_PORT), argument.bytes);
+      Libc.CONNECT.callChecked(spare.descriptor(), argument.address, SocketAddressCodec.LENGTH);
+      return spare;
+    } catch (IOException e) {
+      spare.close();
+      throw e;
+    } finally {
+      trySetOption(
+          SOL_SOCKET, SO_REUSEPORT, 0); // The kernel must not distribute received datagrams.
+    }
   }
 
   private int getBufferBytes(int option) throws IOException {
@@ -149,6 +186,7 @@ final class LinuxSocket implements Poller.Socket {
       flush();
       isClosed = true;
       isReadable = false;
+      spares.closeSockets();
       Libc.closeDescriptor(descriptor);
     }
   }
@@ -190,7 +228,12 @@ final class LinuxSocket implements Poller.Socket {
   }
 
   private boolean trySetOption(int level, int name, int value) {
+    return trySetOption(descriptor, level, name, value);
+  }
+
+  private boolean trySetOption(int socketDescriptor, int level, int name, int value) {
     argument.bytes.putInt(0, value);
-    return Libc.SETSOCKOPT.call(descriptor, level, name, argument.address, Integer.BYTES) == 0;
+    return Libc.SETSOCKOPT.call(socketDescriptor, level, name, argument.address, Integer.BYTES)
+        == 0;
   }
 }

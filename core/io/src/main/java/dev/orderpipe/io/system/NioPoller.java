@@ -1,9 +1,7 @@
 package dev.orderpipe.io.system;
 
 import java.io.IOException;
-import java.net.Inet4Address;
 import java.net.InetSocketAddress;
-import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -32,10 +30,7 @@ final class NioPoller implements Poller {
 
   @Override
   public Socket openSocket(InetSocketAddress address) throws IOException {
-    DatagramChannel channel =
-        address.getAddress() instanceof Inet4Address host && !host.isAnyLocalAddress()
-            ? DatagramChannel.open(StandardProtocolFamily.INET)
-            : DatagramChannel.open();
+    DatagramChannel channel = NioSocket.openChannel(address);
     try {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
       channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_BYTES);

@@ -2,6 +2,7 @@ package dev.orderpipe.io.system;
 
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ final class SegmentBuffer {
 
   private final SocketMessage message = new SocketMessage();
   private final int descriptor;
+  private final ToIntFunction<InetSocketAddress> spareDescriptors;
   private final SocketAddressCodec addressCodec;
   private final boolean isOffloadSupported;
   private final AtomicLong failedSends;
@@ -21,13 +23,16 @@ final class SegmentBuffer {
   private int segmentLength;
   private int totalLength;
 
+  /** {@code spareDescriptors} returns the descriptor for repeating a failed send, or -1. */
   SegmentBuffer(
       int descriptor,
+      ToIntFunction<InetSocketAddress> spareDescriptors,
       SocketAddressCodec addressCodec,
       boolean isOffloadSupported,
       AtomicLong failedSends) {
     this.failedSends = failedSends;
     this.descriptor = descriptor;
+    this.spareDescriptors = spareDescriptors;
     this.addressCodec = addressCodec;
     this.isOffloadSupported = isOffloadSupported;
   }
@@ -52,20 +57,31 @@ final class SegmentBuffer {
       return;
     }
     addressCodec.writeAddress(target, message.getAddress());
-    // Offload fails if the device lacks checksum offload, or if the segments exceed the path's MTU.
-    if (totalLength == segmentLength
-        || !message.sendSegments(descriptor, totalLength, segmentLength)) {
-      sendSeparately();
+    if (!sendTogether(descriptor)) {
+      int spareDescriptor = spareDescriptors.applyAsInt(target);
+      if (spareDescriptor < 0) {
+        sendSeparately(descriptor);
+      } else if (!sendTogether(spareDescriptor)) {
+        sendSeparately(spareDescriptor);
+      }
     }
     target = null;
     totalLength = 0;
   }
 
-  private void sendSeparately() {
+  private boolean sendTogether(int socketDescriptor) {
+    return totalLength == segmentLength
+        ? message.sendDatagram(socketDescriptor, 0, totalLength)
+        : message.sendSegments(socketDescriptor, totalLength, segmentLength);
+  }
+
+  /** Offload fails if the device lacks checksum offload, or if the segments exceed the MTU. */
+  private void sendSeparately(int socketDescriptor) {
     int offset = 0;
     do {
-      if (!message.sendDatagram(
-          descriptor, offset, Math.min(segmentLength, totalLength - offset))) {
+      if (totalLength == segmentLength
+          || !message.sendDatagram(
+              socketDescriptor, offset, Math.min(segmentLength, totalLength - offset))) {
         failedSends.incrementAndGet();
       }
       offset += segmentLength;

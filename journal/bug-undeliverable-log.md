@@ -14,5 +14,9 @@ A transfer over TCP would not have helped, because its segments are full too.
 
 **Cost.** Uncommitted entries that only the omitted voter holds become void, and the gateways resend their requests.
 
+That is no new limit of P7. A view has always started with any two voters, without waiting for the third. The omission gives exactly the view that
+would have started if the third's statuses had been lost with its entries. A voter that the majority needs is never omitted
+(`FailoverTimeTest.waitsForTheEntriesOfAVoterThatTheMajorityNeeds`).
+
 **Test.** `FailoverTimeTest.replacesALeaderThatLosesOnlyFullDatagrams`, with the new `SimulatedNetwork.setMaxDatagramBytes`. Without the fix, nothing
 was committed in 30 s.

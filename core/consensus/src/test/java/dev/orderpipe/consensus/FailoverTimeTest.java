@@ -27,6 +27,23 @@ class FailoverTimeTest extends GroupScenario {
   }
 
   @Test
+  void waitsForTheEntriesOfAVoterThatTheMajorityNeeds() {
+    group.network.setFilter(
+        (_, target, data) -> !target.equals(second.name) || !containsFullSizeEntry(data));
+    leader.dataDisk.setStalled(true);
+    group.stampEntries(1);
+    long partlyDeliveredIndex = leader.log.getLastIndex();
+    group.runUntil(() -> third.log.getLastIndex() == partlyDeliveredIndex);
+    leader.crash();
+    group.runForMillis(300);
+
+    group.network.setFilter((_, _, _) -> true);
+
+    group.runUntil(() -> group.history.getLastIndex() == partlyDeliveredIndex);
+    assertThat(group.getCount("log_omitted_voters_total")).isZero();
+  }
+
+  @Test
   void failsOverInTimeJustAfterAnOutage() {
     group.members.forEach(
         member -> group.network.setMaxDatagramBytes(member.name, TestGroup.MAX_PAYLOAD_BYTES));

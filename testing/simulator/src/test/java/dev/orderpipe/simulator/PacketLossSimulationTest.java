@@ -6,12 +6,15 @@ import static dev.orderpipe.simulator.SingleFaultScenario.listEjectedNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 /** Packet loss on more than one machine. */
@@ -29,7 +32,7 @@ class PacketLossSimulationTest {
   }
 
   @Test
-  void lossyLeaderThatCannotBeEjectedPassesTheViewToTheCleanMember() {
+  void lossyLeaderBesideAnEjectedMemberPassesTheViewToTheCleanMember() {
     NodeId leader = getLeader();
     NodeId ejected = leader.getPeer(0);
     NodeId clean = leader.getPeer(1);
@@ -41,14 +44,92 @@ class PacketLossSimulationTest {
     progress.awaitCondition(clean + " leads", () -> isLeader(clean), EJECTION_LIMIT);
 
     assertThat(simulation.runUntil(() -> !isLeader(clean), Duration.ofMillis(1500))).isFalse();
-    assertThat(listEjectedNodes(cluster)).contains(ejected).doesNotContain(leader, clean);
+    assertThat(listEjectedNodes(cluster)).contains(ejected, leader).doesNotContain(clean);
+  }
+
+  @Test
+  void leaderWithOutboundLossHandsOverBesideAMachineWithInboundLoss() {
+    NodeId leader = getLeader();
+    NodeId receiver = leader.getPeer(0);
+    startLoss((_, receiverSlot) -> receiverSlot == receiver.slot());
+    awaitEjection(receiver);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    startOutboundLoss(leader.slot());
+
+    progress.awaitCondition(
+        "the clean member leads", () -> isLeader(leader.getPeer(1)), EJECTION_LIMIT);
+  }
+
+  @Test
+  void ejectsALossyReplicaBesideAnEjectedPeer() {
+    List<SimulatedNode> lossyNodes = cluster.getGroup(0, Role.RISK).subList(0, 2);
+    for (SimulatedNode node : lossyNodes) {
+      simulation.getNetwork().setInboundLoss(node.getName(), LOSS_PROBABILITY);
+      awaitEjection(node.getConfig().id());
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(listEjectedNodes(cluster)).hasSameSizeAs(lossyNodes);
+    assertThat(cluster.getProber().isAvailable()).isTrue();
+  }
+
+  @Test
+  void generalLossEjectsNobodyThroughTheRestartOfAMachine() {
+    List<SimulatedNode> machine = cluster.getMachine(getLeader().slot());
+    startLoss((_, _) -> true);
+    assertNoEjectionForLoss(Duration.ofSeconds(3));
+    machine.forEach(SimulatedNode::crash);
+    assertNoEjectionForLoss(Duration.ofSeconds(2));
+    machine.forEach(SimulatedNode::startIfDown);
+    assertNoEjectionForLoss(Duration.ofSeconds(6));
+  }
+
+  @Test
+  void idleClusterReadmitsAMachineWithinEightSeconds() {
+    int slot = getLeader().getPeer(0).slot();
+    startLoss((_, receiverSlot) -> receiverSlot == slot);
+    cluster.getMachine(slot).forEach(node -> awaitEjection(node.getConfig().id()));
+    cluster.getLoad().stop();
+    cluster.getProber().stopQueries();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    simulation.getNetwork().heal();
+
+    progress.awaitCondition(
+        "all are readmitted", () -> listEjectedNodes(cluster).isEmpty(), Duration.ofSeconds(8));
+  }
+
+  private void awaitEjection(NodeId node) {
+    progress.awaitCondition(
+        node + " is ejected", () -> listEjectedNodes(cluster).contains(node), EJECTION_LIMIT);
+  }
+
+  private void assertNoEjectionForLoss(Duration duration) {
+    for (int elapsedMillis = 0; elapsedMillis < duration.toMillis(); elapsedMillis += 50) {
+      simulation.runFor(Duration.ofMillis(50));
+      cluster
+          .findLeader(0)
+          .flatMap(SimulatedNode::getStatus)
+          .ifPresent(
+              status ->
+                  assertThat(status.ejections())
+                      .noneMatch(ejection -> ejection.cause().endsWith("loss")));
+    }
   }
 
   /** Affects the links from the machine of {@code slot} to the other two machines. */
   private void startOutboundLoss(int slot) {
-    for (SimulatedNode sender : cluster.getMachine(slot)) {
+    startLoss((senderSlot, _) -> senderSlot == slot);
+  }
+
+  /** {@code isLossy} takes the different slots of a link's sender and receiver. */
+  private void startLoss(BiPredicate<Integer, Integer> isLossy) {
+    for (SimulatedNode sender : cluster.getNodes()) {
       for (SimulatedNode receiver : cluster.getNodes()) {
-        if (receiver.getConfig().id().slot() != slot) {
+        int senderSlot = sender.getConfig().id().slot();
+        int receiverSlot = receiver.getConfig().id().slot();
+        if (senderSlot != receiverSlot && isLossy.test(senderSlot, receiverSlot)) {
           simulation
               .getNetwork()
               .setLinkLoss(sender.getName(), receiver.getName(), LOSS_PROBABILITY);

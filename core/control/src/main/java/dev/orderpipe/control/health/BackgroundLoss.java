@@ -11,10 +11,16 @@ final class BackgroundLoss {
   /** At 0.2% loss, a run of this many datagrams without a loss has a probability of 0.25%. */
   private static final long LOSS_FREE_RUN_DATAGRAMS = 3000;
 
+  private static final double MIN_SEVERE_EXCESS = 3;
+
+  private final LossScore[] scoresBySenderSlot = new LossScore[NodeId.GROUP_SIZE];
+
   /** By sender slot and receiver slot. */
   private final LossFreeRun[][] runs = new LossFreeRun[NodeId.GROUP_SIZE][NodeId.GROUP_SIZE];
 
   BackgroundLoss() {
+    // These sums only decay. A run would clear them long before those of a single node.
+    Arrays.setAll(scoresBySenderSlot, slot -> new LossScore(slot, Long.MAX_VALUE));
     for (LossFreeRun[] row : runs) {
       Arrays.setAll(row, _ -> new LossFreeRun(LOSS_FREE_RUN_DATAGRAMS));
     }
@@ -22,12 +28,31 @@ final class BackgroundLoss {
 
   void addSample(NodeId sender, NodeId receiver, long receivedCount, long lostCount) {
     runs[sender.slot()][receiver.slot()].addSample(receivedCount, lostCount);
+    scoresBySenderSlot[sender.slot()].addCounts(receiver.slot(), receivedCount, lostCount);
+  }
+
+  void updateSums() {
+    for (LossScore score : scoresBySenderSlot) {
+      score.updateSums();
+    }
+  }
+
+  boolean isLossFree(int senderSlot, int receiverSlot) {
+    return runs[senderSlot][receiverSlot].isComplete();
+  }
+
+  /** Returns whether the other two slots lose enough between them to explain a node's losses. */
+  boolean isSevereFor(NodeId node) {
+    int first = node.getPeer(0).slot();
+    int second = node.getPeer(1).slot();
+    return scoresBySenderSlot[first].getExcess(second) >= MIN_SEVERE_EXCESS
+        && scoresBySenderSlot[second].getExcess(first) >= MIN_SEVERE_EXCESS;
   }
 
   /** Requires loss in both directions, because a second faulty sender or receiver explains one. */
   boolean isPresentFor(NodeId node) {
     int first = node.getPeer(0).slot();
     int second = node.getPeer(1).slot();
-    return !runs[first][second].isComplete() && !runs[second][first].isComplete();
+    return !isLossFree(first, second) && !isLossFree(second, first);
   }
 }

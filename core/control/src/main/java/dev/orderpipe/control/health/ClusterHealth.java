@@ -12,6 +12,11 @@ public interface ClusterHealth {
   /** Returns the most severe cause for which the node could be ejected now. */
   EjectionCause getFault(NodeId node);
 
+  /** Returns the time since a loss last counted against {@code node}. */
+  default long getLossFreeNs(NodeId node) {
+    return 0;
+  }
+
   StoredCheckpoint getStoredCheckpoint(NodeId node);
 
   /**

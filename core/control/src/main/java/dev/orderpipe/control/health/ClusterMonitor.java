@@ -32,6 +32,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final ClusterClock clusterClock;
   private final long[] openOrderCapacities = new long[NodeId.COUNT];
   private final boolean[] holdsAuditRecordBySlot = new boolean[NodeId.GROUP_SIZE];
+  private final long[] lastLossNs = new long[NodeId.COUNT];
   private final TrackerTable trackers = new TrackerTable();
   private final LossMatrix losses = new LossMatrix();
   private final DigestTable digests = new DigestTable(this::applyVerdict);
@@ -162,6 +163,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
       }
     }
     losses.classifyNodes();
+    for (NodeId node : NodeId.ALL) {
+      if (losses.hasNewLoss(node)) {
+        lastLossNs[node.index()] = nowNs;
+      }
+    }
     clusterClock.updateAgreement();
   }
 
@@ -199,6 +205,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     return loss == EjectionCause.NONE && tracker.getLagNs() >= timeoutNs.get()
         ? EjectionCause.LAG
         : loss;
+  }
+
+  @Override
+  public long getLossFreeNs(NodeId node) {
+    return nowNs - lastLossNs[node.index()];
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.EjectionCause;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Attributes the loss measured on all links to a sender or a receiver. */
@@ -21,11 +20,51 @@ final class LossMatrix {
 
   /** The scores of all nodes in one direction. */
   private final class Direction {
-    final LossScore[] scores = new LossScore[NodeId.COUNT];
+    /** Without the losses that the fault of the node at the other end explains. */
+    final LossScore[] scores = createScores();
+
+    /** With all losses between nodes, and none of a gateway. */
+    final LossScore[] unfilteredScores = createScores();
+
     final boolean[] lossy = new boolean[NodeId.COUNT];
 
-    Direction() {
-      Arrays.setAll(scores, index -> new LossScore(NodeId.ALL.get(index).slot()));
+    /** The nodes that are lossy by {@link #getExclusiveEvidence}. */
+    final boolean[] exclusivelyLossy = new boolean[NodeId.COUNT];
+
+    private final boolean isOutbound;
+
+    Direction(boolean isOutbound) {
+      this.isOutbound = isOutbound;
+    }
+
+    private static LossScore[] createScores() {
+      return NodeId.ALL.stream().map(node -> new LossScore(node.slot())).toArray(LossScore[]::new);
+    }
+
+    void addCounts(
+        NodeId node, int peerSlot, long receivedCount, long lostCount, boolean causedByPeer) {
+      unfilteredScores[node.index()].addCounts(peerSlot, receivedCount, lostCount);
+      if (causedByPeer) {
+        scores[node.index()].addExplainedCount(peerSlot, receivedCount);
+      } else {
+        scores[node.index()].addCounts(peerSlot, receivedCount, lostCount);
+      }
+    }
+
+    void updateSums() {
+      for (int i = 0; i < NodeId.COUNT; i++) {
+        scores[i].updateSums();
+        unfilteredScores[i].updateSums();
+      }
+    }
+
+    void clearNode(NodeId node) {
+      scores[node.index()].reset();
+      unfilteredScores[node.index()].reset();
+    }
+
+    boolean isLossy(NodeId node) {
+      return lossy[node.index()] || exclusivelyLossy[node.index()];
     }
 
     double getEvidence(NodeId node) {
@@ -34,7 +73,8 @@ final class LossMatrix {
 
     /** Returns whether the node is a more likely cause of a loss than a peer with that evidence. */
     boolean explainsLoss(NodeId node, double peerEvidence) {
-      return lossy[node.index()] && getEvidence(node) > peerEvidence;
+      return exclusivelyLossy[node.index()]
+          || (lossy[node.index()] && getEvidence(node) > peerEvidence);
     }
 
     /**
@@ -48,10 +88,36 @@ final class LossMatrix {
           lossy[node.index()]
               ? excess >= RECOVERY_THRESHOLD
               : excess >= getFaultThreshold(node)
+                  && !background.isSevereFor(node)
                   && scores[node.index()].hasNewLoss()
                   && (!hasHistory(node)
                       || hasHistory(node.getPeer(0))
                       || hasHistory(node.getPeer(1)));
+      exclusivelyLossy[node.index()] =
+          exclusivelyLossy[node.index()]
+              ? getExclusiveEvidence(node) >= RECOVERY_THRESHOLD
+              : scores[node.index()].hasNewLoss()
+                  && getExclusiveEvidence(node) >= BACKGROUND_LOSS_FAULT_THRESHOLD;
+    }
+
+    /**
+     * Returns the evidence that the node loses datagrams with both other slots, of which one loses
+     * none with the other. A faulty machine in that other slot then cannot hide the node's fault.
+     */
+    private double getExclusiveEvidence(NodeId node) {
+      double evidence = 0;
+      for (int peer = 0; peer < 2; peer++) {
+        int slot = node.getPeer(peer).slot();
+        int otherSlot = node.getPeer(1 - peer).slot();
+        if (isOutbound
+            ? background.isLossFree(otherSlot, slot)
+            : background.isLossFree(slot, otherSlot)) {
+          LossScore unfiltered = unfilteredScores[node.index()];
+          double excess = Math.min(unfiltered.getExcess(slot), unfiltered.getExcess(otherSlot));
+          evidence = Math.max(evidence, Math.min(excess, scores[node.index()].getExcess(slot)));
+        }
+      }
+      return evidence;
     }
 
     /** Takes the worse peer if the better one may be better only by chance, or by its restart. */
@@ -75,7 +141,7 @@ final class LossMatrix {
       NodeId suspect = null;
       double maxExcess = 0;
       for (int i = 0; i < NodeId.COUNT; i++) {
-        if (!lossy[i]
+        if (!isLossy(NodeId.ALL.get(i))
             && scores[i].getTotalExcess() > maxExcess
             && !background.isPresentFor(NodeId.ALL.get(i))) {
           suspect = NodeId.ALL.get(i);
@@ -97,8 +163,8 @@ final class LossMatrix {
   }
 
   private final BackgroundLoss background = new BackgroundLoss();
-  private final Direction inbound = new Direction();
-  private final Direction outbound = new Direction();
+  private final Direction inbound = new Direction(/* isOutbound= */ false);
+  private final Direction outbound = new Direction(/* isOutbound= */ true);
   private final LinkCounters[] nodeCounters = new LinkCounters[NodeId.COUNT];
   private final @Nullable LinkCounters[] gatewayCounters =
       new LinkCounters[Limits.MAX_GATEWAY_ID + 1];
@@ -133,12 +199,11 @@ final class LossMatrix {
     background.addSample(sender, receiver, receivedCount, lostCount);
     boolean causedBySender = outbound.explainsLoss(sender, inbound.getEvidence(receiver));
     boolean causedByReceiver = inbound.explainsLoss(receiver, outbound.getEvidence(sender));
-    if (!causedBySender) {
-      inbound.scores[receiver.index()].addCounts(sender.slot(), receivedCount, lostCount);
-    }
-    if (!causedByReceiver) {
-      outbound.scores[sender.index()].addCounts(receiver.slot(), receivedCount, lostCount);
-    }
+    // Between two faulty nodes the losses count for both, or each would clear the other.
+    inbound.addCounts(
+        receiver, sender.slot(), receivedCount, lostCount, causedBySender && !causedByReceiver);
+    outbound.addCounts(
+        sender, receiver.slot(), receivedCount, lostCount, causedByReceiver && !causedBySender);
   }
 
   /** Gateways are spread over the slots, so no single gateway can get a node ejected. */
@@ -151,20 +216,24 @@ final class LossMatrix {
 
   /** Discards the evidence against a node, because an outage explains it. */
   void clearNode(NodeId node) {
-    inbound.scores[node.index()].reset();
-    outbound.scores[node.index()].reset();
+    inbound.clearNode(node);
+    outbound.clearNode(node);
   }
 
   /** Updates the results of {@link #getFault}. */
   void classifyNodes() {
-    for (int i = 0; i < NodeId.COUNT; i++) {
-      inbound.scores[i].updateSums();
-      outbound.scores[i].updateSums();
-    }
+    background.updateSums();
+    inbound.updateSums();
+    outbound.updateSums();
     for (NodeId node : NodeId.ALL) {
       inbound.classifyNode(node);
       outbound.classifyNode(node);
     }
+  }
+
+  /** Returns whether the latest {@link #classifyNodes} has counted a loss against {@code node}. */
+  boolean hasNewLoss(NodeId node) {
+    return inbound.scores[node.index()].hasNewLoss() || outbound.scores[node.index()].hasNewLoss();
   }
 
   @Nullable NodeId findInboundSuspect() {
@@ -175,10 +244,15 @@ final class LossMatrix {
     return outbound.findSuspect();
   }
 
+  /** Unlike {@link #getFault}, also finds the inbound loss of a node with both kinds. */
+  boolean hasFault(NodeId node, EjectionCause loss) {
+    return (loss == EjectionCause.INBOUND_LOSS ? inbound : outbound).isLossy(node);
+  }
+
   EjectionCause getFault(NodeId node) {
-    if (outbound.lossy[node.index()]) {
+    if (outbound.isLossy(node)) {
       return EjectionCause.OUTBOUND_LOSS;
     }
-    return inbound.lossy[node.index()] ? EjectionCause.INBOUND_LOSS : EjectionCause.NONE;
+    return inbound.isLossy(node) ? EjectionCause.INBOUND_LOSS : EjectionCause.NONE;
   }
 }

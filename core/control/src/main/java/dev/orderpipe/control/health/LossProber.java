@@ -68,10 +68,12 @@ public final class LossProber {
    * another node can remain a suspect for just as long.
    */
   private void probeLossyNodes() {
-    NodeId receiver = keepIfEjectable(findLossyNode(EjectionCause.INBOUND_LOSS));
-    NodeId sender = keepIfEjectable(findLossyNode(EjectionCause.OUTBOUND_LOSS));
-    if (receiver != null || sender != null) {
-      sendRound(receiver, sender);
+    for (NodeId node : NodeId.ALL) {
+      NodeId receiver = keepIfLossy(node, EjectionCause.INBOUND_LOSS);
+      NodeId sender = keepIfLossy(node, EjectionCause.OUTBOUND_LOSS);
+      if (receiver != null || sender != null) {
+        sendRound(receiver, sender);
+      }
     }
   }
 
@@ -87,26 +89,27 @@ public final class LossProber {
 
   /** While a peer is down no ejection can follow, and requests wait for the suspect's machine. */
   private @Nullable NodeId keepIfEjectable(@Nullable NodeId suspect) {
-    return suspect != null && isServing(suspect.getPeer(0)) && isServing(suspect.getPeer(1))
-        ? suspect
-        : null;
+    if (suspect == null) {
+      return null;
+    }
+    NodeId first = suspect.getPeer(0);
+    NodeId second = suspect.getPeer(1);
+    boolean hasLivePeer =
+        monitor.getCondition(first) == NodeCondition.LIVE
+            || monitor.getCondition(second) == NodeCondition.LIVE;
+    return hasLivePeer && isProgressing(first) && isProgressing(second) ? suspect : null;
   }
 
-  private boolean isServing(NodeId node) {
+  private boolean isProgressing(NodeId node) {
     return (monitor.getReachableNodes() & Reachability.getBit(node)) != 0
-        && monitor.getCondition(node) == NodeCondition.LIVE;
+        && monitor.getCondition(node).isProgressing();
   }
 
   /** Includes an ejected node, because a leader's probes do not clear one in its own slot. */
-  private @Nullable NodeId findLossyNode(EjectionCause cause) {
-    for (NodeId node : NodeId.ALL) {
-      boolean lossy =
-          monitor.getLosses().getFault(node) == cause || ejectionCauses.apply(node) == cause;
-      if (lossy && !node.equals(self)) {
-        return node;
-      }
-    }
-    return null;
+  private @Nullable NodeId keepIfLossy(NodeId node, EjectionCause cause) {
+    boolean lossy =
+        monitor.getLosses().hasFault(node, cause) || ejectionCauses.apply(node) == cause;
+    return lossy && !node.equals(self) ? keepIfEjectable(node) : null;
   }
 
   private boolean tryTakeToken(long nowNs) {

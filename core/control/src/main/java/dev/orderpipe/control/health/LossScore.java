@@ -37,19 +37,33 @@ final class LossScore {
   private final double[] sums = new double[NodeId.GROUP_SIZE];
   private final long[] pendingReceivedCounts = new long[NodeId.GROUP_SIZE];
   private final long[] pendingLostCounts = new long[NodeId.GROUP_SIZE];
-  private final LossFreeRun run = new LossFreeRun(LOSS_FREE_RUN_DATAGRAMS);
+  private final LossFreeRun run;
   private final int ownSlot;
   private long datagramsSinceLoss;
   private double datagramsSinceReset;
   private boolean hasNewLoss;
 
   LossScore(int ownSlot) {
+    this(ownSlot, LOSS_FREE_RUN_DATAGRAMS);
+  }
+
+  /** A run of {@code lossFreeRunDatagrams} without a loss clears the sums. */
+  LossScore(int ownSlot, long lossFreeRunDatagrams) {
     this.ownSlot = ownSlot;
+    run = new LossFreeRun(lossFreeRunDatagrams);
   }
 
   void addCounts(int peerSlot, long receivedCount, long lostCount) {
     pendingReceivedCounts[peerSlot] += receivedCount;
     pendingLostCounts[peerSlot] += lostCount;
+  }
+
+  /**
+   * Takes datagrams whose losses the peer's fault explains. It also explains those that were
+   * counted before it was found.
+   */
+  void addExplainedCount(int peerSlot, long receivedCount) {
+    sums[peerSlot] = Math.max(0, sums[peerSlot] - receivedCount * TOLERATED_LOSS_RATE);
   }
 
   /** Takes the added counts as one sample per slot, because a burst affects all of its links. */
@@ -105,6 +119,10 @@ final class LossScore {
    */
   double getEvidence() {
     return getTotalExcess() - Math.max(sums[0], Math.max(sums[1], sums[2]));
+  }
+
+  double getExcess(int peerSlot) {
+    return sums[peerSlot];
   }
 
   double getTotalExcess() {

@@ -36,7 +36,10 @@ public final class MembershipPolicy implements Policy {
     MembershipChanged change = null;
     for (NodeId node : NodeId.ALL) {
       if (health.getFault(node) != NONE || !isLive(node, health)) {
-        probationStartNs[node.index()] = nowNs;
+        // An idle cluster takes seconds to establish that a loss has ended.
+        boolean hasOnlyLoss = isLoss(health.getFault(node)) && isLive(node, health);
+        long lastFaultNs = nowNs - (hasOnlyLoss ? health.getLossFreeNs(node) : 0);
+        probationStartNs[node.index()] = Math.max(probationStartNs[node.index()], lastFaultNs);
       }
       EjectionCause cause =
           membership.isEjected(node)
@@ -55,8 +58,11 @@ public final class MembershipPolicy implements Policy {
     if (fault == NONE || isFailure(fault)) {
       return fault;
     }
-    boolean peersLive = isLive(node.getPeer(0), health) && isLive(node.getPeer(1), health);
-    return peersLive && !isNeededForMajority(node, membership, health) ? fault : NONE;
+    boolean firstActive = isActive(node.getPeer(0), membership, health);
+    boolean secondActive = isActive(node.getPeer(1), membership, health);
+    boolean hasActivePeers =
+        isLoss(fault) ? firstActive || secondActive : firstActive && secondActive;
+    return hasActivePeers && !mustBeAdmitted(node, fault, membership, health) ? fault : NONE;
   }
 
   private EjectionCause reviewEjectedNode(
@@ -66,7 +72,7 @@ public final class MembershipPolicy implements Policy {
     if (isFailure(fault)) {
       return fault == DIGEST_MISMATCH ? fault : cause;
     }
-    if (isLive(node, health) && isNeededForMajority(node, membership, health)) {
+    if (isLive(node, health) && mustBeAdmitted(node, cause, membership, health)) {
       return NONE;
     }
     if ((cause == SILENCE || cause == LAG) && fault != NONE && isLive(node, health)) {
@@ -76,19 +82,29 @@ public final class MembershipPolicy implements Policy {
         cause == SILENCE
             ? SILENCE_PROBATION_NS
             : Backoff.getDelayNs(PROBATION_NS, membership.getEjectionCount(node) - 1);
-    return nowNs - probationStartNs[node.index()] >= probationNs ? NONE : cause;
+    return fault == NONE && nowNs - probationStartNs[node.index()] >= probationNs ? NONE : cause;
   }
 
-  private static boolean isNeededForMajority(
-      NodeId node, Membership membership, ClusterHealth health) {
-    return !isUsable(node.getPeer(0), membership, health)
-        || !isUsable(node.getPeer(1), membership, health);
+  /** A lossy node is ejected even beside one ejected peer, unless that peer has failed. */
+  private static boolean mustBeAdmitted(
+      NodeId node, EjectionCause cause, Membership membership, ClusterHealth health) {
+    boolean firstEjected = membership.isEjected(node.getPeer(0));
+    boolean secondEjected = membership.isEjected(node.getPeer(1));
+    return hasFailed(node.getPeer(0), health)
+        || hasFailed(node.getPeer(1), health)
+        || (isLoss(cause) ? firstEjected && secondEjected : firstEjected || secondEjected);
   }
 
-  private static boolean isUsable(NodeId node, Membership membership, ClusterHealth health) {
-    return !membership.isEjected(node)
-        && health.getCondition(node).isProgressing()
-        && !isFailure(health.getFault(node));
+  private static boolean hasFailed(NodeId node, ClusterHealth health) {
+    return !health.getCondition(node).isProgressing() || isFailure(health.getFault(node));
+  }
+
+  private static boolean isActive(NodeId node, Membership membership, ClusterHealth health) {
+    return !membership.isEjected(node) && isLive(node, health);
+  }
+
+  private static boolean isLoss(EjectionCause fault) {
+    return fault == EjectionCause.INBOUND_LOSS || fault == EjectionCause.OUTBOUND_LOSS;
   }
 
   /** Returns whether the fault makes a node useless; loss and lag only make it slow. */

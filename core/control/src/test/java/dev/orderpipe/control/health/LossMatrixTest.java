@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feeds the matrix the datagram rates of a loaded cluster. Receivers 12 and up are gateways. */
 class LossMatrixTest {
@@ -95,6 +96,50 @@ class LossMatrixTest {
     NodeId.ALL.stream().filter(node -> node.slot() != 0).forEach(matrix::clearNode);
 
     assertThat(collectFaults(3000, 0.01, (_, _) -> true)).isEmpty();
+  }
+
+  @Test
+  void toleratesNearlyEveryPeriodOfGeneralLoss() {
+    assertThat(countPeriodsWithAFault(/* periodCount= */ 300)).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md",
+      withExceptions = AssertionError.class)
+  void toleratesEveryPeriodOfGeneralLoss() {
+    assertThat(countPeriodsWithAFault(/* periodCount= */ 300)).isZero();
+  }
+
+  /** Each period of general loss includes the restart of a machine. */
+  private int countPeriodsWithAFault(int periodCount) {
+    int faultyCount = 0;
+    for (int period = 0; period < periodCount; period++) {
+      Map<NodeId, EjectionCause> faults = collectFaults(2000, 0.006, (_, _) -> true);
+      Role.ALL.forEach(role -> matrix.clearNode(NodeId.of(role, 0)));
+      faults.putAll(collectFaults(5000, 0.006, (_, _) -> true));
+      faultyCount += faults.isEmpty() ? 0 : 1;
+      collectFaults(100 << (period % 7), 0, (_, _) -> false);
+    }
+    return faultyCount;
+  }
+
+  @Test
+  void neverAccusesTheReceiversOfTwoLossyMachines() {
+    for (int period = 0; period < 100; period++) {
+      collectFaults(1000, 0.01, (sender, receiver) -> sender.slot() == 0 && receiver % 3 != 0);
+      Map<NodeId, EjectionCause> faults =
+          collectFaults(
+              3000,
+              0.01,
+              (sender, receiver) -> sender.slot() != 2 && receiver % 3 != sender.slot());
+
+      assertThat(faults.keySet())
+          .as("period %d", period)
+          .contains(NodeId.of(Role.SEQUENCER, 1))
+          .noneMatch(node -> node.slot() == 2);
+      collectFaults(3000, 0, (_, _) -> false);
+    }
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Set;
 
 /** A cluster whose nodes are live and fault-free unless a test says otherwise. */
 public final class FakeHealth implements ClusterHealth {
+  long lossFreeNs;
   public final Set<NodeId> unverifiedNodes = new HashSet<>();
   public final Set<NodeId> lowDiskNodes = new HashSet<>();
   public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
@@ -39,6 +40,11 @@ public final class FakeHealth implements ClusterHealth {
     for (int slot = 0; slot < conditionsBySlot.length; slot++) {
       conditions.put(NodeId.of(role, slot), conditionsBySlot[slot]);
     }
+  }
+
+  @Override
+  public long getLossFreeNs(NodeId node) {
+    return lossFreeNs;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.orderpipe.protocol.record.EjectionCause.DIGEST_MISMATCH;
 import static dev.orderpipe.protocol.record.EjectionCause.INBOUND_LOSS;
 import static dev.orderpipe.protocol.record.EjectionCause.LAG;
 import static dev.orderpipe.protocol.record.EjectionCause.NONE;
+import static dev.orderpipe.protocol.record.EjectionCause.OUTBOUND_LOSS;
 import static dev.orderpipe.protocol.record.EjectionCause.SILENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.EjectionCause;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -35,6 +37,17 @@ class MembershipPolicyTest {
       assertThat(runner.runForMillis(probationMillis - 10)).isEmpty();
       assertThat(runner.runForMillis(10)).containsExactly(new MembershipChanged(FIRST, NONE));
     }
+  }
+
+  @Test
+  void countsProbationFromTheLastLossButWaitsForTheEndOfTheFault() {
+    ejectNode(FIRST, INBOUND_LOSS);
+    health.lossFreeNs = TimeUnit.SECONDS.toNanos(3);
+    assertThat(runner.runForMillis(3000)).isEmpty();
+
+    health.faults.clear();
+
+    assertThat(runner.runForMillis(10)).containsExactly(new MembershipChanged(FIRST, NONE));
   }
 
   @Test
@@ -117,8 +130,18 @@ class MembershipPolicyTest {
 
       List<NodeId> ejected =
           NodeId.getGroup(Role.RISK).stream().filter(membership::isEjected).toList();
+      boolean noneHasFailed =
+          NodeId.getGroup(Role.RISK).stream()
+              .allMatch(
+                  node ->
+                      random.health.getCondition(node).isProgressing()
+                          && !List.of(SILENCE, DIGEST_MISMATCH)
+                              .contains(random.health.getFault(node)));
+      List<EjectionCause> permittedCauses =
+          ejected.size() == 2 && noneHasFailed ? List.of(INBOUND_LOSS, OUTBOUND_LOSS) : List.of();
       if (ejected.size() > 1) {
         assertThat(ejected)
+            .filteredOn(node -> !permittedCauses.contains(membership.getCause(node)))
             .filteredOn(node -> random.health.getCondition(node) == NodeCondition.LIVE)
             .allSatisfy(
                 node -> assertThat(random.health.getFault(node)).isIn(SILENCE, DIGEST_MISMATCH));

@@ -33,6 +33,8 @@
     <field name="receivedCounts" id="3" type="NodeCounters"/>
     <field name="lostCounts" id="4" type="NodeCounters"/>
     <field name="relay" id="5" type="int8"/>
+    <!-- Whether the client has refused a request as overloaded since its previous probe. -->
+    <field name="overloaded" id="6" type="int8"/>
   </sbe:message>
 
   <!-- A compare-and-set on the gateway's session number; idempotent by nonce. For an operator the

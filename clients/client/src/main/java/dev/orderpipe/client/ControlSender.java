@@ -28,6 +28,7 @@ final class ControlSender {
   // Since the last probe.
   private int replyMessageCount;
   private boolean hasNewLoss;
+  private boolean wasOverloaded;
 
   private final long[] lostCountsByReplySlot = new long[NodeId.GROUP_SIZE];
 
@@ -49,6 +50,10 @@ final class ControlSender {
     replyMessageCount++;
   }
 
+  void recordOverload() {
+    wasOverloaded = true;
+  }
+
   /** Returns whether a probe would tell the sequencers something new about the reply replicas. */
   boolean isLossReportDue() {
     return hasNewLoss || replyMessageCount >= DATAGRAMS_PER_LOSS_REPORT;
@@ -68,6 +73,7 @@ final class ControlSender {
           .wrap(outbox.getBuffer(), offset)
           .sessionId(session.getId())
           .nonce(session.getNonce())
+          .overloaded(Flags.encode(wasOverloaded))
           .relay(Flags.encode(sequencers.isRelay(slot)));
       for (int index = 0; index < NodeId.COUNT; index++) {
         NodeId node = NodeId.ALL.get(index);
@@ -75,6 +81,7 @@ final class ControlSender {
         probe.lostCounts(index, reportsLoss ? (int) transport.getLostCount(node) : 0);
       }
     }
+    wasOverloaded = false;
   }
 
   void sendOpen(Session session) {

@@ -72,6 +72,7 @@ final class PartitionClient {
     }
     // Retries queued behind timed-out requests would time out too, and so sustain the overload.
     if (window.hasTimedOutRequest() || backlog.checkOverload(progress.getServiceTimeNs())) {
+      control.recordOverload();
       return Reason.OVERLOADED;
     }
 

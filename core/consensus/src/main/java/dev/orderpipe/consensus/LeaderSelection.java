@@ -1,6 +1,7 @@
 package dev.orderpipe.consensus;
 
 import dev.orderpipe.protocol.NodeId;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Selects the next view, and thereby its leader. Safety never depends on the choice. If two members
@@ -24,15 +25,40 @@ final class LeaderSelection {
     UNREACHABLE
   }
 
+  /** Earlier refusals in a view may come from the backlog that its predecessor has left. */
+  private static final long MIN_VIEW_DURATION_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long REFUSAL_VALIDITY_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final boolean[] excludedSlots = new boolean[NodeId.GROUP_SIZE];
   private final ViewState view;
   private final Members members;
+  private final ProtocolClock clock;
   private final boolean defersHandover;
+  private long viewStartNs;
+  private long refusalExpiryNs;
 
   LeaderSelection(MemberContext context) {
     view = context.view();
     members = context.members();
     defersHandover = context.settings().defersHandover();
+    clock = context.clock();
+    view.addResetAction(
+        () -> {
+          viewStartNs = clock.getNowNs();
+          refusalExpiryNs = 0;
+        });
+  }
+
+  void recordRefusal() {
+    if (clock.getNowNs() - viewStartNs >= MIN_VIEW_DURATION_NS) {
+      refusalExpiryNs = clock.getNowNs() + REFUSAL_VALIDITY_NS;
+    }
+  }
+
+  /** Returns whether clients refuse requests, which costs more than any handover. */
+  boolean areRequestsRefused() {
+    return clock.getNowNs() < refusalExpiryNs;
   }
 
   void setExcluded(int slot, boolean excluded) {
@@ -69,7 +95,7 @@ final class LeaderSelection {
    * Returns whether the next leader would delay requests longer than a lossy or lagging one does.
    */
   boolean isSuccessorTooSlow() {
-    return defersHandover && getLeader(selectNextView()).isWarmingUp();
+    return defersHandover && !areRequestsRefused() && getLeader(selectNextView()).isWarmingUp();
   }
 
   /** Returns whether a handover would pass the view to a member that is not slow. */

@@ -186,6 +186,11 @@ public final class LogMember
   }
 
   @Override
+  public void recordRefusal() {
+    selection.recordRefusal();
+  }
+
+  @Override
   public void setExcluded(int slot, boolean excluded) {
     selection.setExcluded(slot, excluded);
   }

@@ -52,6 +52,12 @@ public interface ReplicatedLog extends Agent {
   /** Makes the leader give up its view. Has no effect on other members. */
   void abdicate(String cause);
 
+  /**
+   * Tells the leader that a client refuses requests as overloaded. If the leader is slow or
+   * excluded, no rule against flapping then delays its handover.
+   */
+  void recordRefusal();
+
   /** Like {@link #abdicate}, unless the next leader is still warming up on a slow machine. */
   void offerHandover(String cause);
 

@@ -69,6 +69,9 @@ final class SlownessDetector {
     if (!slow || fastWindowCount > 0) {
       return false;
     }
+    if (selection.areRequestsRefused()) {
+      return selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true);
+    }
     long nowNs = context.clock().getNowNs();
     boolean isDue = nowNs >= earliestHandoverNs && budget.hasToken(nowNs);
     boolean permitsOverrides = context.settings().detection().permitsOverrides();

@@ -178,7 +178,12 @@ public final class ClientEndpoint {
 
   private void deliverMessage(SessionIntake intake, MessageType type, int length) {
     switch (type) {
-      case SESSION_PROBE -> intake.onProbe(route, getProbedSessionId(), probe.nonce());
+      case SESSION_PROBE -> {
+        if (probe.overloaded() != 0) {
+          log.recordRefusal();
+        }
+        intake.onProbe(route, getProbedSessionId(), probe.nonce());
+      }
       case OPEN_SESSION -> intake.onOpenSession(route, open.expectedSessionNumber(), open.nonce());
       case CLOSE_SESSION -> intake.onCloseSession(close.sessionId(), close.sessionNumber());
       case REQUESTS ->

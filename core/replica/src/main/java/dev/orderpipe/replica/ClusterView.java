@@ -15,6 +15,8 @@ import java.util.Locale;
 final class ClusterView {
   private final EjectionCause[] ejectionCauses = new EjectionCause[NodeId.COUNT];
   private final int stageIndex;
+  private final long minFreeBytesForPins;
+  private final PinnedCheckpoints pinned;
   private long viewNumber;
   private long commitIndex;
   private boolean available;
@@ -24,7 +26,10 @@ final class ClusterView {
   private CheckpointId orderCheckpoint = CheckpointId.INITIAL;
   private long fallbackIndex;
 
-  ClusterView(Role stage) {
+  ClusterView(Role stage, PinnedCheckpoints pinned, long minFreeDiskBytes) {
+    // Pinned checkpoints are deleted before a low disk would refuse orders.
+    minFreeBytesForPins = 2 * minFreeDiskBytes;
+    this.pinned = pinned;
     stageIndex = Role.STAGES.indexOf(stage);
     Arrays.fill(ejectionCauses, EjectionCause.NONE);
   }
@@ -106,7 +111,12 @@ final class ClusterView {
   }
 
   Retention createRetention() {
-    return new Retention(stableCheckpoint.index(), fallbackIndex, commitIndex);
+    return new Retention(
+        stableCheckpoint.index(),
+        fallbackIndex,
+        commitIndex,
+        pinned.listIndexes(),
+        minFreeBytesForPins);
   }
 
   boolean hasEjectedNode() {

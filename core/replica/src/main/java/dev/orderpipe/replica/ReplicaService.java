@@ -22,6 +22,7 @@ import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.BackgroundTurns;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class ReplicaService implements NodeService {
   private final ClusterStateDecoder clusterState = new ClusterStateDecoder();
   private final BatchHistory history = new BatchHistory();
   private final ReplicaContext context;
+  private final PinnedCheckpoints pinned;
   private final ClusterView view;
   private final LinkReceiver link;
   private final WitnessFile witnessFile;
@@ -69,7 +71,8 @@ public final class ReplicaService implements NodeService {
     this.context = context;
     Environment environment = context.environment();
     Role role = context.self().role();
-    view = new ClusterView(role);
+    pinned = new PinnedCheckpoints(context.snapshots().listCheckpoints());
+    view = new ClusterView(role, pinned, context.settings().minFreeDiskBytes());
     link =
         new LinkReceiver(
             environment, context.transport(), role.getUpstream(), context.settings().link());
@@ -107,7 +110,7 @@ public final class ReplicaService implements NodeService {
     if (fromSequencer
         && type == MessageType.CLUSTER_STATE
         && length >= ClusterStateDecoder.BLOCK_LENGTH) {
-      onClusterState(buffer, offset);
+      onClusterState(Objects.requireNonNull(node).slot(), buffer, offset);
     } else if (fromSequencer && type == MessageType.CONGESTION) {
       throttle.recordCongestion(context.environment().getClock().getMonotonicNs());
     }
@@ -117,12 +120,13 @@ public final class ReplicaService implements NodeService {
     }
   }
 
-  private void onClusterState(Buffer buffer, int offset) {
+  private void onClusterState(int slot, Buffer buffer, int offset) {
     clusterState.wrap(
         buffer, offset, ClusterStateDecoder.BLOCK_LENGTH, ClusterStateDecoder.SCHEMA_VERSION);
     diverged |=
         running != null && clusterState.divergedNonces(context.self().index()) == stateNonce;
     view.updateFrom(clusterState);
+    pinned.recordAnnouncement(slot, clusterState.stableIndex(), clusterState.fallbackIndex());
     throttle.recordSequence(
         clusterState.lastSequence(), context.environment().getClock().getMonotonicNs());
   }
@@ -158,8 +162,8 @@ public final class ReplicaService implements NodeService {
       discardState(stage, cause);
       return runRecovery(nowNs);
     }
-    if (cleaner.isDue(view.getStableCheckpoint().index(), nowNs)) {
-      cleaner.startCleanup(view.createRetention(), nowNs);
+    if (cleaner.isDue(pinned.getVersion(), nowNs)) {
+      cleaner.startCleanup(view.createRetention(), pinned.getVersion(), nowNs);
     }
     return stage.doWork(nowNs) + recovery.restoreStableCheckpoint(stage, nowNs);
   }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows the table "When the group does not start" of docs/replicated-log.md. */
 class RecoveryProcedureTest {
@@ -91,9 +90,6 @@ class RecoveryProcedureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replicas have deleted the checkpoints that the intact log names",
-      withExceptions = TimeoutException.class)
   void continuesWithAnIntactLogThatLacksTwoCheckpoints() throws Exception {
     Path configFile = cluster.directory().getConfigFile();
     Files.writeString(

@@ -8,8 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes obsolete snapshots when the stable checkpoint changes, and periodically, because a failed
- * checkpoint leaves files that may be the reason why no other can be written.
+ * Deletes obsolete snapshots when the announced checkpoints change, and periodically, because a
+ * failed checkpoint leaves files that may be the reason why no other can be written.
  */
 public final class SnapshotCleaner {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotCleaner.class);
@@ -17,7 +17,7 @@ public final class SnapshotCleaner {
 
   private final SnapshotStore store;
   private final Worker worker;
-  private long cleanedStableIndex;
+  private long cleanedVersion;
   private long nextCleanupNs;
   private boolean cleaning;
 
@@ -26,13 +26,14 @@ public final class SnapshotCleaner {
     this.worker = worker;
   }
 
-  public boolean isDue(long stableIndex, long nowNs) {
-    return !cleaning && (stableIndex != cleanedStableIndex || nowNs >= nextCleanupNs);
+  /** {@code version} changes with the announced checkpoints. */
+  public boolean isDue(long version, long nowNs) {
+    return !cleaning && (version != cleanedVersion || nowNs >= nextCleanupNs);
   }
 
-  public void startCleanup(Retention retention, long nowNs) {
+  public void startCleanup(Retention retention, long version, long nowNs) {
     cleaning = true;
-    cleanedStableIndex = retention.stableIndex();
+    cleanedVersion = version;
     nextCleanupNs = nowNs + INTERVAL_NS;
     worker.submit(
         new Worker.Job() {

@@ -134,10 +134,12 @@ public final class SnapshotStore {
    * Deletes obsolete and corrupt manifests, and then every unpinned file that no manifest lists.
    * While a retained manifest is unreadable, any file may be among those that it lists.
    */
-  void deleteObsolete(Retention retention) throws IOException {
+  void deleteObsolete(Retention requested) throws IOException {
+    List<String> names = listManifestNames();
+    Retention retention = requested.limitToFreeSpace(disk.getFreeBytes());
     List<Manifest> retained = new ArrayList<>();
     boolean areAllReadable = true;
-    for (String name : listManifestNames()) {
+    for (String name : names) {
       if (retention.isObsolete(parseIndex(name), writtenIndexes)) {
         disk.delete(name);
         continue;

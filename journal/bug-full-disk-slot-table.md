@@ -13,8 +13,12 @@ exits in any case, and its supervisor does not restart a child that exited with 
 because its supervisor might not store the table that starts the node.
 
 A leader that cannot store a sequencer's fence for 3 s gives up its view, so that the other slots still move. That alone would not have
-helped a replica with a full disk to reach a moved sequencer. The new sequencer votes only once its full peer has space again.
+helped a replica with a full disk to reach a moved sequencer.
+
+The new sequencer still could not vote until its full peer had space again. So each sequencer now allocates the table's temporary file at its
+start and after each write, and overwrites it in place. A copy-on-write file system can still refuse that write.
 
 **Cost.** A node that restarts before its write succeeds learns the table from its peers again.
 
-**Tests.** `SlotOccupancyTest`, `HostAgentTest.reservesNoSlotOnAFullDisk`, `SlotMoveTest.leaderWithAFullDiskMovesSeveralSlots`.
+**Tests.** `SlotOccupancyTest`, `HostAgentTest.reservesNoSlotOnAFullDisk`, `SlotMoveTest.leaderWithAFullDiskMovesSeveralSlots`
+and `movedSequencerVotesBesideAPeerWithAFullDisk`.

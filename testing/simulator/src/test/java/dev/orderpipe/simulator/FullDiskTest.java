@@ -11,6 +11,8 @@ import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
@@ -22,16 +24,27 @@ class FullDiskTest {
       value = "a request needs two sequencers that can store it",
       withExceptions = AssertionError.class)
   void cancelsAreDecidedWithTwoFullDisksInAGroup() throws IOException {
+    assertDecidesWithTwoFullDisks(
+        ClusterSpec.createDefault().withTinySettings(simulation.createRandom()), Role.SEQUENCER);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ORDER", "RISK", "REPLY"})
+  void cancelsAreDecidedWithTwoFullDisksInAStage(Role role) throws IOException {
+    assertDecidesWithTwoFullDisks(ClusterSpec.createDefault(), role);
+  }
+
+  private void assertDecidesWithTwoFullDisks(ClusterSpec spec, Role role) throws IOException {
     SimulatedCluster cluster =
         new SimulatedCluster(
             simulation,
-            ClusterSpec.createDefault().withTinySettings(simulation.createRandom()),
+            spec,
             GatewaySettings.DEFAULT,
             Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 2000));
     ProgressChecker progress = new ProgressChecker(cluster);
     progress.awaitLoadStart();
     progress.awaitFullMembership();
-    cluster.getGroup(0, Role.SEQUENCER).stream()
+    cluster.getGroup(0, role).stream()
         .limit(2)
         .forEach(node -> node.getDataDisk().setCapacityBytes(0));
 

@@ -49,6 +49,35 @@ class SlotMoveTest {
   }
 
   @Test
+  void movedSequencerVotesBesideAPeerWithAFullDisk() throws IOException {
+    startCluster(Duration.ofSeconds(1));
+    NodeId leader = getLeader().getConfig().id();
+    List<SimulatedNode> sequencers = cluster.getGroup(0, Role.SEQUENCER);
+    sequencers.get(leader.getPeer(0).slot()).getDataDisk().setCapacityBytes(0);
+    sequencers.get(leader.getPeer(1).slot()).getProcess().pause();
+    simulation.runFor(TIMEOUT);
+
+    sequencers.get(leader.slot()).getProcess().pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    long decidedCount = cluster.getLoad().getDecidedCount();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getLoad().getDecidedCount()).isGreaterThan(decidedCount);
+  }
+
+  @Test
+  void waitingCommandDoesNotStarveAnother() throws IOException {
+    startCluster(NO_REFILL);
+    List<SimulatedNode> stage = cluster.getGroup(0, Role.RISK);
+    stage.getLast().getProcess().pause();
+    simulation.runFor(Duration.ofSeconds(2));
+    SimulatedReplaceCommand.start(cluster, stage.getFirst(), cluster.getSpares().getFirst());
+    simulation.runFor(Duration.ofMillis(1050));
+
+    assertSlotMoves(cluster.getGroup(0, Role.REPLY).getFirst());
+  }
+
+  @Test
   void changesOfLeaderDoNotRestartTheRefillDelay() throws IOException {
     startCluster(Duration.ofSeconds(10));
     cluster.getGroup(0, Role.RISK).getFirst().getProcess().pause();

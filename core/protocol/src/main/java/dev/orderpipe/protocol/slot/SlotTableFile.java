@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,6 +51,32 @@ public record SlotTableFile(long clusterId, int partition) {
     ByteBuffer output = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
     table.writeTo(output.putInt(FORMAT_VERSION).putLong(clusterId).putInt(partition));
     output.putInt(CHECKSUM_OFFSET, Checksums.computeCrc32c(content, CHECKSUM_OFFSET));
-    disk.replaceFile(getName(), getName() + ".partial", content);
+    writeReserve(disk, content);
+    disk.rename(getReserveName(), getName());
+    disk.syncDirectory();
+    tryReserveSpace(disk);
+  }
+
+  /**
+   * Allocates the file that the next {@link #writeTable} overwrites, and so needs no free space.
+   */
+  public void tryReserveSpace(Disk disk) {
+    try {
+      writeReserve(disk, new byte[LENGTH]);
+    } catch (IOException _) {
+      // The next write allocates the file, or reports the failure.
+    }
+  }
+
+  private void writeReserve(Disk disk, byte[] content) throws IOException {
+    try (DiskFile file = disk.open(getReserveName(), Disk.Mode.WRITE)) {
+      file.write(0, content, 0, LENGTH);
+      file.truncate(LENGTH);
+      file.sync();
+    }
+  }
+
+  private String getReserveName() {
+    return getName() + ".partial";
   }
 }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats an operator's request to move a slot until the leader has given a final verdict. */
@@ -29,9 +30,11 @@ public final class ReplaceClient implements Agent {
   private final InetAddress host;
   private final Transport transport;
   private final SlotChannel channel;
+  private final RandomGenerator random;
   private long token;
   private long nextRequestNs;
   private boolean awaitingResponse;
+  private boolean mayResend;
   private @Nullable ReplaceVerdict verdict;
 
   /** Opens a socket, which closes with {@code environment}. */
@@ -44,6 +47,7 @@ public final class ReplaceClient implements Agent {
       throws IOException {
     this.node = node.id();
     this.host = host;
+    random = environment.getRandom();
     transport =
         OperatorTransports.openTransport(environment, config, node.partition(), operatorKey);
     channel = transport.getSlotChannel();
@@ -81,12 +85,18 @@ public final class ReplaceClient implements Agent {
     if (awaitingResponse) {
       channel.searchTable(nowNs);
     }
+    sendToSequencers();
+    awaitingResponse = true;
+    mayResend = true;
+    // Without the jitter, two commands could collide at every attempt.
+    nextRequestNs = nowNs + RETRY_INTERVAL_NS + random.nextLong(RETRY_INTERVAL_NS / 2);
+  }
+
+  private void sendToSequencers() {
     ReplaceRequest request = new ReplaceRequest(transport.getBootId(), token, node, host);
     for (NodeId sequencer : NodeId.getGroup(Role.SEQUENCER)) {
       channel.sendMessage(request, Principals.OPERATOR, channel.getAddress(sequencer));
     }
-    awaitingResponse = true;
-    nextRequestNs = nowNs + RETRY_INTERVAL_NS;
   }
 
   private void onMessage(SlotMessage message) {
@@ -94,7 +104,14 @@ public final class ReplaceClient implements Agent {
         && response.nonce() == transport.getBootId()
         && !isFinished()) {
       awaitingResponse = false;
+      boolean wasOutdated =
+          token != response.token() && response.verdict() == ReplaceVerdict.PENDING;
       token = response.token();
+      if (wasOutdated && mayResend) {
+        // Another command would use this token up within the retry interval.
+        mayResend = false;
+        sendToSequencers();
+      }
       if (verdict == null || response.verdict() != ReplaceVerdict.PENDING) {
         verdict = response.verdict();
       }

@@ -67,6 +67,9 @@ public final class SlotOccupancy {
     SlotOccupancy occupancy =
         new SlotOccupancy(node, transport, writer, environment.getClock().getMonotonicNs());
     occupancy.loadTable(file, dataDisk, proofDisk);
+    if (node.id().role() == Role.SEQUENCER) {
+      file.tryReserveSpace(dataDisk);
+    }
     occupancy.channel.setTableListener(occupancy::storeTable);
     occupancy.warmUpExchange();
     return occupancy;

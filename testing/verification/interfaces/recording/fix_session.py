@@ -37,6 +37,7 @@ class Tag(IntEnum):
     POSS_RESEND = 97
     ENCRYPT_METHOD = 98
     HEART_BT_INT = 108
+    TEST_REQ_ID = 112
     RESET_SEQ_NUM_FLAG = 141
     EXEC_TYPE = 150
     LEAVES_QTY = 151
@@ -92,6 +93,12 @@ class FixSession:
         self.connection.sendall(frame_body(body.encode()))
 
     def receive_message(self) -> FixFields:
+        """Answers TestRequests, and returns the next other message."""
+        while (message := self._read_message())[Tag.MSG_TYPE] == "1":
+            self.send_message("0", {Tag.TEST_REQ_ID: message[Tag.TEST_REQ_ID]})
+        return message
+
+    def _read_message(self) -> FixFields:
         while (
             not 0
             < (body_end := self._buffer.find(b"\x0110=") + 1)

@@ -76,7 +76,9 @@ public final class GatewayServer {
               clock,
               clients,
               diskExecutor,
-              output -> new OrderApplication(dispatcher, frontEnds.fieldPolicy, clock, output));
+              (output, clientClock) ->
+                  new OrderApplication(
+                      dispatcher, frontEnds.fieldPolicy, clock, output, clientClock));
       try (TcpServer fix =
               frontEnds.fix == null
                   ? null

@@ -45,6 +45,10 @@ import quickfix.field.TransactTime;
 @Timeout(120)
 abstract class GatewayResendCases extends GatewayCases {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** Exceeds a round trip to the client plus the age of an idle gateway's calendar. */
+  private static final Duration MAX_CREATION_TIME_ERROR = Duration.ofMillis(1500);
+
   private static final String AMBIGUOUS_DAY_TEXT =
       "unknown: ambiguous_day: the previous day has an equal request. For its decision, resend with"
           + " its TransactTime(60) and PossResend(97)=Y; to execute this one, use another"
@@ -348,12 +352,13 @@ abstract class GatewayResendCases extends GatewayCases {
     return pids.build().toArray();
   }
 
-  /** Returns when the gateway knows the new day. */
+  /** Returns when the gateway can tell that a new request follows the close. */
   private void closeTradingDay() throws Exception {
     String closedDay = treasury.getAccountField(11, "trading_day");
     fixture.getCluster().runCommand("end-of-day", "--trading-day", closedDay).assertExitCode(0);
     while (treasury.getAccountField(11, "trading_day").equals(closedDay)) {
       Polling.sleep(POLL_INTERVAL);
     }
+    Polling.sleep(MAX_CREATION_TIME_ERROR);
   }
 }

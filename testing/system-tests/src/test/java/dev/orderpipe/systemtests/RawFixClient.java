@@ -66,8 +66,16 @@ final class RawFixClient implements AutoCloseable {
     socket.getOutputStream().write(text.replace('|', '\001').getBytes(ISO_8859_1));
   }
 
-  /** Returns the next message, or an empty string if the gateway has closed the connection. */
+  /** Answers TestRequests. Returns the next other message, or "" at the end of the stream. */
   String readMessage() throws IOException {
+    String message;
+    while ((message = readAnyMessage()).contains("|35=1|")) {
+      sendText(formatMessage('0', message.replaceAll(".*\\|(112=[^|]*).*", "$1")));
+    }
+    return message;
+  }
+
+  private String readAnyMessage() throws IOException {
     StringBuilder text = new StringBuilder();
     for (int character = input.read(); character >= 0; character = input.read()) {
       text.append(character == 1 ? '|' : (char) character);

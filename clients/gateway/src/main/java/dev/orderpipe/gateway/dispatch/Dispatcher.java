@@ -28,6 +28,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
 
   private final Environment environment;
   private final Gateway gateway;
+  private final DayObserver dayObserver;
   private final long clusterId;
   private long nextTag;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
@@ -44,6 +45,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
             access,
             settings,
             (tag, result) -> listenersByTag.remove(tag).onResult(result.getDatedResult()));
+    dayObserver = new DayObserver(gateway.getPartitionCount(), gateway::getTradingDay);
   }
 
   /** See {@link Gateway#finishConnect}. */
@@ -112,10 +114,16 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
+  public long getMinDayAgeMillis(int partition) {
+    return dayObserver.getMinAgeMillis(partition, environment.getClock().getMonotonicNs());
+  }
+
+  @Override
   public int doWork(long nowNs) {
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
       submitCall(call);
     }
+    dayObserver.pollDays(nowNs);
     int workCount = gateway.doWork(nowNs);
     refusalReason = gateway.findRefusalReason();
     return workCount;

@@ -28,4 +28,7 @@ public interface Pipeline {
 
   /** Returns the latest known calendar, or null before {@code partition} has responded. */
   @Nullable TradingCalendar getCalendar(int partition);
+
+  /** Returns a lower bound on the age of the latest known trading day of {@code partition}. */
+  long getMinDayAgeMillis(int partition);
 }

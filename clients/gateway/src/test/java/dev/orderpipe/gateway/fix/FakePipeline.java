@@ -11,6 +11,7 @@ import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -22,6 +23,7 @@ final class FakePipeline implements Pipeline {
   final Queue<Call> calls = new ArrayDeque<>();
 
   TradingCalendar calendar;
+  Duration minDayAge = Duration.ofHours(1);
   Reason refusal;
   int partitionCount = 1;
 
@@ -94,5 +96,10 @@ final class FakePipeline implements Pipeline {
   @Override
   public TradingCalendar getCalendar(int partition) {
     return calendar;
+  }
+
+  @Override
+  public long getMinDayAgeMillis(int partition) {
+    return minDayAge.toMillis();
   }
 }

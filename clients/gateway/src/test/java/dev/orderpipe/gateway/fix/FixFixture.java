@@ -47,7 +47,8 @@ final class FixFixture implements Clock {
             this,
             clients,
             Runnable::run,
-            output -> new OrderApplication(pipeline, policy, this, output));
+            (output, clientClock) ->
+                new OrderApplication(pipeline, policy, this, output, clientClock));
     setDayAge(Duration.ofHours(1));
   }
 

@@ -76,6 +76,7 @@ class FixTradingDayTest {
   void aResendOfTodaysOrderDoesNotYieldYesterdaysAcceptance(
       String sendingTime, String transactTime) {
     resendAfterTheClose(sendingTime, transactTime);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, "20270108-" + sendingTime);
     pipeline.answerCall(ASSUMED, Reason.AMBIGUOUS_DAY, 1, false);
     assertThat(connection.expectMessage("150=A")).contains("ambiguous_day");
   }
@@ -217,9 +218,10 @@ class FixTradingDayTest {
   @Test
   void aCancelDoesNotOvertakeAResendThatSearchesYesterdayFirst() {
     resendAfterTheClose("12:01:00", "12:00:45");
-    connection.sendMessage('F', 3, CANCEL);
+    connection.sendFields(TestConnection.addHeader('F', 3, CANCEL).replace("-12:00", "-12:01"));
     assertThat(pipeline.calls).hasSize(1);
     pipeline.answerQuery(1, Reason.NOT_FOUND, 1, false);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 4, "20270108-12:01:00");
     assertThat(pipeline.calls.element().recordText()).doesNotContain("C").contains("IBM");
     pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
     pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
@@ -306,6 +308,27 @@ class FixTradingDayTest {
     connection.sendMessage('D', 2, ORDER);
     pipeline.answerCall(ASSUMED, Reason.DAY_EXPIRED, 2, false);
     connection.expectMessage("150=A", "58=unknown: day_changed");
+  }
+
+  @Test
+  void aCorrectedClockDoesNotRejectAnOrderOfAnExpiredDay() {
+    setCurrentDay(5);
+    connection.sendMessage('D', 2, "97=Y|" + ORDER.replace("0108-12:00", "0107-12:10"));
+    pipeline.answerCall(-4, Reason.DAY_CLOSED, 4, false);
+    pipeline.answerQuery(5, Reason.NOT_FOUND, 5, false);
+    assertThat(connection.expectMessage("150=A")).contains("unknown: day_expired");
+  }
+
+  @Test
+  void anUnmarkedCancelFromAnExpiredDayIsNotRejected() {
+    Instant now = FixFixture.START;
+    pipeline.calendar =
+        new TradingCalendar(
+            5, now.minusSeconds(60), now.minusSeconds(120), pipeline.calendar.currentDate(), now);
+    connection.sendMessage('F', 2, CANCEL.replace("-12:00", "-11:50") + "|37=2-1-A");
+    pipeline.answerCall(2, Reason.DAY_EXPIRED, 2, false);
+    pipeline.answerQuery(5, Reason.NOT_FOUND, 5, false);
+    connection.expectMessage("150=6", "58=unknown: day_expired");
   }
 
   private void setCurrentDay(int day) {

@@ -5,7 +5,11 @@ import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** Relates the times in a FIX message to the trading days of a partition. */
+/**
+ * Relates the times in a FIX message to the trading days of a partition. A request's creation is
+ * known only between two bounds. The latest time can prove that it is a resend. Only the earliest
+ * can prove that a closed day has seen no attempt of it.
+ */
 final class DayRules {
   /** Below the offset of any time zone, and above any plausible queueing in a client. */
   private static final Duration MAX_TRANSACT_TIME_ERROR = Duration.ofMinutes(30);
@@ -16,6 +20,26 @@ final class DayRules {
   static long computeArrivalMillis(TradingCalendar calendar, long nowMillis) {
     Instant clusterTime = calendar.clusterTime();
     return clusterTime == null ? nowMillis : Math.max(nowMillis, clusterTime.toEpochMilli());
+  }
+
+  /** Returns a lower bound on the request's creation, on the cluster's clock if there is one. */
+  static long computeEarliestMillis(FixRequest request, TradingCalendar calendar) {
+    Instant clusterTime = calendar.clusterTime();
+    return (clusterTime == null ? request.searchMillis : clusterTime.toEpochMilli())
+        - request.maxAgeMillis;
+  }
+
+  /** Returns whether a lower {@link FixRequest#maxAgeMillis} could rule out a day. */
+  static boolean dependsOnClientClock(
+      FixRequest request, TradingCalendar calendar, long nowMillis) {
+    long earliestMillis = computeEarliestMillis(request, calendar);
+    if (hasUnconfirmedClose(calendar)) {
+      return mayPrecedeToday(request, calendar, earliestMillis);
+    }
+    int earliestDay = findDay(calendar, earliestMillis);
+    return earliestDay < findTransactDay(request, calendar)
+        && earliestDay
+            < findLatestCreationDay(request, calendar, computeArrivalMillis(calendar, nowMillis));
   }
 
   /** Returns an error if TransactTime(60) is implausible. That of a marked resend may be old. */
@@ -42,7 +66,7 @@ final class DayRules {
    * Returns the day of the first submission. The current day is only assumed, so that the cluster
    * searches earlier days too, unless the client has identified it.
    */
-  static int selectDay(FixRequest request, TradingCalendar calendar, long nowMillis) {
+  static int selectDay(FixRequest request, TradingCalendar calendar, long earliestMillis) {
     int today = calendar.currentDay();
     if (request.orderDay != 0) {
       return request.orderDay;
@@ -57,7 +81,7 @@ final class DayRules {
     boolean isNew =
         request.reusesIds
             && !request.isMarkedAsResend
-            && findLatestCreationDay(request, calendar, nowMillis) == today;
+            && !mayPrecedeToday(request, calendar, earliestMillis);
     return isNew ? today : -today;
   }
 
@@ -78,17 +102,51 @@ final class DayRules {
         && findLatestCreationDay(request, calendar, arrivalMillis) < calendar.currentDay();
   }
 
-  /** Returns whether TransactTime(60) lies in a day whose decisions are no longer kept. */
-  static boolean hasExpiredTime(FixRequest request, TradingCalendar calendar) {
-    return findTransactDay(request, calendar) < calendar.currentDay() - 1;
+  /** Returns whether an attempt of the request may have reached the previous day. */
+  static boolean mayPrecedeToday(
+      FixRequest request, TradingCalendar calendar, long earliestMillis) {
+    return hasUnconfirmedClose(calendar)
+        ? request.maxAgeMillis > request.minDayAgeMillis
+        : findDay(calendar, earliestMillis) < calendar.currentDay();
+  }
+
+  /** Returns whether an attempt may have reached a day whose decisions are no longer kept. */
+  static boolean mayPrecedeKeptDays(
+      FixRequest request, TradingCalendar calendar, long earliestMillis) {
+    // The present error of the client's clock says nothing about its error long ago.
+    boolean isOld = request.maxAgeMillis > MAX_TRANSACT_TIME_ERROR.toMillis();
+    return isExpired(calendar, earliestMillis) || (isOld && isNearExpiredDay(request, calendar));
+  }
+
+  /** Returns whether an expired day could have accepted the request's TransactTime(60). */
+  static boolean isNearExpiredDay(FixRequest request, TradingCalendar calendar) {
+    return isExpired(calendar, request.transactMillis - MAX_TRANSACT_TIME_ERROR.toMillis());
+  }
+
+  /** Returns whether a gateway that already knows the day's start may reject the request. */
+  static boolean mayPrecedeConfirmedStart(FixRequest request, TradingCalendar calendar) {
+    Instant clusterTime = calendar.clusterTime();
+    long latestStartMillis =
+        clusterTime == null
+            ? request.searchMillis - request.minDayAgeMillis
+            : clusterTime.toEpochMilli();
+    return hasUnconfirmedClose(calendar) && request.transactMillis < latestStartMillis;
   }
 
   /** Returns whether the request is no resend, and was created after the close of {@code day}. */
   static boolean isNewAfter(
-      int day, FixRequest request, TradingCalendar calendar, long arrivalMillis) {
+      int day, FixRequest request, TradingCalendar calendar, long earliestMillis) {
     return !request.isMarkedAsResend
-        && findTransactDay(request, calendar) > day
-        && findLatestCreationDay(request, calendar, arrivalMillis) > day;
+        && !mayPrecedeKeptDays(request, calendar, earliestMillis)
+        && findDay(calendar, earliestMillis) > day;
+  }
+
+  private static boolean hasUnconfirmedClose(TradingCalendar calendar) {
+    return calendar.currentDay() > 1 && !calendar.isStartConfirmed();
+  }
+
+  private static boolean isExpired(TradingCalendar calendar, long epochMillis) {
+    return findDay(calendar, epochMillis) < calendar.currentDay() - 1;
   }
 
   private static int findTransactDay(FixRequest request, TradingCalendar calendar) {

@@ -24,6 +24,11 @@ final class DecisionSearch {
           + " its TransactTime(60) and PossResend(97)=Y; to execute this one, ";
   private static final String EXPIRED_REPETITION =
       "unknown: day_expired: an earlier day has an equal request. To execute this one, ";
+  private static final String AMBIGUOUS_CONFLICT =
+      "unknown: ambiguous_day: the request may belong to the previous day, which has its ID with"
+          + " other values. To execute it, ";
+  private static final String POSSIBLY_EXPIRED =
+      "unknown: day_expired: the client's clock does not rule out a day that is no longer kept";
   private static final String OTHER_ID_ADVICE = "use another ClOrdID(11)";
 
   private final Pipeline.Listener firstResultListener = this::onFirstResult;
@@ -34,6 +39,7 @@ final class DecisionSearch {
   private final Runnable unblockListener;
   private int submittedDay;
   private long arrivalMillis;
+  private long earliestMillis;
   private boolean isBlocking;
 
   DecisionSearch(
@@ -62,7 +68,8 @@ final class DecisionSearch {
       return;
     }
     arrivalMillis = DayRules.computeArrivalMillis(calendar, nowMillis);
-    submittedDay = DayRules.selectDay(request, calendar, nowMillis);
+    earliestMillis = DayRules.computeEarliestMillis(request, calendar);
+    submittedDay = DayRules.selectDay(request, calendar, earliestMillis);
     if (answer.error != null) {
       searchBeforeFieldError(
           submittedDay == calendar.currentDay() ? submittedDay : Request.CURRENT_TRADING_DAY);
@@ -72,35 +79,47 @@ final class DecisionSearch {
     if (answer.error != null) {
       searchBeforeClockError(Request.CURRENT_TRADING_DAY);
     } else if (submittedDay > 0 && submittedDay < calendar.currentDay()) {
-      submitContent(submittedDay, this::onClosedDayResult);
-    } else if (submittedDay < 0 && DayRules.precedesToday(request, calendar, arrivalMillis)) {
-      searchPreviousDayFirst(calendar.currentDay() - 1);
+      boolean searchesEarlierDays =
+          request.orderDay == 0 && DayRules.isNearExpiredDay(request, calendar);
+      submitContent(searchesEarlierDays ? -submittedDay : submittedDay, this::onClosedDayResult);
+    } else if (submittedDay < 0 && DayRules.mayPrecedeToday(request, calendar, earliestMillis)) {
+      searchPreviousDayFirst(calendar);
     } else {
-      submitToOpenDay();
+      submitToOpenDay(calendar);
     }
   }
 
   /**
-   * The client's clock is ahead, so an attempt may have reached either day. A rejection as {@code
-   * day_closed} would be wrong, because a delayed attempt can still be executed today.
+   * The client's clock may be ahead, so an attempt may have reached either day. A rejection as
+   * {@code day_closed} would be wrong, because a delayed attempt can still be executed today.
    */
-  private void searchPreviousDayFirst(int previousDay) {
+  private void searchPreviousDayFirst(TradingCalendar calendar) {
+    int previousDay = calendar.currentDay() - 1;
     isBlocking = true;
     findEqualRequest(
         previousDay,
         result -> {
           isBlocking = false;
-          if (isAbsent(result) && result.getReason() != Reason.ID_CONFLICT) {
-            submitToOpenDay();
-          } else {
+          boolean isConflict = result.getReason() == Reason.ID_CONFLICT;
+          if (isConflict && !DayRules.precedesToday(request, calendar, arrivalMillis)) {
+            searchBeforePending(AMBIGUOUS_CONFLICT + getAdvice());
+          } else if (isConflict || !isAbsent(result)) {
             submittedDay = previousDay;
             onClosedDayResult(result);
+          } else if (DayRules.mayPrecedeKeptDays(request, calendar, earliestMillis)) {
+            searchBeforePending(POSSIBLY_EXPIRED);
+          } else {
+            submitToOpenDay(calendar);
           }
         });
   }
 
-  private void submitToOpenDay() {
-    submitContent(submittedDay, firstResultListener);
+  private void submitToOpenDay(TradingCalendar calendar) {
+    if (submittedDay < 0 && DayRules.mayPrecedeConfirmedStart(request, calendar)) {
+      searchBeforePending(DAY_CHANGED);
+    } else {
+      submitContent(submittedDay, firstResultListener);
+    }
   }
 
   private void onFirstResult(Result result) {
@@ -173,17 +192,17 @@ final class DecisionSearch {
 
   private void onClosedDayResult(Result result) {
     Reason reason = result.getReason();
+    boolean isUnexecuted = reason == Reason.DAY_CLOSED || reason == Reason.ID_CONFLICT;
     answer.setResult(result);
     if (reason == Reason.DAY_EXPIRED && isNewCancelOfExpiredOrder()) {
       answer.setExpiredOrder();
       searchCurrentDay();
-    } else if (reason == Reason.DAY_CLOSED
-        || reason == Reason.ID_CONFLICT
-        || reason == Reason.DAY_EXPIRED) {
+    } else if (isUnexecuted && request.orderDay == 0 && mayPrecedeKeptDays()) {
+      searchBeforePending(POSSIBLY_EXPIRED);
+    } else if (isUnexecuted || reason == Reason.DAY_EXPIRED) {
       searchCurrentDay();
     } else if (result.getOutcome().isDecision() && !isResendOf(submittedDay)) {
-      answer.pendingText = AMBIGUOUS_DAY + getAdvice();
-      searchCurrentDay();
+      searchBeforePending(AMBIGUOUS_DAY + getAdvice());
     } else {
       finishSearch();
     }
@@ -191,7 +210,16 @@ final class DecisionSearch {
 
   private boolean isNewCancelOfExpiredOrder() {
     return request.orderDay != 0
-        && DayRules.isNewAfter(request.orderDay, request, getCalendar(), arrivalMillis);
+        && DayRules.isNewAfter(request.orderDay, request, getCalendar(), earliestMillis);
+  }
+
+  private boolean mayPrecedeKeptDays() {
+    return DayRules.mayPrecedeKeptDays(request, getCalendar(), earliestMillis);
+  }
+
+  private void searchBeforePending(String pendingText) {
+    answer.pendingText = pendingText;
+    searchCurrentDay();
   }
 
   /** Keeps the answer so far, unless the current day has an equal request. */
@@ -253,7 +281,7 @@ final class DecisionSearch {
   private void finishWithError(boolean isIdInUse) {
     if (isIdInUse || request.isMarkedAsResend) {
       answer.setInconclusive();
-    } else if (DayRules.hasExpiredTime(request, getCalendar())) {
+    } else if (mayPrecedeKeptDays()) {
       answer.pendingText = "unknown: day_expired. " + answer.getRejectionText();
     }
     finishSearch();

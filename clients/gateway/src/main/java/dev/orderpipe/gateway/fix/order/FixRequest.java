@@ -37,6 +37,15 @@ final class FixRequest {
   long transactMillis;
   long sendingMillis;
 
+  /** An upper bound on the time from the request's creation to the start of its search. */
+  long maxAgeMillis;
+
+  /** A lower bound on the age of the current trading day at the start of the search. */
+  long minDayAgeMillis;
+
+  /** The start of the search, on the gateway's clock. */
+  long searchMillis;
+
   /** An account that the client may use, or else 0. */
   long account;
 
@@ -98,6 +107,10 @@ final class FixRequest {
       throw e;
     }
     policy.checkFields(type, message);
+  }
+
+  boolean needsDecision() {
+    return hasContent && type != RequestType.STATUS_QUERY;
   }
 
   /** Returns the ClOrdID of the order that this request is about. */

@@ -1,10 +1,12 @@
 package dev.orderpipe.gateway.fix.order;
 
+import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.Application;
+import dev.orderpipe.gateway.fix.session.ClientClock;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Reason;
@@ -25,7 +27,7 @@ public final class OrderApplication implements Application {
   private final Queue<Exchange> idleExchanges = new ArrayDeque<>();
   private final List<Deque<Exchange>> searchesByPartition;
 
-  /** The requests behind a search that {@link DecisionSearch#isBlocking}. */
+  /** The requests that wait for {@link #clientClock} or {@link DecisionSearch#isBlocking}. */
   private final List<Deque<Exchange>> deferredByPartition;
 
   private final int[] unansweredCounts;
@@ -33,14 +35,20 @@ public final class OrderApplication implements Application {
   private final FieldPolicy policy;
   private final Clock clock;
   private final SessionOutput output;
+  private final ClientClock clientClock;
   private final ReportWriter reports;
 
   public OrderApplication(
-      Pipeline pipeline, FieldPolicy policy, Clock clock, SessionOutput output) {
+      Pipeline pipeline,
+      FieldPolicy policy,
+      Clock clock,
+      SessionOutput output,
+      ClientClock clientClock) {
     this.pipeline = pipeline;
     this.policy = policy;
     this.clock = clock;
     this.output = output;
+    this.clientClock = clientClock;
     reports = new ReportWriter(output, pipeline.getClusterId());
     unansweredCounts = new int[pipeline.getPartitionCount()];
     searchesByPartition = createQueues(unansweredCounts.length);
@@ -61,6 +69,13 @@ public final class OrderApplication implements Application {
   }
 
   @Override
+  public void startDeferredRequests() {
+    for (int partition = 0; partition < unansweredCounts.length; partition++) {
+      startDeferredExchanges(partition);
+    }
+  }
+
+  @Override
   public void onMessage(InboundMessage message, Client client) {
     RequestType type = RequestType.findType(message.getType());
     if (type == null) {
@@ -69,7 +84,8 @@ public final class OrderApplication implements Application {
     }
     Exchange exchange =
         idleExchanges.isEmpty()
-            ? new Exchange(pipeline, this::onSearchComplete, this::startDeferredExchanges)
+            ? new Exchange(
+                pipeline, this::onSearchComplete, cause -> startDeferredExchanges(cause.partition))
             : idleExchanges.remove();
     exchange.answer.reset();
     exchange.request.copyFields(type, message);
@@ -101,16 +117,31 @@ public final class OrderApplication implements Application {
       finishExchange(exchange);
     } else {
       deferredByPartition.get(exchange.partition).add(exchange);
-      startDeferredExchanges(exchange);
+      startDeferredExchanges(exchange.partition);
     }
   }
 
-  /** Starts those of the partition of {@code cause}, up to the next search that blocks. */
-  private void startDeferredExchanges(Exchange cause) {
-    Deque<Exchange> deferred = deferredByPartition.get(cause.partition);
-    while (!deferred.isEmpty() && !isBlocked(cause.partition)) {
+  /** Starts those of {@code partition}, up to the next one that must wait. */
+  private void startDeferredExchanges(int partition) {
+    Deque<Exchange> deferred = deferredByPartition.get(partition);
+    while (!deferred.isEmpty() && !isBlocked(partition) && tryBoundAge(deferred.element())) {
       startExchange(deferred.remove());
     }
+  }
+
+  /** Returns false while a measurement of the client's clock may still rule out a trading day. */
+  private boolean tryBoundAge(Exchange exchange) {
+    FixRequest request = exchange.request;
+    request.maxAgeMillis =
+        clientClock.computeMaxAgeMillis(Math.min(request.transactMillis, request.sendingMillis));
+    request.searchMillis = clock.getEpochMicros() / 1000;
+    request.minDayAgeMillis = pipeline.getMinDayAgeMillis(exchange.partition);
+    TradingCalendar calendar = pipeline.getCalendar(exchange.partition);
+    return calendar == null
+        || !request.needsDecision()
+        || !DayRules.dependsOnClientClock(request, calendar, exchange.receivedMillis)
+        || isUnavailable()
+        || clientClock.pollMeasurement();
   }
 
   private boolean isBlocked(int partition) {
@@ -123,10 +154,9 @@ public final class OrderApplication implements Application {
   }
 
   private void startExchange(Exchange exchange) {
-    boolean isStatusQuery = exchange.request.type == RequestType.STATUS_QUERY;
-    if (isStatusQuery && exchange.answer.error == null) {
+    if (exchange.request.type == RequestType.STATUS_QUERY && exchange.answer.error == null) {
       queryOrderStatus(exchange);
-    } else if (!isStatusQuery && exchange.request.hasContent) {
+    } else if (exchange.request.needsDecision()) {
       exchange.isSearchComplete = false;
       searchesByPartition.get(exchange.partition).add(exchange);
       exchange.search.startSearch(exchange.receivedMillis);

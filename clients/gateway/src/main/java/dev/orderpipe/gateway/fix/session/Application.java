@@ -12,6 +12,9 @@ public interface Application {
    */
   void onMessage(InboundMessage message, Client client);
 
+  /** Continues the requests that wait for {@link ClientClock#pollMeasurement}. */
+  void startDeferredRequests();
+
   /** Returns whether a request still lacks its report. */
   boolean hasUnansweredRequests();
 

@@ -28,7 +28,7 @@ final class HeartbeatTimer {
     } else if (isTestRequestSent) {
       output.logOut("the client has not answered a TestRequest");
     } else {
-      output.sendTestRequest();
+      output.sendTestRequest("idle");
       isTestRequestSent = true;
       receiveDeadlineNs = nowNs + intervalNs;
     }

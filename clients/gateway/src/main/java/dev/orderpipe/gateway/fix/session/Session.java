@@ -20,6 +20,7 @@ final class Session {
   private final GapQueue gapQueue = new GapQueue();
   private final SessionContext context;
   private final SessionOutput output;
+  private final ClientClock clientClock;
   private final Application application;
   private final HeartbeatTimer heartbeats;
   private final long heartbeatSeconds;
@@ -29,12 +30,18 @@ final class Session {
   private boolean isLoggingOut;
   private boolean wasPaused;
 
-  Session(SessionContext context, SessionOutput output, Client client, long heartbeatSeconds) {
+  Session(
+      SessionContext context,
+      SessionOutput output,
+      Client client,
+      ClientClock clientClock,
+      long heartbeatSeconds) {
     this.context = context;
     this.output = output;
     this.client = client;
     this.heartbeatSeconds = heartbeatSeconds;
-    application = context.applicationFactory.apply(output);
+    this.clientClock = clientClock;
+    application = context.applicationFactory.apply(output, clientClock);
     heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
   }
 
@@ -51,6 +58,7 @@ final class Session {
 
   void checkTimers() {
     long nowNs = context.clock.getMonotonicNs();
+    application.startDeferredRequests();
     if (isLoggingOut) {
       confirmLogoutIfAnswered();
     }
@@ -116,7 +124,7 @@ final class Session {
   private void checkHeader(InboundMessage message) {
     checkCompId(message, FIX44Tags.SenderCompID, client.name());
     checkCompId(message, FIX44Tags.TargetCompID, SessionContext.GATEWAY_COMP_ID);
-    context.checkSendingTime(message);
+    clientClock.recordSendingTime(context.checkSendingTime(message));
     if (message.getFlag(FIX44Tags.PossDupFlag)
         && message.getType() != FIX44MsgTypes.SequenceReset
         && message.getEpochMillis(FIX44Tags.OrigSendingTime)
@@ -136,7 +144,11 @@ final class Session {
 
   private void handleInSequence(InboundMessage message) {
     switch (message.getType()) {
-      case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.Reject -> {}
+      case FIX44MsgTypes.Heartbeat -> {
+        clientClock.onHeartbeat(message);
+        application.startDeferredRequests();
+      }
+      case FIX44MsgTypes.Reject -> {}
       case FIX44MsgTypes.TestRequest -> output.sendHeartbeat(message.getValue(FIX44Tags.TestReqID));
       case FIX44MsgTypes.ResendRequest -> output.sendGapFill(message);
       case FIX44MsgTypes.SequenceReset -> advanceSequence(message);

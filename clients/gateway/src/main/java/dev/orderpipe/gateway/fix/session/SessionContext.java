@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** What the sessions of one polling thread share. */
 public final class SessionContext {
@@ -37,14 +37,14 @@ public final class SessionContext {
 
   final ClientRegistry clients;
   final Executor diskExecutor;
-  final Function<SessionOutput, Application> applicationFactory;
+  final BiFunction<SessionOutput, ClientClock, Application> applicationFactory;
 
   /** {@code diskExecutor} reads the clients' files, which the polling thread must not wait for. */
   public SessionContext(
       Clock clock,
       ClientRegistry clients,
       Executor diskExecutor,
-      Function<SessionOutput, Application> applicationFactory) {
+      BiFunction<SessionOutput, ClientClock, Application> applicationFactory) {
     this.clock = clock;
     this.clients = clients;
     this.diskExecutor = diskExecutor;
@@ -61,8 +61,10 @@ public final class SessionContext {
     return clock.getEpochMicros() / 1000;
   }
 
-  void checkSendingTime(InboundMessage message) {
-    long skewMillis = message.getEpochMillis(FIX44Tags.SendingTime) - getEpochMillis();
+  /** Returns SendingTime(52) in epoch milliseconds. */
+  long checkSendingTime(InboundMessage message) {
+    long sendingMillis = message.getEpochMillis(FIX44Tags.SendingTime);
+    long skewMillis = sendingMillis - getEpochMillis();
     if (Math.abs(skewMillis) > MAX_CLOCK_SKEW.toMillis()) {
       throw new FieldException(
           FIX44Tags.SendingTime,
@@ -73,5 +75,6 @@ public final class SessionContext {
               + MAX_CLOCK_SKEW.toSeconds()
               + " s");
     }
+    return sendingMillis;
   }
 }

@@ -95,10 +95,8 @@ public final class SessionOutput {
     sendMessage();
   }
 
-  void sendTestRequest() {
-    beginMessage(FIX44MsgTypes.TestRequest)
-        .addField(FIX44Tags.TestReqID)
-        .setString(context.writer.getSendingTime());
+  void sendTestRequest(String id) {
+    beginMessage(FIX44MsgTypes.TestRequest).addField(FIX44Tags.TestReqID).setString(id);
     sendMessage();
   }
 

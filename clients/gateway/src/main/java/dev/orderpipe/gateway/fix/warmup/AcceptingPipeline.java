@@ -66,4 +66,9 @@ final class AcceptingPipeline implements Pipeline {
   public TradingCalendar getCalendar(int partition) {
     return calendar;
   }
+
+  @Override
+  public long getMinDayAgeMillis(int partition) {
+    return 0;
+  }
 }

@@ -45,7 +45,8 @@ public final class FixWarmUp {
             clock,
             clients,
             Runnable::run,
-            output -> new OrderApplication(pipeline, policy, clock, output));
+            (output, clientClock) ->
+                new OrderApplication(pipeline, policy, clock, output, clientClock));
     Endpoint endpoint =
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     try (Selector selector = Selector.open();

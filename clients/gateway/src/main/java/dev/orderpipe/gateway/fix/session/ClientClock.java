@@ -1,0 +1,82 @@
+package dev.orderpipe.gateway.fix.session;
+
+import com.paritytrading.philadelphia.FIXValue;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upper bound on the clock of a session's client. A delayed message from a clock that is ahead
+ * looks like a recent one, so only a round trip gives such a bound: the Heartbeat that answers a
+ * TestRequest is stamped after that request was sent.
+ */
+public final class ClientClock {
+  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final long PROBE_INTERVAL_MILLIS = 10_000;
+  private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
+
+  private final SessionContext context;
+  private final SessionOutput output;
+
+  // Offsets are the client's time minus the monotonic time. All other times are monotonic.
+  private long maxObservedOffsetMillis = Long.MIN_VALUE;
+  private long measuredOffsetMillis;
+  private long measurementExpiryMillis = Long.MIN_VALUE;
+  private long probeMillis;
+  private long probeCount;
+  private @Nullable String unansweredProbeId;
+
+  ClientClock(SessionContext context, SessionOutput output) {
+    this.context = context;
+    this.output = output;
+  }
+
+  /** Returns the longest time that can have passed since the client's clock showed the argument. */
+  public long computeMaxAgeMillis(long clientEpochMillis) {
+    long nowMillis = getMonotonicMillis();
+    long latestMillis = context.getEpochMillis() + SessionContext.MAX_CLOCK_SKEW.toMillis();
+    if (nowMillis < measurementExpiryMillis) {
+      // The observed offset is the greater one if the clock was set back during the session.
+      long offsetMillis = Math.max(measuredOffsetMillis, maxObservedOffsetMillis);
+      latestMillis = Math.min(latestMillis, nowMillis + offsetMillis);
+    }
+    return latestMillis - clientEpochMillis;
+  }
+
+  /** Starts a measurement unless one is recent. Returns true once it is complete or timed out. */
+  public boolean pollMeasurement() {
+    long nowMillis = getMonotonicMillis();
+    if (nowMillis < measurementExpiryMillis || output.isClosed()) {
+      return true;
+    }
+    if (unansweredProbeId == null || nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
+      probeMillis = nowMillis;
+      unansweredProbeId = "clock-" + ++probeCount;
+      output.sendTestRequest(unansweredProbeId);
+    }
+    return nowMillis - probeMillis >= PROBE_TIMEOUT_MILLIS;
+  }
+
+  void recordSendingTime(long clientEpochMillis) {
+    maxObservedOffsetMillis =
+        Math.max(maxObservedOffsetMillis, clientEpochMillis - getMonotonicMillis());
+  }
+
+  void onHeartbeat(InboundMessage heartbeat) {
+    FIXValue id = heartbeat.findValue(FIX44Tags.TestReqID);
+    if (id == null || unansweredProbeId == null || !id.contentEquals(unansweredProbeId)) {
+      return;
+    }
+    unansweredProbeId = null;
+    long resolutionMillis =
+        heartbeat.getValue(FIX44Tags.SendingTime).length() == WHOLE_SECONDS_LENGTH ? 1_000 : 1;
+    measuredOffsetMillis =
+        heartbeat.getEpochMillis(FIX44Tags.SendingTime) + resolutionMillis - probeMillis;
+    measurementExpiryMillis = getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(context.clock.getMonotonicNs());
+  }
+}

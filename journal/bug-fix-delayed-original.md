@@ -1,0 +1,31 @@
+# A FIX order was executed twice if its original arrived after the close
+
+**Found by:** An independent tester (a model).
+
+**Symptom:** A client with `reuses_ids` and a clock 20 s ahead resent a delayed order through a second gateway. The
+original arrived after the close, and became a second order.
+
+**Cause:** The gateway estimated the creation as the arrival minus the message's age. That includes the transit time, so
+it is an upper bound, but it served as proof that a request was new. The same mistake let any client's request execute
+after another attempt had got `id_conflict` on the previous day, and caused
+[a false rejection](bug-fix-rejected-after-two-closes.md).
+
+**Fix:** `DayRules` now has a lower bound too, and only that rules out an earlier day. `ClientClock` gets it from a
+TestRequest, whose Heartbeat is stamped after the request was sent, or else from the permitted skew of 2 minutes. If the
+bound precedes the close, the previous day is searched first, and any use of the ID there stops the execution.
+
+A gateway that did not yet know the day's exact start also executed requests that a better informed one rejected as
+`day_closed`. It now executes only those whose TransactTime follows the latest possible start. My first version covered
+only sequencers whose clocks agree. The enumeration below showed the other case, which uses the time at which the
+gateway first saw the day (`DayObserver`).
+
+**Not chosen:** The offset of the Logon, or the greatest of the session, is a lower bound on the skew, so a link that is
+always slow defeats it. The 2 minutes alone need no round trip, but would stop a client with `reuses_ids` for that long
+after each close.
+
+**Cost:** In the 2 minutes after a close, a session waits for one round trip every 10 s. A client that ignores
+TestRequests waits 1 s instead, its requests then take one more round trip to the cluster each, one at a time, and it
+cannot reuse the previous day's IDs in those minutes. Other clients cannot for a round trip plus the calendar's age.
+
+**Test:** `FixResendHistoryTest` runs 86,400 histories of an original and a resend through two real front ends and a
+model of the cluster: all interleavings with up to three closes, skews on either side, stale and unconfirmed calendars.

@@ -39,9 +39,7 @@ final class AbsenceMonitor {
         || isAheadOfOwnLeadership(members.getSecondPeer())) {
       restartIncarnation("a follower holds entries that this leader has forgotten");
     }
-    if (!context.clock().isTickDue()) {
-      return;
-    }
+    // Not only on ticks: each status postpones the next one, so under load none is due.
     if (pauses.pollPause() && view.getPhase() != Phase.HANDSHAKE) {
       restartIncarnation("this process was paused, or its clock has stepped forward");
     }

@@ -84,6 +84,32 @@ class FailureDetectionTest extends GroupScenario {
     assertThat(leader.log.getView()).isEqualTo(firstView);
   }
 
+  /** Each status postpones the tick, so none is due while entries follow each other closely. */
+  @Test
+  void endOfASteadyLoadIsNoPause() {
+    runSteadyLoad(/* milliseconds= */ 3000);
+    group.runForMillis(200);
+
+    assertThat(group.getCount("log_resumptions_total")).isZero();
+  }
+
+  @Test
+  void detectsAClockStepUnderASteadyLoad() {
+    runSteadyLoad(/* milliseconds= */ 100);
+
+    leader.process.setClockSkew(Duration.ofSeconds(5), /* rate= */ 1);
+    runSteadyLoad(/* milliseconds= */ 2);
+
+    assertThat(leader.getCount("log_resumptions_total")).isOne();
+  }
+
+  private void runSteadyLoad(int milliseconds) {
+    for (int elapsed = 0; elapsed < milliseconds; elapsed++) {
+      group.offerEntries(1);
+      group.runForMillis(1);
+    }
+  }
+
   @Test
   void pauseOfAllMembersChangesNoView() {
     pauseAllMembers(/* milliseconds= */ 900);

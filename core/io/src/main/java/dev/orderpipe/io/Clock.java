@@ -13,6 +13,11 @@ public interface Clock {
   /** Returns wall-clock time since the Unix epoch. It may jump, so safety never depends on it. */
   long getEpochMicros();
 
+  /** Like {@link #getEpochMicros}, but never allocates, so every duty cycle may call it. */
+  default long getEpochMillis() {
+    return getEpochMicros() / 1000;
+  }
+
   /**
    * Returns the time until the wall clock's next multiple of {@code intervalNs}, or one interval if
    * that multiple is imminent. Heartbeats that use it arrive together, and so share a wake-up.

@@ -13,7 +13,7 @@ public final class PauseDetector {
   private final long thresholdNs;
   private boolean polled;
   private long monotonicNs;
-  private long epochMicros;
+  private long epochMillis;
 
   public PauseDetector(Clock clock, Duration threshold) {
     this.clock = clock;
@@ -23,15 +23,15 @@ public final class PauseDetector {
   /** Returns whether either clock has advanced by more than the threshold since the last call. */
   public boolean pollPause() {
     long newMonotonicNs = clock.getMonotonicNs();
-    long newEpochMicros = clock.getEpochMicros();
+    long newEpochMillis = clock.getEpochMillis();
     long elapsedNs =
         Math.max(
             newMonotonicNs - monotonicNs,
-            TimeUnit.MICROSECONDS.toNanos(newEpochMicros - epochMicros));
+            TimeUnit.MILLISECONDS.toNanos(newEpochMillis - epochMillis));
     boolean paused = polled && elapsedNs > thresholdNs;
     polled = true;
     monotonicNs = newMonotonicNs;
-    epochMicros = newEpochMicros;
+    epochMillis = newEpochMillis;
     return paused;
   }
 }

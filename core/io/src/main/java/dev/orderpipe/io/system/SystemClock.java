@@ -18,6 +18,11 @@ public final class SystemClock implements Clock {
   }
 
   @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getEpochMicros() {
     Instant now = Instant.now();
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;

@@ -1,0 +1,1 @@
+"""Emulated machines with faults, for run_schedule.py; README.md describes them."""

@@ -1,6 +1,7 @@
 package dev.orderpipe.io.system;
 
 import dev.orderpipe.io.Disk;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,17 @@ import java.util.List;
 final class TransferBuffers {
   static final int CAPACITY_BYTES = 1 << 20;
 
-  private record Lease(Thread owner, ByteBuffer buffer) {}
+  /** An ended thread still refers to its task, and so to everything that the task used. */
+  private record Lease(WeakReference<Thread> owner, ByteBuffer buffer) {
+    Lease(ByteBuffer buffer) {
+      this(new WeakReference<>(Thread.currentThread()), buffer);
+    }
+
+    boolean isExpired() {
+      Thread thread = owner.get();
+      return thread == null || !thread.isAlive();
+    }
+  }
 
   /** As many as threads have ever used a buffer at the same time. */
   private static final List<Lease> LEASES = new ArrayList<>();
@@ -31,8 +42,8 @@ final class TransferBuffers {
     synchronized (LEASES) {
       for (int i = 0; i < LEASES.size(); i++) {
         Lease lease = LEASES.get(i);
-        if (!lease.owner().isAlive()) {
-          LEASES.set(i, new Lease(Thread.currentThread(), lease.buffer()));
+        if (lease.isExpired()) {
+          LEASES.set(i, new Lease(lease.buffer()));
           return lease.buffer();
         }
       }
@@ -41,7 +52,7 @@ final class TransferBuffers {
     ByteBuffer buffer =
         ByteBuffer.allocateDirect(CAPACITY_BYTES + Disk.BLOCK_SIZE).alignedSlice(Disk.BLOCK_SIZE);
     synchronized (LEASES) {
-      LEASES.add(new Lease(Thread.currentThread(), buffer));
+      LEASES.add(new Lease(buffer));
     }
     return buffer;
   }

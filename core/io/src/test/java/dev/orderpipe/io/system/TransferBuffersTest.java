@@ -6,6 +6,8 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,25 @@ class TransferBuffersTest {
 
       assertThat(getDirectBytes() - startBytes).isLessThan(8 << 20);
     }
+  }
+
+  @Test
+  void retainsNothingOfAnEndedThread() throws Exception {
+    WeakReference<Object> task = runTaskWithBuffer();
+
+    // The JVM releases a thread shortly after join returns.
+    for (int i = 0; i < 20 && !task.refersTo(null); i++) {
+      Thread.sleep(50);
+      System.gc();
+    }
+
+    assertThat(task.get()).isNull();
+  }
+
+  private static WeakReference<Object> runTaskWithBuffer() throws InterruptedException {
+    FutureTask<ByteBuffer> task = new FutureTask<>(TransferBuffers::getBuffer);
+    Thread.ofPlatform().start(task).join();
+    return new WeakReference<>(task);
   }
 
   private static long getDirectBytes() {

@@ -32,7 +32,7 @@ final class ChunkAllocator {
 
   private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
   private final int chunkBytes;
-  private final long maxChunkCount;
+  private long maxChunkCount;
   private int referencedChunkCount;
 
   /** The chunk being filled. Invariant: if present, it is referenced. */
@@ -41,6 +41,10 @@ final class ChunkAllocator {
   ChunkAllocator(long capacityBytes) {
     chunkBytes = Math.clamp(capacityBytes / MIN_CHUNK_COUNT, 1, MAX_CHUNK_BYTES);
     maxChunkCount = capacityBytes / chunkBytes;
+  }
+
+  void growCapacity(long capacityBytes) {
+    maxChunkCount = Math.max(maxChunkCount, capacityBytes / chunkBytes);
   }
 
   /** Returns the chunk whose last {@code length} used bytes are the range, or null if full. */

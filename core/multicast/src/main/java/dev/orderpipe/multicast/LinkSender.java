@@ -41,6 +41,7 @@ public final class LinkSender implements Agent, MessageHandler {
   private final LinkSettings settings;
   private final Transport transport;
   private final Clock clock;
+  private final ChunkAllocator allocator;
   private final BatchWindow ring;
   private final ChunkPreallocator preallocator;
   private final Retransmitter retransmitter;
@@ -62,7 +63,7 @@ public final class LinkSender implements Agent, MessageHandler {
     clock = environment.getClock();
     Arrays.setAll(schedules, _ -> new CopySchedule());
     message = new Buffer(transport.getMaxNodeMessageLength());
-    ChunkAllocator allocator = new ChunkAllocator(settings.ringBytes());
+    allocator = new ChunkAllocator(settings.ringBytes());
     preallocator = new ChunkPreallocator(environment, allocator);
     ring = new BatchWindow(allocator, settings.maxBatches());
     retransmitter =
@@ -119,6 +120,11 @@ public final class LinkSender implements Agent, MessageHandler {
   /** Leaves the batches published so far in the ring, to be sent only in answer to a NAK. */
   public void withholdBatches() {
     Arrays.fill(sentIndexes, highestIndex);
+  }
+
+  /** Raises the ring's capacity to {@code bytes}, but not beyond {@code maxRingBytes}. */
+  public void growRing(long bytes) {
+    allocator.growCapacity(Math.min(bytes, settings.maxRingBytes()));
   }
 
   /** Removes the batches before {@code index} from the ring. */

@@ -6,6 +6,7 @@ import static dev.orderpipe.protocol.Ranges.checkAtLeast;
  * The bounds of one link. Memory is taken only as batches fill it.
  *
  * @param ringBytes the capacity of the sender's retransmission ring
+ * @param maxRingBytes the capacity up to which {@link LinkSender#growRing} extends the ring
  * @param windowBytes the capacity of the receiver's window of unconsumed batches
  * @param maxBatches the most batches in the ring, and in the window
  * @param repairBytesPerSecond the retransmission budget of one sender for one receiver
@@ -13,6 +14,7 @@ import static dev.orderpipe.protocol.Ranges.checkAtLeast;
  */
 public record LinkSettings(
     long ringBytes,
+    long maxRingBytes,
     long windowBytes,
     int maxBatches,
     long repairBytesPerSecond,
@@ -22,10 +24,37 @@ public record LinkSettings(
 
   public LinkSettings {
     checkAtLeast("ringBytes", ringBytes, 1);
+    checkAtLeast("maxRingBytes", maxRingBytes, ringBytes);
     checkAtLeast("windowBytes", windowBytes, 1);
     checkAtLeast("maxBatches", maxBatches, 1);
     checkAtLeast("repairBytesPerSecond", repairBytesPerSecond, 1);
     checkAtLeast("ejectedRepairBytesPerSecond", ejectedRepairBytesPerSecond, 1);
+  }
+
+  /** Creates the settings of a link whose ring does not grow. */
+  public LinkSettings(
+      long ringBytes,
+      long windowBytes,
+      int maxBatches,
+      long repairBytesPerSecond,
+      long ejectedRepairBytesPerSecond) {
+    this(
+        ringBytes,
+        ringBytes,
+        windowBytes,
+        maxBatches,
+        repairBytesPerSecond,
+        ejectedRepairBytesPerSecond);
+  }
+
+  public LinkSettings withMaxRingBytes(long bytes) {
+    return new LinkSettings(
+        ringBytes,
+        bytes,
+        windowBytes,
+        maxBatches,
+        repairBytesPerSecond,
+        ejectedRepairBytesPerSecond);
   }
 
   public LinkSettings withCapacity(long ringBytes, long windowBytes, int maxBatches) {

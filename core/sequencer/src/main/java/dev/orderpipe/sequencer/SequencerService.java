@@ -37,6 +37,7 @@ import dev.orderpipe.sequencer.session.SessionIntake;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Emitter;
 import dev.orderpipe.sequencer.stream.FlowWindow;
+import dev.orderpipe.sequencer.stream.RingSizer;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,8 @@ public final class SequencerService implements NodeService, LogListener {
   private final ClusterMonitor monitor;
   private final FlowWindow window;
   private final BatchController batching;
+  private final RingSizer ringSizer = new RingSizer();
+  private final LinkSender link;
   private final Emitter emitter;
   private final ClientEndpoint clients;
   private final CommitHandler commits;
@@ -85,7 +88,7 @@ public final class SequencerService implements NodeService, LogListener {
     this.log = log;
     this.auditRecord = auditRecord;
     Metrics metrics = environment.getMetrics();
-    LinkSender link = new LinkSender(environment, transport, Role.ORDER, settings.link());
+    link = new LinkSender(environment, transport, Role.ORDER, settings.link());
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
     monitor = new ClusterMonitor(self, environment.getClock(), metrics);
     window = new FlowWindow(settings.getWindowSize());
@@ -184,6 +187,7 @@ public final class SequencerService implements NodeService, LogListener {
     window.recordBatch(index, length);
     batching.recordCommit(index);
     lastRequest.recordBatch(payload, offset, length);
+    link.growRing(ringSizer.recordBatch(payload, offset, length));
     if (commits.applyEntry(index, view, digest, payload, offset, length)) {
       heartbeat.requestTick();
     } else {

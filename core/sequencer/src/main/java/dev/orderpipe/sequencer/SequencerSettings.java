@@ -85,13 +85,13 @@ public record SequencerSettings(
         sharedClock);
   }
 
-  public SequencerSettings withRingBytes(long ringBytes) {
+  public SequencerSettings withMaxRingBytes(long ringBytes) {
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
         roundIntervals,
         heartbeatsPerLossProbe,
-        link.withCapacity(ringBytes, link.windowBytes(), link.maxBatches()),
+        link.withMaxRingBytes(ringBytes),
         checkpointIntervalRequests,
         checkpointInterval,
         minFreeDiskBytes,

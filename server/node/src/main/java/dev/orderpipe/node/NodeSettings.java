@@ -89,7 +89,7 @@ public record NodeSettings(
   public NodeSettings withMemoryBudget(MemoryBudget budget, LongSupplier openOrderCapacity) {
     return new NodeSettings(
         log,
-        sequencer.withRingBytes(budget.getSequencerRingBytes()),
+        sequencer.withMaxRingBytes(budget.getSequencerRingBytes()),
         replica.withMemory(createLinkSettings(budget.getRingBytes()), openOrderCapacity),
         StorageSettings.createDefault(budget.getIndexMemoryBytes()),
         profile);

@@ -18,14 +18,17 @@ final class CollectionSchedule {
   private static final long TURN_MS = 5000;
   private static final long SLOT_OFFSET_MS = 1000;
 
-  /** With a quarter of the live heap, the growth at which a node collects out of turn. */
+  /** With a quarter of the live heap, the growth at which a replica collects out of turn. */
   private static final long MAX_GROWTH_BYTES = 192 << 20;
 
-  /** The growth below which a node that keeps its heap does not collect. */
+  /** The growth below which a replica that keeps its heap does not collect. */
   private static final long REPLICA_MIN_GROWTH_BYTES = 128 << 20;
 
-  /** Larger, because nothing hides the leader, and filling its ring is no garbage. */
-  private static final long SEQUENCER_MIN_GROWTH_BYTES = 384 << 20;
+  /** A sequencer's memory budget has no room for more garbage. */
+  private static final long SEQUENCER_MAX_GROWTH_BYTES = 48 << 20;
+
+  /** A sequencer that reads its log makes that much garbage in under a second. */
+  private static final long SEQUENCER_CHECK_INTERVAL_MS = 300;
 
   /** With this much per node, the memory outside the budgets covers reserves and deferrals. */
   private static final long MIN_AMPLE_MEMORY_BYTES = 1792L << 20;
@@ -50,14 +53,14 @@ final class CollectionSchedule {
   }
 
   /**
-   * Checks the heap once per turn. The heaps of a group grow together, so its slots check at
-   * different times, which separates their collections out of turn.
+   * Checks the heap at least once per turn. The heaps of a group grow together, so its slots check
+   * at different times, which separates their collections out of turn.
    */
   static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode) {
     boolean hasSpareMemory = memoryBytesPerNode >= MIN_AMPLE_MEMORY_BYTES;
     boolean defers = hasSpareMemory && profile.name() == ProfileName.DEDICATED;
-    long minGrowthBytes =
-        node.role() == Role.SEQUENCER ? SEQUENCER_MIN_GROWTH_BYTES : REPLICA_MIN_GROWTH_BYTES;
+    boolean isSequencer = node.role() == Role.SEQUENCER;
+    long minGrowthBytes = isSequencer ? SEQUENCER_MAX_GROWTH_BYTES : REPLICA_MIN_GROWTH_BYTES;
     CollectionSchedule schedule =
         new CollectionSchedule(
             node,
@@ -65,14 +68,15 @@ final class CollectionSchedule {
             CollectionSchedule::collectGarbage,
             defers ? minGrowthBytes : 0);
     long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
-    long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), TURN_MS);
+    long intervalMs = isSequencer ? SEQUENCER_CHECK_INTERVAL_MS : TURN_MS;
+    long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), intervalMs);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("collection-schedule").daemon().factory())
             .scheduleAtFixedRate(
                 () -> schedule.collectIfDue(System.currentTimeMillis(), getUsedBytes()),
                 delayMs,
-                TURN_MS,
+                intervalMs,
                 TimeUnit.MILLISECONDS);
   }
 
@@ -83,8 +87,11 @@ final class CollectionSchedule {
     boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
     previousTurn = turn;
     long growthBytes = Math.max(0, usedBytes - liveBytes);
-    if (growthBytes >= minGrowthBytes
-        && (isOwnTurn || growthBytes >= MAX_GROWTH_BYTES + liveBytes / 4)) {
+    long maxGrowthBytes =
+        node.role() == Role.SEQUENCER
+            ? SEQUENCER_MAX_GROWTH_BYTES
+            : MAX_GROWTH_BYTES + liveBytes / 4;
+    if (growthBytes >= minGrowthBytes && (isOwnTurn || growthBytes >= maxGrowthBytes)) {
       if (growthBytes >= MIN_GROWTH_FOR_RESERVE_BYTES) {
         reserveCommitter.run();
       }

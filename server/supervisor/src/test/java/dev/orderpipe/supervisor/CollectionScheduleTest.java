@@ -33,9 +33,21 @@ class CollectionScheduleTest {
   }
 
   @Test
-  void collectsOutOfTurnAfterAGrowthOf192MibAndAQuarterOfTheLiveHeap() {
+  void sequencerCollectsOutOfTurnAfterAGrowthOf48Mib() {
     CollectionSchedule schedule = schedules.getFirst();
     schedule.collectIfDue(62_500, 0);
+
+    schedule.collectIfDue(67_500, LIVE_BYTES + (47 << 20));
+    assertThat(collectingNodes).hasSize(1);
+
+    schedule.collectIfDue(67_800, LIVE_BYTES + (48 << 20));
+    assertThat(collectingNodes).hasSize(2);
+  }
+
+  @Test
+  void collectsOutOfTurnAfterAGrowthOf192MibAndAQuarterOfTheLiveHeap() {
+    CollectionSchedule schedule = schedules.getLast();
+    schedule.collectIfDue(57_500, 0);
 
     schedule.collectIfDue(67_500, LIVE_BYTES + (291 << 20));
     assertThat(collectingNodes).hasSize(1);

@@ -1,0 +1,24 @@
+package dev.orderpipe.sequencer.stream;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.record.BatchReader;
+import java.util.concurrent.TimeUnit;
+
+/** Computes the ring capacity that the log's rate needs. A replay of the log needs no more. */
+public final class RingSizer {
+  /** A newly started order replica takes up to this long to repair its gaps. */
+  private static final int RETENTION_SECONDS = 6;
+
+  private final BatchReader batch = new BatchReader();
+  private long epochSecond;
+  private long bytesInSecond;
+
+  /** Counts a committed batch, and returns the capacity in bytes that its second needs so far. */
+  public long recordBatch(Buffer payload, int offset, int length) {
+    batch.wrap(payload, offset, length);
+    long batchSecond = TimeUnit.MICROSECONDS.toSeconds(batch.getTimestampMicros());
+    bytesInSecond = (batchSecond == epochSecond ? bytesInSecond : 0) + length;
+    epochSecond = batchSecond;
+    return RETENTION_SECONDS * bytesInSecond;
+  }
+}

@@ -45,7 +45,8 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--datagram-bytes",
       paramLabel = "N",
-      description = "The largest UDP payload. By default 65000 on loopback, otherwise 1472.")
+      description =
+          "The largest UDP payload. By default 65000 on loopback, 1452 on IPv6, otherwise 1472.")
   private @Nullable Integer datagramBytes;
 
   @Option(

@@ -14,7 +14,7 @@ final class NodeParameters {
   @Parameters(
       index = "1",
       paramLabel = "NAME",
-      description = "A node, such as risk-1; with several partitions, such as p0-risk-1.")
+      description = "A node, such as sequencer-1; with several partitions, p0-sequencer-1.")
   private String name;
 
   Cluster openCluster() throws IOException {

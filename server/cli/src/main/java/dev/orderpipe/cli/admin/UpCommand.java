@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Start this machine's nodes in the background.",
       "Returns when the cluster accepts requests; with --host, when the local nodes run."
+          + " If it starts all local nodes, it also waits for their warm-up."
     })
 public final class UpCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);

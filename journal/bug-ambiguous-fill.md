@@ -16,6 +16,6 @@ it adds its exposure and releases nothing. An entry that missed its day's close 
 | A new reason | Not built: callers already reconcile `late_fill`, and might not know another accepted reason |
 
 **Cost.** A program that reuses order IDs and omits `order_day` has its orders counted twice until they are cancelled or expire. The index has no
-types, so any request with that ID counts. An ID whose day is no longer kept is not recognized.
+types, so any request with that ID counts. Days that are no longer kept have [their own fix](bug-dropped-days.md).
 
 **Test.** `EarlierRequestsTest.ambiguousFillReleasesNothing`.

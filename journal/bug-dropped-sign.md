@@ -14,6 +14,8 @@ A retry dated 2 executes it again.
 
 **Cost.** Up to about 12 MB of heap while requests are undecided, by calculation.
 
-**What remains.** A retry through another client object, through `Gateway`, or in a request file still needs the sign.
+**What remains.** A retry through another client object, through `Gateway`, or in a request file still needs the sign. No fix keeps the documented days.
+In one history, a retry is refused with -2 before its transmission, and another process sends it dated 2. In the other, that process sends the same bytes as a new request whose
+ID starts again each day. That process and the cluster have the same inputs in both. The second must execute, so the first does.
 
 **Tests.** `GatewayClientTest`. `RequestIdentityTest` has the remaining case as an expected failure.

@@ -37,7 +37,6 @@ of that share. A large day followed by small ones is freed by its fifth close, n
 
 ## What remains
 
-An undated order, cancel or mass cancel is executed again once its day is no longer kept: remembering all of them has no bound. The same holds
-for a request that an older release decided, because its index entries have no type.
+This left out orders, later dated transfers and the requests of an older release; see [their fix](bug-dropped-days.md).
 
-**Tests.** `EarlierRequestsTest`, with both remaining cases as expected failures; `UpgradeTest`; `RetryChecker` in every simulated run.
+**Tests.** `EarlierRequestsTest`, `UpgradeTest`, and `RetryChecker` in every simulated run.

@@ -12,8 +12,7 @@ from request_fields import Fields, Request, parse_request
 
 UNEXECUTED_REASONS = ("ambiguous_day", "day_closed", "day_expired", "id_conflict", "malformed")
 OPTIONAL_FIELDS = ("client", "symbol", "side")
-MONEY_TYPES = ("deposit", "withdrawal", "fill", "settlement")
-# Beside the previous day. All days of a record are small.
+# Beside the previous day. All days of a record are small, and so is its archive.
 EARLIER_DAY_COUNT = 2
 OUTCOMES = {"ok": "accepted", "late_fill": "accepted", "day_expired": "unknown"}
 
@@ -57,6 +56,8 @@ def is_retry(original: Request, request: Request, day: int) -> bool:
 
 
 def get_archive_key(request: Request) -> Request:
+    if request.type == "cancel":
+        request = request._replace(symbol="", side="")
     return request._replace(client="", order_day=0)
 
 
@@ -75,6 +76,7 @@ class PartitionModel:
         # The latest days before the previous one that had requests, newest first.
         self._earlier_days: list[int] = []
         self._archived_days: dict[Request, int] = {}
+        self._first_order_days: dict[tuple[int, str], int] = {}
         self._fill_targets: set[tuple[int, int, str]] = set()
         self._accounts: dict[int, AccountModel] = {}
         self._sequence = 0
@@ -162,7 +164,8 @@ class PartitionModel:
         """Returns a closed day that may have the order of a fill without order day, or else 0."""
         days = self.day - 1, *self._earlier_days
         used_days = (day for day in days if self._find_execution(day, fill.account, fill.order_id))
-        return next(used_days, 0)
+        first_day = self._first_order_days.get((fill.account, fill.order_id), self.day)
+        return next(used_days, first_day if first_day < self.day else 0)
 
     def _was_executed(self, request: Request, day: int) -> bool:
         answer = self._classify_dated(request, day)
@@ -170,8 +173,9 @@ class PartitionModel:
 
     def _execute_request(self, request: Request, gateway: int) -> str:
         account = self.get_account(request.account)
-        if request.type in MONEY_TYPES:
-            self._archived_days.setdefault(get_archive_key(request), self.day)
+        self._archived_days.setdefault(get_archive_key(request), self.day)
+        if request.type == "order":
+            self._first_order_days.setdefault((request.account, request.id), self.day)
         if request.type == "fill" and not request.order_day:
             request = request._replace(order_day=self._find_order_day(request))
         reason = account.apply_request(request, self.controls.check_order(request, gateway))

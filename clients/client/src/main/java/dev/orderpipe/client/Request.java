@@ -107,8 +107,9 @@ public final class Request {
 
   /**
    * Makes this a fill of an order of the same trading day. It moves {@code quantity} from the open
-   * order to the filled exposure, at {@code price}. If a recent day had {@code orderId} too, it is
-   * a {@link Reason#LATE_FILL}, and releases nothing.
+   * order to the filled exposure, at {@code price}. If a closed day may have had {@code orderId}
+   * too, it is a {@link Reason#LATE_FILL}, and releases nothing, so prefer the method with {@code
+   * orderDay}.
    */
   public Request setFill(
       long account, CharSequence id, CharSequence orderId, long quantity, long price) {

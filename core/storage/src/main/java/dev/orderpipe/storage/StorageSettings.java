@@ -19,7 +19,7 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   /** The archive's runs are smaller, because its recent entries take memory in proportion. */
   private static final int ARCHIVE_RUN_SHIFT = 3;
 
-  /** Holds the locators of the dated requests that the archive takes. */
+  /** Holds the locators of the archive while it takes requests of all types. */
   private static final long PREFERRED_ARCHIVE_BYTES = 16 << 20;
 
   public StorageSettings {

@@ -97,7 +97,7 @@ final class BatchPlan {
       encodeOutput(batch, record);
     }
     addPreviousDayLookups();
-    addClosedDayLookups(state.closedDays().size());
+    addClosedDayLookups(state.retainedDays().closedDays().size());
     addArchiveLookups();
     batch.reset();
   }
@@ -163,22 +163,25 @@ final class BatchPlan {
   private void selectEarlierLookups(
       RequestReader request, OrderStageState state, PlannedRecord record) {
     record.archiveLookupIndex = NO_LOOKUP;
+    record.archivedOrderLookupIndex = NO_LOOKUP;
     record.earlierLookupIndexes.clear();
     record.closedOrderLookupIndexes.clear();
     record.searchesEarlierDays = false;
     if (!state.keepsEarlierDays()) {
       return;
     }
-    record.closedDays = state.closedDays();
+    record.closedDays = state.retainedDays().closedDays();
+    record.movesMoney = MONEY_TYPES.contains(record.type);
+    boolean usesArchive = record.movesMoney || (state.archivesAllTypes() && !record.isQuery());
+    record.firstSearchedDay = usesArchive ? 0 : state.retainedDays().firstKeptDay();
     record.searchesEarlierDays = request.isUndated() || request.assumesDay(record.tradingDay);
     if (record.searchesEarlierDays && record.closedDays.size() > 1) {
       earlierDayRequests.add(record);
     }
-    if (record.type == RecordType.FILL && record.orderDay == 0) {
+    if (record.isFillWithoutOrderDay()) {
       fillsWithoutOrderDay.add(record);
     }
-    if (MONEY_TYPES.contains(record.type)
-        && (record.searchesEarlierDays || state.archivesDatedRequests())) {
+    if (usesArchive) {
       archivedRequests.add(record);
     }
   }
@@ -201,7 +204,8 @@ final class BatchPlan {
 
   private void addClosedDayLookup(
       PlannedRecord record, int dayIndex, long keyHigh, int keyLow, IntArrayList lookupIndexes) {
-    if (dayIndex < record.closedDays.size()) {
+    if (dayIndex < record.closedDays.size()
+        && record.closedDays.get(dayIndex).number() >= record.firstSearchedDay) {
       int day = record.closedDays.get(dayIndex).number();
       lookupIndexes.addInt(addLookup(record, day, keyHigh, keyLow));
     }
@@ -213,6 +217,10 @@ final class BatchPlan {
       record.archiveLookupIndex =
           addLookup(
               record, RequestIndex.ARCHIVE_DAY, record.keyHigh ^ record.valueHash, record.keyLow);
+      if (record.type == RecordType.ORDER || record.isFillWithoutOrderDay()) {
+        record.archivedOrderLookupIndex =
+            addLookup(record, RequestIndex.ARCHIVE_DAY, record.orderKeyHigh, record.orderKeyLow);
+      }
     }
   }
 

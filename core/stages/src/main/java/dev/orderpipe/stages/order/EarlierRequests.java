@@ -2,6 +2,7 @@ package dev.orderpipe.stages.order;
 
 import static dev.orderpipe.stages.order.PlannedRecord.NO_LOOKUP;
 
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.storage.index.Lookup;
 import dev.orderpipe.storage.index.LookupBatch;
 import dev.orderpipe.storage.index.RequestIndex;
@@ -10,10 +11,10 @@ import java.util.List;
 
 /**
  * The requests from before the previous day, whose decisions are no longer kept. Two stores show
- * that one was executed: a few earlier days of the index, with requests of every type, and its
- * archive, which never drops an entry and has only requests that move money. An archive entry's key
- * covers the account, the ID and the values, and its fingerprint is the trading day. See
- * journal/bug-old-retry.md.
+ * that one was executed: the {@link RetainedDays} of the index, and its archive, which never drops
+ * an entry. An archive entry's key covers the account, the ID and the values, and its fingerprint
+ * is the trading day. Only the first order with an ID has the values in its tags instead, so that a
+ * fill finds it. See journal/bug-old-retry.md and journal/bug-dropped-days.md.
  */
 final class EarlierRequests {
   static final int NO_DAY = 0;
@@ -27,68 +28,89 @@ final class EarlierRequests {
   }
 
   /** Returns a day before the previous one that executed an equal request, or {@link #NO_DAY}. */
-  int findExecutionDay(PlannedRecord request, LookupBatch lookups) {
+  int findExecutionDay(PlannedRecord request, LookupBatch lookups, RetainedDays days) {
+    if (!request.searchesEarlierDays) {
+      return NO_DAY;
+    }
+    boolean usesArchive = usesArchive(request, days);
     for (int i = 0; i < request.earlierLookupIndexes.size(); i++) {
       Lookup lookup = lookups.get(request.earlierLookupIndexes.getInt(i));
-      if (wasExecuted(lookup, request.closedDays.get(i + 1))
+      if ((usesArchive || lookup.getDay() >= days.firstKeptDay())
+          && wasExecuted(lookup, request.closedDays.get(i + 1))
           && Fingerprints.matches(lookup, request)) {
         return lookup.getDay();
       }
     }
-    if (!request.searchesEarlierDays || request.archiveLookupIndex == NO_LOOKUP) {
+    if (!usesArchive) {
       return NO_DAY;
     }
-    Lookup lookup = lookups.get(request.archiveLookupIndex);
+    Lookup lookup = selectArchiveLookup(request, lookups);
     return index.find(lookup) && lookup.getFingerprint() < request.currentDay - 1
         ? (int) lookup.getFingerprint()
         : NO_DAY;
   }
 
-  /** Returns a closed day that has the order ID of a fill without order day, or {@link #NO_DAY}. */
-  int findOrderDay(PlannedRecord fill, LookupBatch lookups) {
+  /**
+   * Returns a closed day that may have the order of a fill without order day, or {@link #NO_DAY}.
+   */
+  int findOrderDay(PlannedRecord fill, LookupBatch lookups, RetainedDays days) {
+    if (fill.closedOrderLookupIndexes.isEmpty()) {
+      return NO_DAY;
+    }
     for (int i = 0; i < fill.closedOrderLookupIndexes.size(); i++) {
       Lookup lookup = lookups.get(fill.closedOrderLookupIndexes.getInt(i));
       if (wasExecuted(lookup, fill.closedDays.get(i))) {
         return lookup.getDay();
       }
     }
-    return NO_DAY;
+    Lookup firstOrder = lookups.get(fill.archivedOrderLookupIndex);
+    return index.find(firstOrder) && firstOrder.getFingerprint() < fill.currentDay
+        ? (int) firstOrder.getFingerprint()
+        : days.getForgottenDay();
   }
 
-  /**
-   * Archives a request that is about to be executed, if the archive takes it. Returns false if its
-   * retry could not be recognized, so that it must not be executed.
-   */
-  boolean tryArchive(PlannedRecord request, LookupBatch lookups, long sequence) {
-    if (request.archiveLookupIndex == NO_LOOKUP
-        || index.find(lookups.get(request.archiveLookupIndex))) {
+  /** Archives a request that is about to be executed. Returns false if the archive lacks room. */
+  boolean tryArchive(PlannedRecord request, LookupBatch lookups, RetainedDays days, long sequence) {
+    if (!usesArchive(request, days)) {
+      return false;
+    }
+    Lookup lookup = selectArchiveLookup(request, lookups);
+    if (index.find(lookup)) {
       return true;
     }
-    long capacity =
-        request.searchesEarlierDays ? limits.maxArchiveEntries() : limits.maxDatedArchiveEntries();
-    if (index.getEntryCount(RequestIndex.ARCHIVE_DAY) >= capacity) {
-      return !request.searchesEarlierDays;
+    if (index.getEntryCount(RequestIndex.ARCHIVE_DAY) >= limits.maxArchiveEntries()) {
+      return false;
     }
-    index.insert(lookups.get(request.archiveLookupIndex), sequence, request.currentDay, 0);
+    long tags = request.type == RecordType.ORDER ? request.valueHash : 0;
+    index.insert(lookup, sequence, request.currentDay, tags);
     return true;
   }
 
-  boolean archivesDatedRequests() {
-    return index.getEntryCount(RequestIndex.ARCHIVE_DAY) < limits.maxDatedArchiveEntries();
+  /** Once false, it stays false. The permanent days count, because they are searched alike. */
+  boolean archivesAllTypes(RetainedDays days) {
+    long entryCount = index.getEntryCount(RequestIndex.ARCHIVE_DAY);
+    if (days.lastPermanentDay() != NO_DAY) {
+      entryCount +=
+          index.getEntryCount(days.lastPermanentDay())
+              + index.getEntryCount(days.lastPermanentDay() - 1);
+    }
+    return entryCount < limits.maxEntriesOfAllTypes();
   }
 
   /**
-   * Returns those of {@code closedDays} that stay: the previous day, which is the first, and the
-   * latest earlier ones with entries that fit beside it.
+   * Returns the closed days that stay kept: the previous day, which is the first, and the latest
+   * earlier ones with entries that fit beside it.
    */
-  List<ClosedDay> selectKeptDays(List<ClosedDay> closedDays) {
+  List<ClosedDay> selectKeptDays(RetainedDays days) {
+    List<ClosedDay> closedDays = days.closedDays();
     List<ClosedDay> keptDays = new ArrayList<>(List.of(closedDays.getFirst()));
     int currentDay = closedDays.getFirst().number() + 1;
     long residentCount = countResidentEntries(closedDays.getFirst());
     for (ClosedDay day : closedDays.subList(1, closedDays.size())) {
       long count = countResidentEntries(day);
       residentCount += count;
-      if (keptDays.size() > RetentionLimits.MAX_EARLIER_DAYS
+      if (day.number() < days.firstKeptDay()
+          || keptDays.size() > RetentionLimits.MAX_EARLIER_DAYS
           || residentCount > limits.largeDayEntries() + limits.getSmallDayEntries()
           || (count > limits.getSmallDayEntries()
               && currentDay - day.number() > RetentionLimits.MAX_LARGE_DAY_AGE)) {
@@ -99,6 +121,22 @@ final class EarlierRequests {
       }
     }
     return keptDays;
+  }
+
+  private boolean usesArchive(PlannedRecord request, RetainedDays days) {
+    return request.archiveLookupIndex != NO_LOOKUP
+        && (request.movesMoney || archivesAllTypes(days));
+  }
+
+  /** Returns the lookup of the entry that {@code request} has or would get in the archive. */
+  private Lookup selectArchiveLookup(PlannedRecord request, LookupBatch lookups) {
+    if (request.type == RecordType.ORDER) {
+      Lookup firstOrder = lookups.get(request.archivedOrderLookupIndex);
+      if (!index.find(firstOrder) || firstOrder.getTags() == request.valueHash) {
+        return firstOrder;
+      }
+    }
+    return lookups.get(request.archiveLookupIndex);
   }
 
   private long countResidentEntries(ClosedDay day) {

@@ -12,7 +12,6 @@ import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,17 +19,16 @@ import java.util.List;
  *
  * @param dayStartSequence the sequence number at which {@code tradingDay} began, or 0 if that day
  *     was loaded from a snapshot of format 2
- * @param closedDays the previous day and the earlier ones that the index keeps, newest first. It is
- *     empty until the state {@link #keepsEarlierDays}
- * @param archivesDatedRequests false once the archive is known to take no further dated request
+ * @param retainedDays empty until the state {@link #keepsEarlierDays}
+ * @param archivesAllTypes false once the archive is known to take only requests that move money
  */
 record OrderStageState(
     int tradingDay,
     long dayStartSequence,
     RequestHasher hasher,
     int rulesVersion,
-    List<ClosedDay> closedDays,
-    boolean archivesDatedRequests) {
+    RetainedDays retainedDays,
+    boolean archivesAllTypes) {
   private static final String FILE_NAME = "order";
   private static final long UNKNOWN_SEQUENCE = 0;
 
@@ -38,7 +36,7 @@ record OrderStageState(
   static OrderStageState read(FileStore store, List<StoredFile> snapshot) throws IOException {
     if (snapshot.isEmpty()) {
       return new OrderStageState(
-          1, 1, new RequestHasher(0, 0), RulesVersion.FIRST, List.of(), true);
+          1, 1, new RequestHasher(0, 0), RulesVersion.FIRST, RetainedDays.NONE, true);
     }
     StoredFile file =
         snapshot.stream()
@@ -51,12 +49,8 @@ record OrderStageState(
       RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
       long dayStartSequence = input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE;
       int rulesVersion = input.hasRemaining() ? (int) input.readLong() : RulesVersion.FIRST;
-      List<ClosedDay> closedDays = new ArrayList<>();
-      while (input.hasRemaining()) {
-        closedDays.add(new ClosedDay((int) input.readLong(), input.readLong()));
-      }
       return new OrderStageState(
-          tradingDay, dayStartSequence, hasher, rulesVersion, closedDays, true);
+          tradingDay, dayStartSequence, hasher, rulesVersion, RetainedDays.read(input), true);
     }
   }
 
@@ -67,10 +61,7 @@ record OrderStageState(
       output.writeLong(hasher.getKeyLow());
       output.writeLong(dayStartSequence);
       output.writeLong(rulesVersion);
-      for (ClosedDay day : closedDays) {
-        output.writeLong(day.number());
-        output.writeLong(day.closeSequence());
-      }
+      retainedDays.write(output);
       return output.finish();
     }
   }
@@ -83,31 +74,31 @@ record OrderStageState(
           dayStartSequence,
           hasher.configure(input),
           rulesVersion,
-          closedDays,
-          archivesDatedRequests);
+          retainedDays,
+          archivesAllTypes);
     }
     if (input.getRecordType() == RecordType.SESSION_OPENED) {
       return withRulesVersion(RulesVersion.readVersion(input));
     }
     if (input.getRecordType() == RecordType.END_OF_DAY && checkEndOfDay(input) == Reason.OK) {
-      List<ClosedDay> days = new ArrayList<>(closedDays);
-      if (keepsEarlierDays()) {
-        days.addFirst(new ClosedDay(tradingDay, input.getSequence()));
-      }
+      RetainedDays days =
+          keepsEarlierDays()
+              ? retainedDays.withPreviousDay(new ClosedDay(tradingDay, input.getSequence()))
+              : retainedDays;
       return new OrderStageState(
-          tradingDay + 1, input.getSequence(), hasher, rulesVersion, days, archivesDatedRequests);
+          tradingDay + 1, input.getSequence(), hasher, rulesVersion, days, archivesAllTypes);
     }
     return this;
   }
 
-  OrderStageState withClosedDays(List<ClosedDay> days) {
+  OrderStageState withRetainedDays(RetainedDays days) {
     return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, rulesVersion, days, archivesDatedRequests);
+        tradingDay, dayStartSequence, hasher, rulesVersion, days, archivesAllTypes);
   }
 
-  OrderStageState withoutDatedArchiving() {
+  OrderStageState withoutArchivingAllTypes() {
     return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, rulesVersion, closedDays, false);
+        tradingDay, dayStartSequence, hasher, rulesVersion, retainedDays, false);
   }
 
   boolean keepsEarlierDays() {
@@ -137,10 +128,7 @@ record OrderStageState(
   }
 
   long getStateHash() {
-    long hash = hasher.getKeyHash() + tradingDay + dayStartSequence;
-    for (int i = 0; i < closedDays.size(); i++) {
-      hash += closedDays.get(i).number() + closedDays.get(i).closeSequence();
-    }
+    long hash = hasher.getKeyHash() + tradingDay + dayStartSequence + retainedDays.getStateHash();
     return hash + rulesVersion - RulesVersion.FIRST;
   }
 
@@ -153,11 +141,11 @@ record OrderStageState(
     if (version <= rulesVersion) {
       return this;
     }
-    List<ClosedDay> days =
-        closedDays.isEmpty() && tradingDay > 1
-            ? List.of(new ClosedDay(tradingDay - 1, dayStartSequence))
-            : closedDays;
+    RetainedDays days =
+        keepsEarlierDays()
+            ? retainedDays
+            : RetainedDays.createAtUpgrade(new ClosedDay(tradingDay - 1, dayStartSequence));
     return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, version, days, archivesDatedRequests);
+        tradingDay, dayStartSequence, hasher, version, days, archivesAllTypes);
   }
 }

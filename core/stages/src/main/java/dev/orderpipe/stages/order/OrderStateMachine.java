@@ -17,6 +17,7 @@ import dev.orderpipe.storage.index.Lookup;
 import dev.orderpipe.storage.index.RequestIndex;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class OrderStateMachine implements StateMachine {
   private final BatchPlanner planner;
   private final ReadBudgets budgets;
   private final Metrics metrics;
+  private final AtomicLong forgottenDay;
   private final RequestReader request = new RequestReader();
   private final OrderOutput encoder = new OrderOutput();
   private OrderStageState state;
@@ -48,6 +50,7 @@ public final class OrderStateMachine implements StateMachine {
     earlierRequests = new EarlierRequests(index, limits);
     budgets = new ReadBudgets(environment.getClock());
     metrics = environment.getMetrics();
+    forgottenDay = metrics.register("order_forgotten_day");
     BatchPlan.SessionReadListener listener =
         (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
     planner = new BatchPlanner(environment, listener);
@@ -94,9 +97,10 @@ public final class OrderStateMachine implements StateMachine {
 
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
-    if (state.archivesDatedRequests() && !earlierRequests.archivesDatedRequests()) {
-      state = state.withoutDatedArchiving();
+    if (state.archivesAllTypes() && !earlierRequests.archivesAllTypes(state.retainedDays())) {
+      state = state.withoutArchivingAllTypes();
     }
+    forgottenDay.setRelease(state.retainedDays().getForgottenDay());
     plan = planner.getPlan(batch, state);
     return index.resolve(plan.getLookups());
   }
@@ -128,7 +132,7 @@ public final class OrderStateMachine implements StateMachine {
     } else if (record.type == RecordType.END_OF_DAY) {
       applyEndOfDay(input, output);
     } else if (!record.type.hasRequestId()) {
-      state = state.applyRecord(input);
+      applyControlRecord(input);
       plan.copyOutput(record, output);
     } else if (classifyRequest(input, record, output)) {
       forwardRequest(input, record, output);
@@ -161,7 +165,7 @@ public final class OrderStateMachine implements StateMachine {
       output.appendDecision(Reason.MALFORMED);
     } else if (lookup.getDay() < state.tradingDay() - 1) {
       output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (isQuery(record)) {
+    } else if (record.isQuery()) {
       answerQuery(lookup, record, output);
     } else if (index.find(lookup)) {
       appendRetryOrConflict(lookup, record, output);
@@ -191,11 +195,7 @@ public final class OrderStateMachine implements StateMachine {
   }
 
   private static boolean isSameRequest(Lookup entry, PlannedRecord record) {
-    return isQuery(record) || Fingerprints.matches(entry, record);
-  }
-
-  private static boolean isQuery(PlannedRecord record) {
-    return record.type == RecordType.DECISION_QUERY || record.type == RecordType.ORDER_STATUS_QUERY;
+    return record.isQuery() || Fingerprints.matches(entry, record);
   }
 
   /** Like {@link #classifyRequest}, for an ID that the current day lacks. */
@@ -224,7 +224,7 @@ public final class OrderStateMachine implements StateMachine {
 
   /** Returns true, after appending the output, if a day before the previous one executed it. */
   private boolean answerEarlierRequest(PlannedRecord record, BatchWriter output) {
-    int day = earlierRequests.findExecutionDay(record, plan.getLookups());
+    int day = earlierRequests.findExecutionDay(record, plan.getLookups(), state.retainedDays());
     if (day != EarlierRequests.NO_DAY) {
       encoder.appendDatedDecision(Reason.DAY_EXPIRED, day, output);
     }
@@ -235,8 +235,8 @@ public final class OrderStateMachine implements StateMachine {
   private boolean insertRequest(
       Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
     if (lookup.getDay() == state.tradingDay()
-        && !earlierRequests.tryArchive(record, plan.getLookups(), input.getSequence())) {
-      output.appendDecision(Reason.DAY_REQUIRED);
+        && state.keepsEarlierDays()
+        && !archiveRequest(input, record, output)) {
       return false;
     }
     index.insert(
@@ -247,10 +247,31 @@ public final class OrderStateMachine implements StateMachine {
     if (lookup.getDay() == state.tradingDay()) {
       return true;
     }
-    if (state.closedDays().size() > 1) {
+    if (state.retainedDays().closedDays().size() > 1) {
       dropSurplusDays();
     }
     encoder.appendDayClosed(record, lookup.getDay(), output);
+    return false;
+  }
+
+  /** Returns false, after appending the output, if a retry could move the money again. */
+  private boolean archiveRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
+    RetainedDays days = state.retainedDays();
+    if (earlierRequests.tryArchive(record, plan.getLookups(), days, input.getSequence())) {
+      return true;
+    }
+    if (!record.movesMoney || !record.searchesEarlierDays) {
+      if (days.firstUnarchivedDay() == EarlierRequests.NO_DAY) {
+        state = state.withRetainedDays(days.withFirstUnarchivedDay(state.tradingDay()));
+      }
+      return true;
+    }
+    if (days.getForgottenDay() == EarlierRequests.NO_DAY) {
+      output.appendDecision(Reason.DAY_REQUIRED);
+    } else {
+      // A dropped day may have accepted a dated attempt, which a rejection would contradict.
+      encoder.appendDatedDecision(Reason.DAY_EXPIRED, days.firstKeptDay() - 1, output);
+    }
     return false;
   }
 
@@ -287,13 +308,22 @@ public final class OrderStateMachine implements StateMachine {
   /** The planned output assumes that no migrated order is named, and that no fill is ambiguous. */
   private void forwardRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
     Lookup order = findEntry(record.orderLookupIndex);
-    int closedOrderDay = earlierRequests.findOrderDay(record, plan.getLookups());
+    int closedOrderDay =
+        earlierRequests.findOrderDay(record, plan.getLookups(), state.retainedDays());
     if (order == null && closedOrderDay == EarlierRequests.NO_DAY) {
       plan.copyOutput(record, output);
     } else {
       int orderDay = closedOrderDay == EarlierRequests.NO_DAY ? record.currentDay : closedOrderDay;
       encoder.appendForwardedRecord(
           input, request.wrap(input), record, order, orderDay, state.hasher().getKeyHash(), output);
+    }
+  }
+
+  private void applyControlRecord(BatchReader input) {
+    boolean hadFirstRules = !state.keepsEarlierDays();
+    state = state.applyRecord(input);
+    if (hadFirstRules && state.keepsEarlierDays() && index.getEntryCount(state.tradingDay()) > 0) {
+      state = state.withRetainedDays(state.retainedDays().withLastPermanentDay(state.tradingDay()));
     }
   }
 
@@ -314,10 +344,11 @@ public final class OrderStateMachine implements StateMachine {
   }
 
   private void dropSurplusDays() {
-    List<ClosedDay> keptDays = earlierRequests.selectKeptDays(state.closedDays());
-    if (keptDays.size() < state.closedDays().size()) {
-      state = state.withClosedDays(keptDays);
-      index.dropDaysBefore(keptDays.getLast().number());
+    RetainedDays days =
+        state.retainedDays().withKeptDays(earlierRequests.selectKeptDays(state.retainedDays()));
+    if (!days.equals(state.retainedDays())) {
+      state = state.withRetainedDays(days);
+      index.dropDaysBetween(days.lastPermanentDay(), days.firstKeptDay());
     }
   }
 

@@ -61,8 +61,16 @@ final class PlannedRecord {
   /** Whether the caller did not choose the day, so that it may repeat an earlier day's request. */
   boolean searchesEarlierDays;
 
-  /** Finds the ID and values of a request that moves money in the archive. */
+  boolean movesMoney;
+
+  /** The oldest of {@link #closedDays} that has a lookup. */
+  int firstSearchedDay;
+
+  /** Finds the ID and values in the archive. */
   int archiveLookupIndex;
+
+  /** Finds the order ID of an order, or of a fill without order day, in the archive. */
+  int archivedOrderLookupIndex;
 
   /** The closed days at this record, newest first. The index may have dropped some meanwhile. */
   List<ClosedDay> closedDays = List.of();
@@ -72,4 +80,12 @@ final class PlannedRecord {
 
   /** Find the order ID of a fill without order day in each of {@link #closedDays}. */
   final IntArrayList closedOrderLookupIndexes = new IntArrayList();
+
+  boolean isQuery() {
+    return type == RecordType.DECISION_QUERY || type == RecordType.ORDER_STATUS_QUERY;
+  }
+
+  boolean isFillWithoutOrderDay() {
+    return type == RecordType.FILL && orderDay == 0;
+  }
 }

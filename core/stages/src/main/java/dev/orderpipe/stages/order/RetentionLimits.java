@@ -5,10 +5,11 @@ package dev.orderpipe.stages.order;
  * them.
  *
  * @param largeDayEntries a day with so many entries takes the most memory that a day can
- * @param maxDatedArchiveEntries from this size on, the archive takes only undated requests
+ * @param maxEntriesOfAllTypes from this size on, the archive serves only requests that move money.
+ *     Up to it the locators fit in memory, so that no order reads a file
  * @param maxArchiveEntries from this size on, a new undated request that needs it is rejected
  */
-record RetentionLimits(long largeDayEntries, long maxDatedArchiveEntries, long maxArchiveEntries) {
+record RetentionLimits(long largeDayEntries, long maxEntriesOfAllTypes, long maxArchiveEntries) {
   static final RetentionLimits DEFAULT = new RetentionLimits(3L << 20, 1L << 22, 1L << 29);
 
   /** The days before the previous one. Each has a hash table in memory. */

@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,7 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class EarlierRequestsTest {
   private static final StorageSettings SETTINGS = new StorageSettings(4, 4, 0);
   private static final int LARGE_DAY_ENTRIES = 160;
-  private static final RetentionLimits LIMITS = new RetentionLimits(LARGE_DAY_ENTRIES, 20, 300);
+  private static final RetentionLimits LIMITS = new RetentionLimits(LARGE_DAY_ENTRIES, 50, 300);
 
   private final StageChain chain =
       new StageChain(
@@ -44,7 +45,6 @@ class EarlierRequestsTest {
 
   EarlierRequestsTest() throws IOException {
     assertDecision(createConfigure(1), "ok");
-    assertDecision(createDeposit(1, 1, "FUNDS", 1000), "ok");
   }
 
   @AfterEach
@@ -97,10 +97,11 @@ class EarlierRequestsTest {
   @Test
   void fullArchiveKeepsItsEntriesAndRejectsOnlyNewUndatedRequests() throws IOException {
     startCurrentRules();
-    for (int i = 0; i < 2 * LIMITS.maxDatedArchiveEntries(); i++) {
+    long datedCount = 2 * LIMITS.maxEntriesOfAllTypes();
+    for (int i = 0; i < datedCount; i++) {
       assertDecision(createDeposit(day, 1, "DATED-" + i, 1), "ok");
     }
-    long undatedCount = LIMITS.maxArchiveEntries() - LIMITS.maxDatedArchiveEntries();
+    long undatedCount = LIMITS.maxArchiveEntries() - datedCount - 1; // FUNDS has an entry too.
     for (int i = 0; i < undatedCount; i++) {
       assertDecision(createDeposit(day, 1, "D" + i, 1).withoutDate(), "ok");
     }
@@ -113,6 +114,10 @@ class EarlierRequestsTest {
     for (int i = 0; i < undatedCount; i++) {
       assertExecutedOn(1, createDeposit(day, 1, "D" + i, 1).withoutDate());
     }
+    for (int i = 0; i < datedCount; i++) {
+      assertExecutedOn(1, createDeposit(day, 1, "DATED-" + i, 1).withoutDate());
+    }
+    assertDecision(createDeposit(day, 1, "NEW", 1).withoutDate(), "day_expired");
   }
 
   @Test
@@ -166,11 +171,35 @@ class EarlierRequestsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only requests that move money are kept beyond three closed days with requests",
-      withExceptions = AssertionError.class)
-  void undatedOrderIsNotExecutedAgainAtAnyAge() {
+  void datedDepositOfALargeArchiveIsNotExecutedAgain() {
     startCurrentRules();
+    exceedLimitOfAllTypes();
+    assertDecision(createDeposit(day, 1, "D", 100), "ok");
+    closeDays(4, 1);
+
+    assertExecutedOn(1, createDeposit(day, 1, "D", 100).withoutDate());
+  }
+
+  @Test
+  void undatedOrderIsNotExecutedAgainAtAnyAge() throws IOException {
+    startCurrentRules();
+    createTradingRequests().forEach(request -> assertDecision(request.withoutDate(), "ok"));
+    closeDays(4, 1);
+    assertDecision(createOrder(day, 1, "A", 1, 6).withoutDate(), "ok");
+    closeDays(4, 5);
+    chain.reloadFromSnapshots();
+
+    createTradingRequests().forEach(request -> assertExecutedOn(1, request.withoutDate()));
+    assertExecutedOn(5, createOrder(day, 1, "A", 1, 6).withoutDate());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A large archive takes only requests that move money",
+      withExceptions = AssertionError.class)
+  void undatedOrderBeyondTheLimitOfTheArchiveIsNotExecutedAgain() {
+    startCurrentRules();
+    exceedLimitOfAllTypes();
     assertDecision(createOrder(day, 1, "A", 1, 5).withoutDate(), "ok");
     closeDays(4, 1);
 
@@ -178,7 +207,7 @@ class EarlierRequestsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4, 30})
   void ambiguousFillReleasesNothing(int closeCount) {
     startCurrentRules();
     assertDecision(createOrder(day, 1, "A", 10, 50), "ok");
@@ -194,6 +223,38 @@ class EarlierRequestsTest {
   }
 
   @Test
+  void fillReleasesNothingOnceAnUnarchivedDayIsDropped() throws IOException {
+    startCurrentRules();
+    closeDays(5, 1);
+    exceedLimitOfAllTypes();
+    assertDecision(createOrder(day, 1, "A", 10, 50), "ok");
+    closeDays(3, 1);
+    assertDecision(createOrder(day, 1, "B", 1, 1), "ok");
+    assertDecision(createFill(day, 1, "E", "B", 1, 1), "ok");
+    closeDays(1, 1);
+    chain.reloadFromSnapshots();
+    assertDecision(createOrder(day, 1, "A", 10, 50), "ok");
+
+    assertDecision(createFill(day, 1, "F", "A", 10, 50), "late_fill");
+
+    assertThat(chain.queryOrder(day, 1, "A")).isEqualTo("open 10 0");
+    assertDecision(createFill(day, 1, "G", "A", 10, 50).withOrderDay(day), "ok");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, A, late_fill", "1, B, ok", "2, A, late_fill"})
+  void fillOfAnOrderFromBeforeAnUpgradeReleasesNothing(int closeCount, String id, String expected) {
+    fundAccount();
+    assertDecision(createOrder(day, 1, "A", 10, 50), "ok");
+    closeDays(closeCount, 1);
+    upgradeRules();
+    closeDays(5, 1);
+    assertDecision(createOrder(day, 1, id, 10, 50), "ok");
+
+    assertDecision(createFill(day, 1, "F", id, 10, 50), expected);
+  }
+
+  @Test
   void fillOfAnOrderThatWasSentAgainAfterMissingTheCloseIsNotAmbiguous() {
     startCurrentRules();
     closeDays(1, 0);
@@ -205,6 +266,7 @@ class EarlierRequestsTest {
 
   @Test
   void logOfTheFirstRulesReplaysToItsDecisions() {
+    fundAccount();
     assertDecision(createSessionOpened(RulesVersion.FIRST), "ok");
     assertDecision(createOrder(day, 1, "A", 1, 5), "ok");
     closeDays(1, 0);
@@ -218,22 +280,43 @@ class EarlierRequestsTest {
 
   @Test
   void bothDaysFromBeforeAnUpgradeBecomeEarlierDays() {
+    fundAccount();
     closeDays(1, 0);
     assertDecision(createDeposit(day, 1, "D", 100).withoutDate(), "ok");
-    startCurrentRules();
+    upgradeRules();
     closeDays(2, 0);
 
     assertExecutedOn(1, createDeposit(day, 1, "FUNDS", 1000).withoutDate());
     assertExecutedOn(2, createDeposit(day, 1, "D", 100).withoutDate());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2 * LARGE_DAY_ENTRIES})
+  void depositFromBeforeAnUpgradeIsNotExecutedAgainAtAnyAge(int depositsPerDay) throws IOException {
+    for (int i = 0; i < 2 * depositsPerDay; i++) {
+      closeDays(i == depositsPerDay ? 1 : 0, 0);
+      assertDecision(createDeposit(day, 1, "D" + i, 1), "ok");
+    }
+    upgradeRules();
+
+    for (int round = 0; round < 2; round++) {
+      closeDays(5, 1);
+      for (int i = 0; i < 2 * depositsPerDay; i++) {
+        assertExecutedOn(1 + i / depositsPerDay, createDeposit(day, 1, "D" + i, 1).withoutDate());
+      }
+      chain.reloadFromSnapshots();
+    }
+    assertDecision(createDeposit(day, 1, "NEW", 1).withoutDate(), "ok");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "The first rules archived nothing, and their index entries have no request type",
+      value = "The first rules left no trace of the days that they dropped",
       withExceptions = AssertionError.class)
-  void depositFromBeforeAnUpgradeIsNotExecutedAgainAtAnyAge() {
-    startCurrentRules();
-    closeDays(4, 1);
+  void depositOfADayThatWasDroppedBeforeAnUpgradeIsNotExecutedAgain() {
+    fundAccount();
+    closeDays(2, 1);
+    upgradeRules();
 
     assertExecutedOn(1, createDeposit(day, 1, "FUNDS", 1000).withoutDate());
   }
@@ -247,7 +330,29 @@ class EarlierRequestsTest {
         createDeposit(day, 1, "S", 3).withType(RecordType.SETTLEMENT));
   }
 
+  private List<LoggedRecord> createTradingRequests() {
+    return List.of(
+        createOrder(day, 1, "A", 1, 5),
+        createCancel(day, 1, "C", "A"),
+        LoggedRecord.createDecisionQuery(day, 1, "M").withType(RecordType.MASS_CANCEL));
+  }
+
+  private void exceedLimitOfAllTypes() {
+    for (int i = 0; i < LIMITS.maxEntriesOfAllTypes(); i++) {
+      assertDecision(createDeposit(day, 3, "FILLER-" + fillerCount++, 1), "ok");
+    }
+  }
+
   private void startCurrentRules() {
+    upgradeRules();
+    fundAccount();
+  }
+
+  private void fundAccount() {
+    assertDecision(createDeposit(1, 1, "FUNDS", 1000), "ok");
+  }
+
+  private void upgradeRules() {
     assertDecision(createSessionOpened(RulesVersion.CURRENT), "ok");
   }
 

@@ -30,8 +30,8 @@ final class DayIndex {
 
   private final RecentEntries recent;
 
-  /** The first run that this process has had in memory. */
-  private final int firstRecentRun;
+  /** The first run that this process has had in memory, and not released. */
+  private int firstRecentRun;
 
   /** The full runs that have no file yet, oldest first. */
   private final ArrayDeque<MemoryRun> flushingRuns = new ArrayDeque<>();
@@ -40,6 +40,7 @@ final class DayIndex {
   private long fullRunsHashSum;
   private long populatedPosition;
   private long runStartNs;
+  private boolean cachesFullRuns = true;
 
   private DayIndex(IndexContext context, int day, int activeRunNumber) {
     this.context = context;
@@ -163,6 +164,18 @@ final class DayIndex {
     return parts;
   }
 
+  /** Releases the memory of the full runs, once they have files. No insert may follow. */
+  void releaseCache() {
+    cachesFullRuns = false;
+    if (flushingRuns.isEmpty() && firstRecentRun < activeRun.getNumber()) {
+      firstRecentRun = activeRun.getNumber();
+      populatedPosition = Long.MAX_VALUE;
+      context
+          .recentPool()
+          .releaseOtherRuns(recent, context.layout().getFirstPosition(firstRecentRun));
+    }
+  }
+
   /** Releases the day's memory and files, once the writer's queued jobs no longer need them. */
   void drop() {
     context.recentPool().releaseEntries(recent);
@@ -200,6 +213,9 @@ final class DayIndex {
     runFiles.add(result.runFile());
     locators.add(locator);
     flushingRuns.removeFirst();
+    if (!cachesFullRuns) {
+      releaseCache();
+    }
     context.recentPool().prepareNextDay();
     context.maintenance().startNextStep();
   }

@@ -62,6 +62,16 @@ final class EntryRing {
     MemoryPages.discardPages(links);
   }
 
+  /**
+   * Like {@link #discardPages}, except for the run of {@code count} entries at {@code position}.
+   */
+  void discardOtherPages(long position, int count) {
+    for (long start = position + count; start < position + capacity; start += count) {
+      MemoryPages.discardPages(sliceEntries(start, count));
+      MemoryPages.discardPages(slice(links, Integer.BYTES, start, count));
+    }
+  }
+
   private ByteBuffer slice(ByteBuffer buffer, int elementBytes, long position, int count) {
     return buffer.slice(getIndexOfPosition(position) * elementBytes, count * elementBytes);
   }

@@ -15,8 +15,8 @@ final class RecentEntries {
   private final long tableAddress;
   private final int bucketBits;
   private final EntryRing ring;
-  private final long firstPosition;
   private final int maxCachedCount;
+  private long firstPosition;
   private long nextPosition;
 
   RecentEntries(IndexLayout layout, ByteBuffer table, EntryRing ring, long firstPosition) {
@@ -45,6 +45,11 @@ final class RecentEntries {
   /** Returns how many of the newest entries a search may use. */
   int getCachedCount() {
     return (int) Math.min(maxCachedCount, nextPosition - firstPosition);
+  }
+
+  /** Excludes the entries before {@code position} from later searches. */
+  void expireEntriesBefore(long position) {
+    firstPosition = position;
   }
 
   long getBucketAddress(long keyHigh) {

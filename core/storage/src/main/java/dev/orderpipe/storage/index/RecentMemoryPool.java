@@ -50,6 +50,14 @@ final class RecentMemoryPool {
     runtime.closeLater(List.<Closeable>of(ring::discardPages), () -> freeRings.push(ring));
   }
 
+  /** Keeps only the last run of {@code entries} in memory, which starts at {@code position}. */
+  void releaseOtherRuns(RecentEntries entries, long position) {
+    entries.expireEntriesBefore(position);
+    runtime.closeLater(
+        List.<Closeable>of(
+            () -> entries.getRing().discardOtherPages(position, layout.getRunEntryCount())));
+  }
+
   /** Ensures a resident table for the next day. A node without load does not spend that memory. */
   void prepareNextDay() {
     if (tableCount < STEADY_TABLE_COUNT) {

@@ -34,8 +34,11 @@ public final class RequestIndex implements AutoCloseable {
   private final List<DayIndex> days = new ArrayList<>();
   private final AtomicLong writeStallCount;
 
-  /** By the parity of the day, because undated requests alternate between two days. */
-  private final @Nullable DayIndex[] lastUsedDays = new DayIndex[2];
+  /**
+   * By the parity of the day, because undated requests alternate between two days. The archive is
+   * last.
+   */
+  private final @Nullable DayIndex[] lastUsedDays = new DayIndex[3];
 
   private long stateHash;
   private long lastSequence;
@@ -177,8 +180,19 @@ public final class RequestIndex implements AutoCloseable {
 
   /** Removes whole days. */
   public void dropDaysBefore(int firstKeptDay) {
+    dropDaysBetween(0, firstKeptDay);
+  }
+
+  /**
+   * Removes the days before {@code firstKeptDay}, except those up to {@code lastPermanentDay}.
+   * These release their cached entries, and take no further insert.
+   */
+  public void dropDaysBetween(int lastPermanentDay, int firstKeptDay) {
     for (int i = days.size() - 1; i >= 0; i--) {
-      if (days.get(i).getDay() < firstKeptDay) {
+      int day = days.get(i).getDay();
+      if (day < firstKeptDay && day <= lastPermanentDay) {
+        days.get(i).releaseCache();
+      } else if (day < firstKeptDay) {
         stateHash -= days.get(i).getStateHash();
         days.remove(i).drop();
       }
@@ -249,10 +263,11 @@ public final class RequestIndex implements AutoCloseable {
   }
 
   private @Nullable DayIndex getDay(int day) {
-    DayIndex index = lastUsedDays[day & 1];
+    int slot = day == ARCHIVE_DAY ? lastUsedDays.length - 1 : day & 1;
+    DayIndex index = lastUsedDays[slot];
     if (index == null || index.getDay() != day) {
       index = findDay(day);
-      lastUsedDays[day & 1] = index;
+      lastUsedDays[slot] = index;
     }
     return index;
   }

@@ -112,7 +112,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--order-day",
       paramLabel = "DAY",
-      description = "For a fill of an earlier day's order: that day.")
+      description = "For a fill: the trading_day of its order.")
   private int orderDay;
 
   @Option(

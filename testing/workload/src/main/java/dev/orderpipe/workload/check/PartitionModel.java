@@ -18,6 +18,8 @@ final class PartitionModel {
   /** Fits the memory below which a risk replica refuses to start, beside as many accounts. */
   private static final long MIN_MEMORY_LIMIT = 200_000;
 
+  private static final long MAX_ARCHIVED_ORDERS = 4_194_304;
+
   private final long minValidLimit;
 
   // The range of the limits of open orders that were in effect during the run.
@@ -28,6 +30,8 @@ final class PartitionModel {
   private long openOrderCount;
   private boolean isOpenOrderCountExact = true;
   private int tradingDay;
+  private int initialDay;
+  private boolean hasForgottenDay;
 
   PartitionModel(long maxOpenOrders) {
     minValidLimit = Math.min(maxOpenOrders, MIN_MEMORY_LIMIT);
@@ -53,6 +57,9 @@ final class PartitionModel {
     account.filledExposure = state.filledExposure();
     account.openOrderCount = state.openOrderCount();
     accounts.add(account);
+    if (initialDay == 0) {
+      initialDay = tradingDay;
+    }
     openOrderCount += state.openOrderCount();
   }
 
@@ -155,7 +162,10 @@ final class PartitionModel {
 
   /** Generated fills are too small to overflow. */
   private Reason applyFill(GeneratedRequest fill, ModelAccount account, Answer answer) {
-    long openQuantity = isAmbiguous(fill, answer) ? 0 : openOrders.getOpenQuantity(fill, account);
+    long openQuantity = openOrders.getOpenQuantity(fill, account);
+    if (openQuantity > 0 && isAmbiguous(fill, answer)) {
+      openQuantity = 0;
+    }
     long releasedQuantity = Math.min(fill.getFillQuantity(), openQuantity);
     long value = fill.getFillQuantity() * fill.getFillPrice();
     account.filledExposure += value;
@@ -171,11 +181,18 @@ final class PartitionModel {
     return Reason.OK;
   }
 
-  /** Whether a day before the previous one is kept depends on requests that a history lacks. */
+  /**
+   * When a day is forgotten depends on requests that a history lacks. It cannot precede the limit
+   * of the archive, unless an older release dropped a day before the run, and it is never undone.
+   */
   private boolean isAmbiguous(GeneratedRequest fill, Answer answer) {
-    long earlierDay = openOrders.getEarlierDayOfId(fill.getOrderKey());
-    return earlierDay != 0
-        && (earlierDay == tradingDay - 1 || answer.getReason() == Reason.LATE_FILL);
+    if (openOrders.getEarlierDayOfId(fill.getOrderKey()) != 0) {
+      return true;
+    }
+    boolean mayHaveForgottenDay =
+        initialDay > 2 || (tradingDay > 2 && answer.getSequence() > MAX_ARCHIVED_ORDERS);
+    hasForgottenDay |= mayHaveForgottenDay && answer.getReason() == Reason.LATE_FILL;
+    return hasForgottenDay;
   }
 
   private Reason applyMassCancel(ModelAccount account) {

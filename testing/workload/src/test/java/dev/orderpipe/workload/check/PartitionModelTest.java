@@ -27,9 +27,11 @@ class PartitionModelTest {
     "1, 1, LATE_FILL, OK",
     "1, 2, OK, LATE_FILL",
     "1, 3, LATE_FILL, LATE_FILL",
-    "1, 3, OK, OK"
+    "1, 3, OK, LATE_FILL",
+    "1, 30, OK, LATE_FILL",
+    "30, 30, LATE_FILL, OK"
   })
-  void fillIsLateIfThePreviousDayHasItsOrderId(
+  void fillIsLateIfAnEarlierDayHasItsOrderId(
       int firstDay, int lastDay, Reason answered, Reason expected) {
     RecordedRun run = new RecordedRun(1, 1, Long.MAX_VALUE, TRAFFIC);
     List<GeneratedRequest> requests =

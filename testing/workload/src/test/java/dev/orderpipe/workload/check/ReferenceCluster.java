@@ -203,10 +203,11 @@ final class ReferenceCluster {
   private Reason decideFill(GeneratedRequest fill, Identity identity) {
     filledExposures.merge(
         identity.account(), fill.getFillQuantity() * fill.getFillPrice(), Math::addExact);
-    Decision previous =
-        decisions.get(new Identity(tradingDay - 1, identity.account(), identity.id()));
-    if (previous != null && previous.reason() != Reason.DAY_CLOSED) {
-      return Reason.LATE_FILL;
+    for (int day = 1; day < tradingDay; day++) {
+      Decision earlier = decisions.get(new Identity(day, identity.account(), identity.id()));
+      if (earlier != null && earlier.reason() != Reason.DAY_CLOSED) {
+        return Reason.LATE_FILL;
+      }
     }
     Order order = openOrders.remove(identity);
     if (order != null && order.quantity() > fill.getFillQuantity()) {

@@ -10,4 +10,5 @@
 
 **Cost:** A Logout takes up to 0.1 s longer than the last report, and in an outage as long as the request timeouts.
 
-**Test:** `FixRequestTest.aLogoutWaitsForTheReportsOfEarlierRequests`.
+**Test:** `FixRequestTest.aLogoutWaitsForTheReportsOfEarlierRequests`. The fix was
+[incomplete](bug-fix-logout-slow-reader.md).

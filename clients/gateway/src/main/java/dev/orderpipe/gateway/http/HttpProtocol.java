@@ -102,6 +102,11 @@ final class HttpProtocol implements Protocol {
   }
 
   @Override
+  public boolean isDraining() {
+    return state == State.FLUSHING;
+  }
+
+  @Override
   public void onDisconnect(String cause) {
     state = State.CLOSED;
   }

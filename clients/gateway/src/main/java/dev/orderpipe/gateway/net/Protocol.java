@@ -30,10 +30,16 @@ public interface Protocol {
   /** Called about ten times a second. */
   void checkTimers();
 
-  /** Returns true to close the connection, after one more attempt to send the output. */
+  /** Returns true to discard all further input, and to close unless {@link #isDraining}. */
   boolean isFinished();
 
-  /** Called once, if the connection ends before {@link #isFinished}. */
+  /**
+   * Returns whether a finished connection stays open until the peer has read the output and closed
+   * its side. Input to a closed socket causes a reset, which discards what the peer has not read.
+   */
+  boolean isDraining();
+
+  /** Called once, when the connection ends. */
   void onDisconnect(String cause);
 
   /** The server stops. The output gets one more attempt to be sent. */

@@ -24,15 +24,18 @@ final class TcpConnection implements Protocol.Peer {
   private final TcpServer server;
   private final InetAddress host;
   private final String address;
+  private final SocketChannel channel;
   private final ByteStream stream;
   private final SelectionKey key;
   private final Protocol protocol;
   private boolean isReadable;
   private boolean isScheduled;
+  private boolean hasOutputEnded;
 
   TcpConnection(TcpServer server, SocketChannel channel, @Nullable SSLContext tls)
       throws IOException {
     this.server = server;
+    this.channel = channel;
     host = channel.socket().getInetAddress();
     address = String.valueOf(channel.getRemoteAddress());
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -68,8 +71,9 @@ final class TcpConnection implements Protocol.Peer {
     return host;
   }
 
+  /** A finished connection does not count, so that draining locks no client out. */
   boolean isAuthenticated() {
-    return protocol.isAuthenticated();
+    return protocol.isAuthenticated() && !protocol.isFinished();
   }
 
   void scheduleTransfer() {
@@ -81,7 +85,7 @@ final class TcpConnection implements Protocol.Peer {
 
   void checkTimers() {
     protocol.checkTimers();
-    if (protocol.isFinished()) {
+    if (protocol.isFinished() && !(hasOutputEnded && protocol.isDraining())) {
       scheduleTransfer();
     }
   }
@@ -136,25 +140,44 @@ final class TcpConnection implements Protocol.Peer {
     boolean isUsable = !stream.isBusy();
     boolean isWriting = isUsable && !output.writeTo(stream);
     if (protocol.isFinished()) {
-      closeConnection();
+      if (isUsable && protocol.isDraining()) {
+        drainConnection(isWriting);
+      } else {
+        abortConnection("the gateway has closed the connection");
+      }
       return;
     }
     boolean isReading = isUsable && protocol.isReading();
-    key.interestOps(
-        (isReading ? SelectionKey.OP_READ : 0) | (isWriting ? SelectionKey.OP_WRITE : 0));
+    selectOperations(isReading, isWriting);
     if (isReading && isReadable) {
       scheduleTransfer();
     }
   }
 
-  void abortConnection(String cause) {
-    if (!protocol.isFinished()) {
-      protocol.onDisconnect(cause);
+  private void drainConnection(boolean isWriting) throws IOException {
+    if (!isWriting && !hasOutputEnded) {
+      stream.finishOutput();
+      hasOutputEnded = output.writeTo(stream);
+      if (hasOutputEnded) {
+        channel.shutdownOutput();
+      }
     }
-    closeConnection();
+    boolean hasInputEnded = channel.read(input.clear()) < 0;
+    input.clear();
+    if (hasInputEnded && hasOutputEnded) {
+      abortConnection("the client has closed the connection");
+    } else {
+      selectOperations(!hasInputEnded, !hasOutputEnded);
+    }
   }
 
-  private void closeConnection() {
+  private void selectOperations(boolean isReading, boolean isWriting) {
+    key.interestOps(
+        (isReading ? SelectionKey.OP_READ : 0) | (isWriting ? SelectionKey.OP_WRITE : 0));
+  }
+
+  void abortConnection(String cause) {
+    protocol.onDisconnect(cause);
     try {
       if (!stream.isBusy()) {
         stream.finishOutput();

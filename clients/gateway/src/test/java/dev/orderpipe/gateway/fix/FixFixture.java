@@ -7,6 +7,7 @@ import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.io.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +61,10 @@ final class FixFixture implements Clock {
 
   TestConnection openConnection() {
     return new TestConnection(context);
+  }
+
+  Protocol createProtocol(Protocol.Peer peer) {
+    return context.createConnection(peer);
   }
 
   String formatLogon() {

@@ -153,6 +153,21 @@ class FixSessionTest {
   }
 
   @Test
+  void onlyAClientsLatestEndedSessionDrainsAndOnlyForTenMinutes() {
+    fixture.restartGateway();
+    TestConnection first = fixture.logOn();
+    first.sendMessage('5', 2, "");
+    assertThat(first.protocol.isDraining()).isTrue();
+    TestConnection second = fixture.logOn();
+    second.sendMessage('5', 2, "");
+    fixture.advanceTime(Duration.ofMinutes(9), second);
+    assertThat(first.protocol.isDraining()).isFalse();
+    assertThat(second.protocol.isDraining()).isTrue();
+    fixture.advanceTime(Duration.ofMinutes(1), second);
+    assertThat(second.protocol.isDraining()).isFalse();
+  }
+
+  @Test
   void disconnectsAClientThatNeverReads() {
     String fields = "112=" + "x".repeat(8000);
     for (int number = 2; number < 3000 && !connection.protocol.isFinished(); number++) {

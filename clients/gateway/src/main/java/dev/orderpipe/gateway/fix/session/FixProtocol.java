@@ -41,7 +41,7 @@ final class FixProtocol implements Protocol {
 
   @Override
   public boolean isReading() {
-    return !isFinished() && (session == null ? logon == null : session.hasCapacity());
+    return !isFinished() && (session == null ? logon == null : session.isReading());
   }
 
   @Override
@@ -51,6 +51,9 @@ final class FixProtocol implements Protocol {
 
   @Override
   public void checkTimers() {
+    if (isFinished()) {
+      return;
+    }
     if (session != null) {
       session.checkTimers();
     } else if (context.clock.getMonotonicNs() >= logonDeadlineNs) {
@@ -66,13 +69,20 @@ final class FixProtocol implements Protocol {
   }
 
   @Override
+  public boolean isDraining() {
+    return output.isDraining();
+  }
+
+  @Override
   public void onDisconnect(String cause) {
     output.close(cause);
+    output.stopDraining();
   }
 
   @Override
   public void onShutdown() {
     output.logOut("the gateway is stopping");
+    output.stopDraining();
   }
 
   /** Returns false if {@code input} is incomplete. */

@@ -45,7 +45,12 @@ final class Session {
     heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
   }
 
-  boolean hasCapacity() {
+  /** The end of the input may follow a Logout, and must not close before the last report. */
+  boolean isReading() {
+    return !isLoggingOut && hasCapacity();
+  }
+
+  private boolean hasCapacity() {
     boolean hasCapacity = application.hasCapacity();
     wasPaused |= !hasCapacity;
     return hasCapacity;
@@ -67,7 +72,7 @@ final class Session {
       wasPaused = false;
       output.resumeInput();
     }
-    if (isLoggingOut || !hasCapacity()) {
+    if (!isReading()) {
       // The client's messages are not being read, so it cannot be blamed for silence.
       heartbeats.recordActivity(nowNs);
     }
@@ -86,9 +91,6 @@ final class Session {
    * @throws FieldException if it has no valid sequence number, which ends the session
    */
   void onMessage(InboundMessage message, ByteBuffer input, int start) {
-    if (isLoggingOut) {
-      return;
-    }
     heartbeats.recordActivity(context.clock.getMonotonicNs());
     long number = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     try {

@@ -29,6 +29,9 @@ public final class SessionContext {
   /** One entry per session that is logged on. */
   final Map<String, SessionOutput> outputsByClient = new HashMap<>();
 
+  /** At most one ended session per client, which bounds the memory of unsent reports. */
+  final Map<String, SessionOutput> drainingOutputsByClient = new HashMap<>();
+
   final Clock clock;
   final SessionLog log;
 

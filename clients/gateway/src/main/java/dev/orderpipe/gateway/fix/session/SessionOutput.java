@@ -7,6 +7,7 @@ import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.net.OutputBuffer;
 import dev.orderpipe.gateway.net.Protocol;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ public final class SessionOutput {
   /** A client with more unread bytes, about 80,000 reports, is disconnected. */
   private static final int MAX_UNSENT_BYTES = 16 << 20;
 
+  private static final Duration SESSION_DRAIN_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration LOGON_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
   private final SessionContext context;
   private final Protocol.Peer peer;
   private String targetCompId = "UNKNOWN";
@@ -24,6 +28,7 @@ public final class SessionOutput {
   private String logName;
   private long nextSequenceNumber = 1;
   private long lastSendNs;
+  private long drainDeadlineNs = Long.MIN_VALUE;
   private boolean isClosed;
 
   SessionOutput(SessionContext context, Protocol.Peer peer) {
@@ -138,7 +143,20 @@ public final class SessionOutput {
   void logOut(String cause) {
     beginMessage(FIX44MsgTypes.Logout).addField(FIX44Tags.Text).setString(cause);
     sendMessage();
+    if (!isClosed) {
+      startDraining();
+    }
     close(cause);
+  }
+
+  /** See {@link Protocol#isDraining}. */
+  boolean isDraining() {
+    return context.clock.getMonotonicNs() < drainDeadlineNs;
+  }
+
+  void stopDraining() {
+    drainDeadlineNs = Long.MIN_VALUE;
+    context.drainingOutputsByClient.remove(targetCompId, this);
   }
 
   void close(String cause) {
@@ -146,6 +164,17 @@ public final class SessionOutput {
       isClosed = true;
       context.outputsByClient.remove(targetCompId, this);
       log.logEvent(logName, "disconnected: " + cause);
+    }
+  }
+
+  private void startDraining() {
+    boolean isLoggedOn = context.outputsByClient.get(targetCompId) == this;
+    Duration timeout = isLoggedOn ? SESSION_DRAIN_TIMEOUT : LOGON_DRAIN_TIMEOUT;
+    drainDeadlineNs = context.clock.getMonotonicNs() + timeout.toNanos();
+    SessionOutput previous =
+        isLoggedOn ? context.drainingOutputsByClient.put(targetCompId, this) : null;
+    if (previous != null) {
+      previous.stopDraining();
     }
   }
 

@@ -169,6 +169,11 @@ public final class Gateway implements Agent, AutoCloseable {
     return closeReason == null && availablePartitions.cardinality() == partitions.length;
   }
 
+  /** Returns whether {@code partition} has an open session and accepts at least cancels. */
+  public boolean isAvailable(int partition) {
+    return closeReason == null && availablePartitions.get(partition);
+  }
+
   /** Returns why some partition refuses orders whatever the load, or null if none does. */
   public @Nullable Reason findRefusalReason() {
     if (!isAvailable()) {

@@ -89,6 +89,11 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
+  public boolean isAvailable(int partition) {
+    return gateway.isAvailable(partition);
+  }
+
+  @Override
   public int getTradingDay(long account) {
     return gateway.getTradingDay(gateway.getPartition(account));
   }

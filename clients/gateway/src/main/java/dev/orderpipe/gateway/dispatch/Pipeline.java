@@ -17,8 +17,8 @@ public interface Pipeline {
   /** Returns null if {@code listener} will get a result, and otherwise the reason of a refusal. */
   @Nullable Reason submitRequest(Request request, Listener listener);
 
-  /** Returns why some partition refuses orders whatever the load, or null if none does. */
-  @Nullable Reason findRefusalReason();
+  /** Returns whether {@code partition} accepts at least cancels. */
+  boolean isAvailable(int partition);
 
   long getClusterId();
 

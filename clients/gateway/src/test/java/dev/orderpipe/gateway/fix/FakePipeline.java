@@ -27,6 +27,9 @@ final class FakePipeline implements Pipeline {
   Reason refusal;
   int partitionCount = 1;
 
+  /** A partition to which the test submits nothing, or -1. */
+  int unavailablePartition = -1;
+
   /**
    * Answers the oldest submission, which must be dated on {@code expectedDay}: 0 if undated,
    * negative if assumed.
@@ -73,8 +76,8 @@ final class FakePipeline implements Pipeline {
   }
 
   @Override
-  public Reason findRefusalReason() {
-    return refusal;
+  public boolean isAvailable(int partition) {
+    return partition != unavailablePartition && refusal != Reason.UNAVAILABLE;
   }
 
   @Override

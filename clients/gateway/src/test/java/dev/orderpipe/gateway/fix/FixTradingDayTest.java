@@ -230,6 +230,23 @@ class FixTradingDayTest {
   }
 
   @Test
+  void anotherPartitionsOutageRefusesNoRequestBehindASearch() {
+    pipeline.partitionCount = 2;
+    pipeline.unavailablePartition = 0;
+    fixture.restartGateway();
+    connection = fixture.logOn();
+    resendAfterTheClose("12:01:00", "12:00:45");
+    connection.sendMessage('F', 3, CANCEL + "|37=2-1-A");
+    connection.expectNoMessage();
+    pipeline.answerQuery(1, Reason.NOT_FOUND, 1, false);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 4, FixFixture.NOW);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    connection.expectMessage("11=A", "150=0");
+    connection.expectMessage("11=C", "150=4");
+  }
+
+  @Test
   void aRefusedSearchReleasesTheRequestsBehindIt() {
     resendAfterTheClose("12:01:00", "12:00:45");
     connection.sendMessage('F', 3, CANCEL);

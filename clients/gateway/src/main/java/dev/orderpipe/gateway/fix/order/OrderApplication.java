@@ -60,7 +60,7 @@ public final class OrderApplication implements Application {
   public boolean hasCapacity() {
     return unansweredCounts.length > 1
         || unansweredCounts[0] < MAX_UNANSWERED_REQUESTS
-        || isUnavailable();
+        || !pipeline.isAvailable(0);
   }
 
   @Override
@@ -110,10 +110,11 @@ public final class OrderApplication implements Application {
 
   private void admitExchange(Exchange exchange) {
     exchange.partition = pipeline.getPartition(exchange.request.account);
+    boolean isAvailable = pipeline.isAvailable(exchange.partition);
     if (++unansweredCounts[exchange.partition] > MAX_UNANSWERED_REQUESTS
-        || (isBlocked(exchange.partition) && isUnavailable())) {
+        || (isBlocked(exchange.partition) && !isAvailable)) {
       exchange.answer.reset();
-      exchange.answer.setUndecided(isUnavailable() ? Reason.UNAVAILABLE : Reason.OVERLOADED);
+      exchange.answer.setUndecided(isAvailable ? Reason.OVERLOADED : Reason.UNAVAILABLE);
       finishExchange(exchange);
     } else {
       deferredByPartition.get(exchange.partition).add(exchange);
@@ -140,17 +141,13 @@ public final class OrderApplication implements Application {
     return calendar == null
         || !request.needsDecision()
         || !DayRules.dependsOnClientClock(request, calendar, exchange.receivedMillis)
-        || isUnavailable()
+        || !pipeline.isAvailable(exchange.partition)
         || clientClock.pollMeasurement();
   }
 
   private boolean isBlocked(int partition) {
     Deque<Exchange> searches = searchesByPartition.get(partition);
     return !searches.isEmpty() && searches.getLast().search.isBlocking();
-  }
-
-  private boolean isUnavailable() {
-    return pipeline.findRefusalReason() == Reason.UNAVAILABLE;
   }
 
   private void startExchange(Exchange exchange) {

@@ -43,8 +43,8 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
-  public @Nullable Reason findRefusalReason() {
-    return null;
+  public boolean isAvailable(int partition) {
+    return true;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.orderpipe.simulator.SingleFaultScenario.listEjectedNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
@@ -14,6 +15,7 @@ import dev.orderpipe.simulator.cluster.SimulatedNode;
 import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Constructs the cases of failed seeds, because any change of timing alters a seed's history. */
@@ -75,6 +77,31 @@ class RegressionScenarioTest {
 
     progress.awaitCondition(
         "a readmission", () -> listEjectedNodes(cluster).isEmpty(), Duration.ofSeconds(30));
+  }
+
+  /** Seed 1257. The first checkpoint fails on two replicas, and so must be superseded. */
+  @Test
+  void changesOfLeaderDoNotRestartTheCheckpointTimers() {
+    List<SimulatedNode> replicas = cluster.getGroup(0, Role.RISK).subList(0, 2);
+    Metrics metrics = replicas.getFirst().getProcess().getMetrics();
+    replicas.forEach(node -> node.getDataDisk().setUnwritableFiles(_ -> true));
+    changeLeaderEveryFourSeconds(/* changeCount= */ 3);
+    assertThat(metrics.register("replica_failed_checkpoints_total").get()).isOne();
+
+    replicas.forEach(node -> node.getDataDisk().setUnwritableFiles(_ -> false));
+    changeLeaderEveryFourSeconds(/* changeCount= */ 3);
+
+    assertThat(metrics.register("replica_checkpoints_total").get()).isPositive();
+  }
+
+  private void changeLeaderEveryFourSeconds(int changeCount) {
+    for (int count = 0; count < changeCount; count++) {
+      SimulatedNode leader = cluster.findLeader(0).orElseThrow();
+      leader.getProcess().pause();
+      simulation.runFor(Duration.ofMillis(400));
+      leader.getProcess().resume();
+      simulation.runFor(Duration.ofMillis(3600));
+    }
   }
 
   /** Returns the new occupant, once it is active. */

@@ -19,6 +19,11 @@ public interface ClusterHealth {
 
   StoredCheckpoint getStoredCheckpoint(NodeId node);
 
+  /** Returns how long the checkpoint at {@code index} has been this sequencer's newest, or 0. */
+  default long getCheckpointAgeNs(long index) {
+    return 0;
+  }
+
   /**
    * Returns whether {@code sequencer} responds, and its audit record durably has every required row
    * through the stable checkpoint that a peer can supply.

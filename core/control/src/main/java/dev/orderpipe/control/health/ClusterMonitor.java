@@ -42,6 +42,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final AtomicLong divergenceCount;
   private int epoch = 1;
   private long nowNs;
+  private long ownCheckpointNs;
 
   public ClusterMonitor(NodeId self, Clock clock, Metrics metrics) {
     this.self = self;
@@ -103,6 +104,10 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
 
   public void onSequencerReport(NodeId node, long bootId, SequencerReportDecoder report) {
     ReplicaState state = report.recovering() == 0 ? ReplicaState.LIVE : ReplicaState.LOADING;
+    if (node.equals(self)
+        && trackers.getTracker(self).getCheckpoint().index() != report.checkpointIndex()) {
+      ownCheckpointNs = nowNs;
+    }
     trackers.getTracker(node).recordCheckpoint(report.checkpointIndex(), 0, 0);
     recordReport(
         node, /* inCurrentEpoch= */ true, state, report.commitIndex(), report.lowDisk() != 0);
@@ -216,6 +221,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   public StoredCheckpoint getStoredCheckpoint(NodeId node) {
     NodeTracker tracker = trackers.getTracker(node);
     return tracker.isResponsive(nowNs) ? tracker.getCheckpoint() : StoredCheckpoint.NONE;
+  }
+
+  @Override
+  public long getCheckpointAgeNs(long index) {
+    return getStoredCheckpoint(self).index() == index ? nowNs - ownCheckpointNs : 0;
   }
 
   @Override

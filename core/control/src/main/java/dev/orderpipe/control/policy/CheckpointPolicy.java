@@ -63,13 +63,13 @@ public final class CheckpointPolicy implements Policy {
       return null;
     }
     if (pending) {
-      if (nowNs - issuedNs < Backoff.getDelayNs(STABILITY_TIMEOUT_NS, timeoutCount)) {
+      if (getAgeNs(state, health, nowNs) < Backoff.getDelayNs(STABILITY_TIMEOUT_NS, timeoutCount)) {
         return null;
       }
       timeoutCount++;
     } else if (isRequested(health, nowNs)) {
       requestCount++;
-    } else if (!isPeriodElapsed(state, nowNs)) {
+    } else if (!isPeriodElapsed(state, health, nowNs)) {
       return null;
     }
     issuedNs = nowNs;
@@ -77,14 +77,21 @@ public final class CheckpointPolicy implements Policy {
     return new Checkpoint();
   }
 
-  private boolean isPeriodElapsed(SequencerState state, long nowNs) {
+  /**
+   * A change of leader does not restart it, because frequent ones would prevent all checkpoints.
+   */
+  private long getAgeNs(SequencerState state, ClusterHealth health, long nowNs) {
+    return Math.max(nowNs - issuedNs, health.getCheckpointAgeNs(state.getCheckpointIndex()));
+  }
+
+  private boolean isPeriodElapsed(SequencerState state, ClusterHealth health, long nowNs) {
     long recordCount = state.getRecordsSinceCheckpoint();
     boolean isFirstDue =
         state.getCheckpointIndex() == 0
             || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
     return recordCount >= intervalRecords
         || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
-        || (recordCount > 0 && nowNs - issuedNs >= intervalNs);
+        || (recordCount > 0 && getAgeNs(state, health, nowNs) >= intervalNs);
   }
 
   private boolean isRequested(ClusterHealth health, long nowNs) {

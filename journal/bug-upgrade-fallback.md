@@ -6,12 +6,13 @@ leader rewound to the older checkpoint, and an accepted withdrawal became `insuf
 **Cause.** An order in a snapshot of format 2 has only a value, but the same order replayed from the log has a quantity and a price. Fills then release
 other amounts. So two checkpoints of that release are not equivalent starting points.
 
-**Fix.** That release logged no `OpenOrderLimit`. The first such record now blocks the fallback checkpoint until a later checkpoint is stable. The leader logs it only
-once the stages have loaded a checkpoint, so an upgrade can still start from the older one.
+**Fix.** That release logged no `OpenOrderLimit`. Once the stages have loaded a checkpoint, the leader logs the first such record and a new checkpoint.
+It admits no request until that is stable. Before then no new decision depends on the starting point, and afterwards the fallback is the loaded checkpoint.
 
-Making both states equal was considered: it discards the fields of replayed orders, and changes how logs of `5851d0f4` replay. Replacing the fallback in
-the state was too, but an older log may have a rewind to it.
+The first fix admitted requests at once, and blocked the fallback until the next stable checkpoint. For 10 s, a stage then needed that one checkpoint,
+which weakened the promise about power losses. Making both states equal was considered: it discards the fields of replayed orders, and changes how logs
+of `5851d0f4` replay.
 
-**Cost.** For about 10 s after that upgrade, a stage that loses the stable checkpoint on all three replicas waits for one of them, or needs a backup.
+**Cost.** The first start after that upgrade refuses requests for one more checkpoint, which needs disk space on two nodes of every group.
 
-**Tests.** `RewindPolicyTest`, `OpenOrderLimitPolicyTest`.
+**Tests.** `UpgradeTest.keepsDecisionsIfAStageLosesItsNewestCheckpointJustAfterTheUpgrade`, `RewindPolicyTest`, `OpenOrderLimitPolicyTest`.

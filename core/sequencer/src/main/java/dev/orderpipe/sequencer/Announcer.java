@@ -52,6 +52,10 @@ final class Announcer {
     this.monitor = monitor;
   }
 
+  boolean needsUpgradeCheckpoint() {
+    return committed.needsUpgradeCheckpoint();
+  }
+
   boolean isAuditRecordAtLimit() {
     return auditRecord.isAtLimit();
   }

@@ -134,6 +134,7 @@ final class Leader {
     return !awaitingRound
         && log.canAppend()
         && stamper.getState().getSettings() != null
+        && !stamper.getState().needsUpgradeCheckpoint()
         && stamper.isWindowOpen(monitor.getPipelineIndex())
         && intake.stampNextBatch();
   }

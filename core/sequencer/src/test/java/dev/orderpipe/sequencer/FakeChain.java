@@ -60,9 +60,9 @@ final class FakeChain implements Agent, MessageHandler {
     if (type == MessageType.CLUSTER_STATE && cluster.epoch() > epoch) {
       epoch = cluster.epoch();
       state = ReplicaState.LIVE;
-      appliedIndex = 0;
+      appliedIndex = cluster.stableIndex();
       stamps.clear();
-      link.reset(epoch, 0, 0);
+      link.reset(epoch, appliedIndex, cluster.stableLogDigest());
     }
   }
 
@@ -105,6 +105,7 @@ final class FakeChain implements Agent, MessageHandler {
         .wrap(report, 0)
         .epoch(epoch)
         .stateNonce(1)
+        .openOrderCapacity(1_000_000)
         .state(state)
         .appliedIndex(appliedIndex)
         .checkpointIndex(reportingCheckpoints ? checkpointIndex : 0);

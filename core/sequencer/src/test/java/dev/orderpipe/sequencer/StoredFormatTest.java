@@ -31,6 +31,12 @@ class StoredFormatTest {
       cluster.restartMember(id);
     }
 
+    // The stages restart too, and take the checkpoint that the sample's release needs at an
+    // upgrade.
+    for (FakeChain chain : cluster.chains) {
+      chain.epoch = 0;
+      chain.reportingCheckpoints = true;
+    }
     SequencerService service = cluster.getMember(NodeId.of(Role.SEQUENCER, 0)).service();
     cluster.waitUntil(() -> service.getStatus().digests().containsKey(LAST_SEQUENCE));
 

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.backup.Restore;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -16,12 +19,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +138,54 @@ class UpgradeTest {
         .zipSatisfy(
             readRows(directory.resolve("audit.csv")),
             (row, expected) -> assertThat(row.toMap()).containsAllEntriesOf(expected.toMap()));
+  }
+
+  /** The cancel's decision depends on which of the release's checkpoints was loaded. */
+  @Test
+  void keepsDecisionsIfAStageLosesItsNewestCheckpointJustAfterTheUpgrade() throws Exception {
+    unpackRelease("4346c72");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Path cluster = directory.resolve("cluster");
+    List<Request> requests = new ArrayList<>();
+    for (CSVRecord row :
+        Stream.concat(
+                readRows(directory.resolve("requests-B.csv")).stream(),
+                readRows(directory.resolve("requests-C.csv")).stream())
+            .toList()) {
+      if (row.get("type").equals("order") && row.get("account").equals("5")) {
+        String id = row.get("id");
+        requests.add(
+            new Request()
+                .setFill(
+                    5,
+                    "F" + id,
+                    id,
+                    Long.parseLong(row.get("quantity")),
+                    /* price= */ 1,
+                    /* orderDay= */ 2));
+        requests.add(new Request().setCancel(5, "X" + id, id));
+      }
+    }
+    List<Reason> originals = submitRequests(cluster, requests);
+    fixture.killNodes(fixture.openCluster().config().getNodes());
+
+    deleteDataFiles(
+        FileTrees.listFiles(cluster.resolve("data/risk-1"), "*.manifest").stream()
+            .map(file -> file.getFileName().toString())
+            .max(Comparator.comparingLong(name -> Long.parseLong(name.split("-", -1)[1])))
+            .orElseThrow());
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+
+    assertThat(submitRequests(cluster, requests)).contains(Reason.OK).isEqualTo(originals);
+  }
+
+  private static List<Reason> submitRequests(Path cluster, List<Request> requests)
+      throws Exception {
+    try (GatewayClient client = GatewayClient.connect(cluster, 1)) {
+      return requests.stream().map(client::submit).toList().stream()
+          .map(result -> result.join().getReason())
+          .toList();
+    }
   }
 
   /** A fill closes the order in a replay from the first entry, but not in the migrated state. */

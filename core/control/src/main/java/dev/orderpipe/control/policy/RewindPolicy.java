@@ -47,9 +47,7 @@ public final class RewindPolicy implements Policy {
       return null;
     }
     long baseIndex = state.getStableCheckpoint().index();
-    if (rewindCount > 0
-        && !state.isFallbackBlocked()
-        && !isCheckpointHeld(stage, baseIndex, health)) {
+    if (rewindCount > 0 && !isCheckpointHeld(stage, baseIndex, health)) {
       baseIndex = state.getFallbackCheckpoint().index();
     }
     LOG.warn(

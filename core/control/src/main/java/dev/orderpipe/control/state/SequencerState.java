@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SequencerState {
   private static final int SNAPSHOT_VERSION = 3;
-  private static final int FALLBACK_BLOCKED_FLAG = 2;
+  private static final int CHECKPOINTS_BEFORE_LIMIT_FLAG = 2;
   private static final int MAX_FIXED_FIELD_BYTES = 384;
 
   private final BatchReader batch = new BatchReader();
@@ -54,7 +54,7 @@ public final class SequencerState {
   private long recordsSinceCheckpoint;
   private StableCheckpoint stable = StableCheckpoint.INITIAL;
   private StableCheckpoint fallback = StableCheckpoint.INITIAL;
-  private boolean isFallbackBlocked;
+  private boolean hasCheckpointsBeforeLimit;
 
   /** Applies the next batch, and returns its last control record that took effect, if any. */
   public @Nullable ControlRecord applyBatch(
@@ -126,7 +126,7 @@ public final class SequencerState {
       }
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
       case OpenOrderLimit limit -> {
-        isFallbackBlocked |= hasTwoCheckpointsWithoutLimit();
+        hasCheckpointsBeforeLimit |= hasTwoCheckpointsWithoutLimit();
         openOrderLimit = limit;
       }
       case TestCluster _ -> testCluster |= settings == null;
@@ -145,7 +145,7 @@ public final class SequencerState {
         record.checkpointIndex(),
         checkpointIndex);
     fallback = stable;
-    isFallbackBlocked = false;
+    hasCheckpointsBeforeLimit = false;
     stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, record.digests());
   }
 
@@ -180,7 +180,9 @@ public final class SequencerState {
     membership.writeTo(output);
     sessions.writeTo(output);
     output.put(
-        (byte) (Flags.encode(testCluster) | (isFallbackBlocked ? FALLBACK_BLOCKED_FLAG : 0)));
+        (byte)
+            (Flags.encode(testCluster)
+                | (hasCheckpointsBeforeLimit ? CHECKPOINTS_BEFORE_LIMIT_FLAG : 0)));
     if (settings != null) {
       output.putInt(settings.partition()).putInt(settings.partitionCount());
       output.putLong(settings.accountCount()).putLong(settings.maxOpenOrders());
@@ -216,8 +218,8 @@ public final class SequencerState {
     membership.readFrom(input);
     sessions.readFrom(input);
     int flags = version > 1 ? input.get() : 0;
-    testCluster = (flags & ~FALLBACK_BLOCKED_FLAG) != 0;
-    isFallbackBlocked = (flags & FALLBACK_BLOCKED_FLAG) != 0;
+    testCluster = (flags & ~CHECKPOINTS_BEFORE_LIMIT_FLAG) != 0;
+    hasCheckpointsBeforeLimit = (flags & CHECKPOINTS_BEFORE_LIMIT_FLAG) != 0;
     settings = null;
     if (input.hasRemaining()) {
       setInitialSettings(
@@ -304,8 +306,11 @@ public final class SequencerState {
     return openOrderLimit.getRequiredCapacity() == 0 && stable.index() != fallback.index();
   }
 
-  /** Returns whether a replay from the fallback checkpoint could change decisions. */
-  public boolean isFallbackBlocked() {
-    return isFallbackBlocked;
+  /**
+   * Returns whether requests must wait for the next stable checkpoint. Until then, a rewind to the
+   * fallback checkpoint could change their decisions.
+   */
+  public boolean needsUpgradeCheckpoint() {
+    return hasCheckpointsBeforeLimit || hasTwoCheckpointsWithoutLimit();
   }
 }

@@ -68,17 +68,21 @@ class RewindPolicyTest {
   }
 
   @Test
-  void keepsTheCheckpointThatAnUpgradeLoadedUntilALaterOneIsStable() {
+  void usesBothCheckpointsOfAnUpgradeWhileRequestsWait() {
+    assertThat(runner.log.getState().needsUpgradeCheckpoint()).isTrue();
     runner.log.appendRecord(new OpenOrderLimit(8, 8));
     runner.log.getState().restoreSnapshot(runner.log.getState().createSnapshot());
     health.setConditions(Role.RISK, EMPTY, EMPTY, EMPTY);
+
     assertThat(runner.runForMillis(500))
-        .containsExactly(new Rewind(2, stableIndex), new Rewind(3, stableIndex));
+        .containsExactly(new Rewind(2, stableIndex), new Rewind(3, fallbackIndex));
+    assertThat(runner.log.getState().needsUpgradeCheckpoint()).isTrue();
 
     runner.log.appendStableCheckpoint();
     runner.log.appendRecord(new OpenOrderLimit(9, 8));
 
-    assertThat(runner.runForMillis(700)).containsExactly(new Rewind(4, stableIndex));
+    assertThat(runner.log.getState().needsUpgradeCheckpoint()).isFalse();
+    assertThat(runner.runForMillis(700)).containsExactly(new Rewind(4, fallbackIndex));
   }
 
   @Test

@@ -14,11 +14,6 @@ after another attempt had got `id_conflict` on the previous day, and caused
 TestRequest, whose Heartbeat is stamped after the request was sent, or else from the permitted skew of 2 minutes. If the
 bound precedes the close, the previous day is searched first, and any use of the ID there stops the execution.
 
-A gateway that did not yet know the day's exact start also executed requests that a better informed one rejected as
-`day_closed`. It now executes only those whose TransactTime follows the latest possible start. My first version covered
-only sequencers whose clocks agree. The enumeration below showed the other case, which uses the time at which the
-gateway first saw the day (`DayObserver`).
-
 **Not chosen:** The offset of the Logon, or the greatest of the session, is a lower bound on the skew, so a link that is
 always slow defeats it. The 2 minutes alone need no round trip, but would stop a client with `reuses_ids` for that long
 after each close.

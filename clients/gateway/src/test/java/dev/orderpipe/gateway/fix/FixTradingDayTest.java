@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixTradingDayTest {
   private static final int UNDATED = Request.CURRENT_TRADING_DAY;
@@ -346,6 +347,79 @@ class FixTradingDayTest {
     pipeline.answerCall(2, Reason.DAY_EXPIRED, 2, false);
     pipeline.answerQuery(5, Reason.NOT_FOUND, 5, false);
     connection.expectMessage("150=6", "58=unknown: day_expired");
+  }
+
+  @Test
+  void anOrderWaitsForTheStartOfItsDayToBeConfirmed() {
+    setUnconfirmedCalendar(FixFixture.START);
+    pipeline.minDayAge = Duration.ZERO;
+    connection.sendMessage('D', 2, ORDER);
+    connection.expectNoMessage();
+    assertThat(pipeline.calls).isEmpty();
+    fixture.setDayAge(Duration.ofHours(1));
+    connection.checkTimers();
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
+    connection.expectMessage("150=0");
+  }
+
+  /** A new leader confirms the time at which it saw the day, which can follow TransactTime. */
+  @Test
+  void anOrderIsNotExecutedWhileAConfirmationIsOverdue() {
+    setUnconfirmedCalendar(FixFixture.START);
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    connection.expectMessage("150=A", "58=unknown: day_changed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "trading continues while the clocks disagree, and a new leader confirms a later start",
+      withExceptions = AssertionError.class)
+  void aLateStartDoesNotRejectAnOrderInFlight() {
+    SingleIdCluster cluster = new SingleIdCluster();
+    cluster.currentDay = 2;
+    setUnconfirmedCalendar(null);
+    connection.sendMessage('D', 2, ORDER);
+    FakePipeline.Call original = pipeline.calls.remove();
+    fixture.restartGateway();
+    fixture.setDayAge(Duration.ofSeconds(-1));
+    connection = fixture.logOn();
+    connection.sendMessage('D', 2, "97=Y|" + ORDER);
+    cluster.answerCalls(pipeline);
+    cluster.answerCall(original);
+
+    boolean isRejected = connection.expectMessage("11=A").contains("|150=8|");
+    assertThat(isRejected && cluster.executionCount > 0).as("rejected and executed").isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12:00, false", "12:00, true", "10:00, false", "10:00, true"})
+  void aResentMassCancelWithoutAnAccountOnlyRepeatsItsDecision(
+      String transactTime, boolean isDecided) throws IOException {
+    Path file = directory.resolve("clients/desk-a.json");
+    Files.writeString(file, Files.readString(file).replace("\"1-2\"", "\"2\""));
+    fixture.clients.reloadClients();
+    connection.checkTimers();
+    connection.sendMessage('q', 2, "97=Y|11=M|530=7|60=20270108-" + transactTime + ":00");
+    while (!pipeline.calls.isEmpty()) {
+      FakePipeline.Call call = pipeline.calls.element();
+      assertThat(isDecided || call.isQuery() || call.tradingDay() == 1)
+          .as("executes nothing")
+          .isTrue();
+      Reason absence = call.isQuery() ? Reason.NOT_FOUND : Reason.DAY_CLOSED;
+      pipeline.answerCall(
+          call.tradingDay(),
+          isDecided ? Reason.OK : absence,
+          Math.abs(call.tradingDay()),
+          isDecided);
+    }
+    connection.expectMessage(isDecided ? "531=7" : "35=j");
+  }
+
+  private void setUnconfirmedCalendar(Instant clusterTime) {
+    Instant lowerBound = pipeline.calendar.previousDayStart();
+    pipeline.calendar = new TradingCalendar(2, lowerBound, lowerBound, null, clusterTime);
   }
 
   private void setCurrentDay(int day) {

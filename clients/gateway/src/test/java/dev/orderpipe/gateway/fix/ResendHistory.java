@@ -168,10 +168,7 @@ final class ResendHistory {
     }
 
     void decideAttempt() {
-      while (!pipeline.calls.isEmpty()) {
-        FakePipeline.Call call = pipeline.calls.remove();
-        call.listener().onResult(cluster.answerCall(call));
-      }
+      cluster.answerCalls(pipeline);
       reports.add(connection.pollMessage(/* checksDictionary= */ false));
     }
 

@@ -21,6 +21,13 @@ final class SingleIdCluster {
     reasonsByDay.put(currentDay, Reason.ID_CONFLICT);
   }
 
+  void answerCalls(FakePipeline pipeline) {
+    while (!pipeline.calls.isEmpty()) {
+      FakePipeline.Call call = pipeline.calls.remove();
+      call.listener().onResult(answerCall(call));
+    }
+  }
+
   Result answerCall(FakePipeline.Call call) {
     boolean isDated = call.tradingDay() > 0;
     int day = call.tradingDay() == 0 ? currentDay : Math.abs(call.tradingDay());

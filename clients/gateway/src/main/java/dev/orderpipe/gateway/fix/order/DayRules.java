@@ -14,6 +14,8 @@ final class DayRules {
   /** Below the offset of any time zone, and above any plausible queueing in a client. */
   private static final Duration MAX_TRANSACT_TIME_ERROR = Duration.ofMinutes(30);
 
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+
   private DayRules() {}
 
   /** Returns {@code nowMillis}, or the cluster's time if the gateway's clock is behind that. */
@@ -123,14 +125,20 @@ final class DayRules {
     return isExpired(calendar, request.transactMillis - MAX_TRANSACT_TIME_ERROR.toMillis());
   }
 
-  /** Returns whether a gateway that already knows the day's start may reject the request. */
+  /** Returns whether the day has just begun, so that its start should soon be confirmed. */
+  static boolean awaitsConfirmation(FixRequest request, TradingCalendar calendar) {
+    return hasUnconfirmedClose(calendar)
+        && request.minDayAgeMillis < CONFIRMATION_TIMEOUT.toMillis();
+  }
+
+  /**
+   * Returns whether a gateway that knows the day's start may reject the request. A new leader can
+   * confirm a start that is still in the future, but while no clocks agree, trading must continue.
+   */
   static boolean mayPrecedeConfirmedStart(FixRequest request, TradingCalendar calendar) {
-    Instant clusterTime = calendar.clusterTime();
-    long latestStartMillis =
-        clusterTime == null
-            ? request.searchMillis - request.minDayAgeMillis
-            : clusterTime.toEpochMilli();
-    return hasUnconfirmedClose(calendar) && request.transactMillis < latestStartMillis;
+    return hasUnconfirmedClose(calendar)
+        && (calendar.clusterTime() != null
+            || request.transactMillis < request.searchMillis - request.minDayAgeMillis);
   }
 
   /** Returns whether the request is no resend, and was created after the close of {@code day}. */

@@ -115,7 +115,9 @@ final class DecisionSearch {
   }
 
   private void submitToOpenDay(TradingCalendar calendar) {
-    if (submittedDay < 0 && DayRules.mayPrecedeConfirmedStart(request, calendar)) {
+    if (request.isResendWithoutAccount()) {
+      searchBeforeAccountError();
+    } else if (submittedDay < 0 && DayRules.mayPrecedeConfirmedStart(request, calendar)) {
       searchBeforePending(DAY_CHANGED);
     } else {
       submitContent(submittedDay, firstResultListener);
@@ -197,6 +199,8 @@ final class DecisionSearch {
     if (reason == Reason.DAY_EXPIRED && isNewCancelOfExpiredOrder()) {
       answer.setExpiredOrder();
       searchCurrentDay();
+    } else if (isUnexecuted && request.isResendWithoutAccount()) {
+      searchBeforeAccountError();
     } else if (isUnexecuted && request.orderDay == 0 && mayPrecedeKeptDays()) {
       searchBeforePending(POSSIBLY_EXPIRED);
     } else if (isUnexecuted || reason == Reason.DAY_EXPIRED) {
@@ -215,6 +219,14 @@ final class DecisionSearch {
 
   private boolean mayPrecedeKeptDays() {
     return DayRules.mayPrecedeKeptDays(request, getCalendar(), earliestMillis);
+  }
+
+  private void searchBeforeAccountError() {
+    answer.error =
+        new IllegalArgumentException(
+            "a resend without Account(1) is not executed; add it, or send a new request");
+    answer.setInconclusive();
+    searchCurrentDay();
   }
 
   private void searchBeforePending(String pendingText) {

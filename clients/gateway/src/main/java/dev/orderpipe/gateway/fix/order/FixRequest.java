@@ -109,6 +109,11 @@ final class FixRequest {
     policy.checkFields(type, message);
   }
 
+  /** Returns whether an earlier attempt may have applied to another account. */
+  boolean isResendWithoutAccount() {
+    return isMarkedAsResend && accountText.isEmpty();
+  }
+
   boolean needsDecision() {
     return hasContent && type != RequestType.STATUS_QUERY;
   }

@@ -27,7 +27,7 @@ public final class OrderApplication implements Application {
   private final Queue<Exchange> idleExchanges = new ArrayDeque<>();
   private final List<Deque<Exchange>> searchesByPartition;
 
-  /** The requests that wait for {@link #clientClock} or {@link DecisionSearch#isBlocking}. */
+  /** The requests that wait for {@link #tryBoundAge} or {@link DecisionSearch#isBlocking}. */
   private final List<Deque<Exchange>> deferredByPartition;
 
   private final int[] unansweredCounts;
@@ -130,7 +130,7 @@ public final class OrderApplication implements Application {
     }
   }
 
-  /** Returns false while a measurement of the client's clock may still rule out a trading day. */
+  /** Returns false while the day's exact start or a measurement of the client's clock is due. */
   private boolean tryBoundAge(Exchange exchange) {
     FixRequest request = exchange.request;
     request.maxAgeMillis =
@@ -140,9 +140,10 @@ public final class OrderApplication implements Application {
     TradingCalendar calendar = pipeline.getCalendar(exchange.partition);
     return calendar == null
         || !request.needsDecision()
-        || !DayRules.dependsOnClientClock(request, calendar, exchange.receivedMillis)
         || !pipeline.isAvailable(exchange.partition)
-        || clientClock.pollMeasurement();
+        || (!DayRules.awaitsConfirmation(request, calendar)
+            && (!DayRules.dependsOnClientClock(request, calendar, exchange.receivedMillis)
+                || clientClock.pollMeasurement()));
   }
 
   private boolean isBlocked(int partition) {

@@ -12,7 +12,7 @@ public interface Application {
    */
   void onMessage(InboundMessage message, Client client);
 
-  /** Continues the requests that wait for {@link ClientClock#pollMeasurement}. */
+  /** Continues the requests that wait, for example for {@link ClientClock#pollMeasurement}. */
   void startDeferredRequests();
 
   /** Returns whether a request still lacks its report. */

@@ -59,6 +59,29 @@ name that entry or a later one, and every quorum of two needs such a pair (`Witn
 B's memory and disks hold the state of T in both, and C has received nothing in both. Whatever serves in the first history
 loses the request in the second. The same holds with a pause in place of the restart.
 
+**It does not help that A has long been down.** An independent tester (a model) killed A, let B and C serve, and then paused B for 3 s.
+The two histories above do not cover that, because A fails only at T. Let A be silent and let B and C serve until T. From T to U, C hears nothing.
+
+| History | From T to U | Expected |
+|---|---|---|
+| Pause | B is paused, or stopped | B and C serve after U |
+| Return | C is cut off. A returns | A and B serve before U: by themselves if A was only cut off, and otherwise after a truthful `trust-disk` |
+| Revert | As in Return, and A and B acknowledge a request. At U, A fails and B is reverted to T | Nobody serves without that request |
+
+Revert equals Return until U, so any protocol that serves in Return acknowledges the request. At U, B has its state of T and the same clock in Pause and in Revert,
+and C has received nothing in either. So any protocol that serves in Pause loses the request. A protocol can meet only two of the three rows. Only
+a fourth party that takes part in every acknowledgement, or a counter that no snapshot reverts, could tell more. Gateways are no such party, because the one
+that got the decision may have failed with A.
+
+**The attempt.** A prototype gave up Return instead. After 1.5 s without A, B and C recorded an incarnation for it that forces it to recover from both.
+Two members with that same record then needed no current witnesses, and `trust-disk` overrode it. In `RevertedMachineTest` the pause and the restart then resumed by
+themselves. But `continuesIfAMachineIsReconnectedWhenAnotherFails` stopped for good, and in `waitsForAHolderThatHasReturnedOnlyAfterTheSnapshot` a leader
+started without acknowledged requests. The prototype was discarded, and both tests stay.
+
+**A reboot while only a sequencer is down.** B's disk may then be an old copy. Current witnesses on A and C would show that it lacks no *acknowledged* entry.
+But A's sequencer may have committed one more entry with B just before it failed, whose datagrams were lost or are still in flight. That looks the same, and a new view would
+put another entry at its index. So B waits for both peers.
+
 **What remains.** Again C misses everything from T on.
 
 1. At T, A's machine fails. B runs on, and C hears from it again within 2 s.

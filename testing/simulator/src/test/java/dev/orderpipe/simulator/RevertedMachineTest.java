@@ -241,6 +241,50 @@ class RevertedMachineTest {
     assertContinuesAfterSecondFault(SimulatedNode::losePower);
   }
 
+  @Test
+  @ExpectedToFail(value = INDISTINGUISHABLE_FROM_REVERT, withExceptions = AssertionError.class)
+  void continuesWithoutAMachineAfterAPauseOfAnother() {
+    assertContinuesAfterSecondFault(
+        node -> {
+          node.getProcess().pause();
+          simulation.schedule(Duration.ofMillis(2200), node.getProcess()::resume);
+        });
+  }
+
+  /** The absent machine's peers must not have agreed to disregard it. */
+  @Test
+  void continuesIfAMachineIsReconnectedWhenAnotherFails() {
+    holder.forEach(node -> simulation.getNetwork().isolate(node.getName()));
+    serveRequests();
+
+    crashNodes(absent);
+    simulation.getNetwork().heal();
+
+    serveRequests();
+  }
+
+  /** For the two last machines, this is a pause of one beside a machine that has long been down. */
+  @Test
+  void waitsForAHolderThatHasReturnedOnlyAfterTheSnapshot() throws IOException {
+    crashNodes(holder);
+    serveRequests();
+    absent.forEach(node -> simulation.getNetwork().isolate(node.getName()));
+    List<SimulatedNode> forks = reverted.stream().map(SimulatedNode::forkFromSnapshot).toList();
+    restartWithTrustedDisk(forks.getFirst());
+    restartWithTrustedDisk(holder.getFirst());
+    startNodes(holder);
+    serveRequests();
+
+    crashNodes(holder);
+    crashNodes(forks);
+    simulation.getNetwork().heal();
+    for (SimulatedNode node : reverted) {
+      node.getProcess().resumeSuspended();
+    }
+
+    assertWaitsFor(holder);
+  }
+
   private void assertContinuesAfterSecondFault(Consumer<SimulatedNode> fault) {
     crashNodes(absent);
     simulation.runFor(SERVICE_DURATION);

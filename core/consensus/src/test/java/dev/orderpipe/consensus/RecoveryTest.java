@@ -66,6 +66,19 @@ class RecoveryTest extends GroupScenario {
   }
 
   @Test
+  void runningMemberRestoresItsDeletedProof() throws IOException {
+    third.crash();
+    group.runForMillis(500);
+    second.proofDisk.delete("log-proof");
+    group.runForMillis(1100);
+
+    second.crash();
+    second.start();
+
+    assertGroupCommits();
+  }
+
+  @Test
   void oldDiskCanBeRestoredTwiceInOneView() throws IOException {
     SimulatedDisk backup = second.dataDisk.createCopy();
     long view = leader.log.getView();

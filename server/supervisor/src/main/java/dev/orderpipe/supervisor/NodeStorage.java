@@ -23,10 +23,13 @@ final class NodeStorage implements Closeable {
 
   private final FileDisk dataDisk;
   private final FileDisk proofDisk;
+  private final Path dataDirectory;
   private final Path proofDirectory;
 
-  private NodeStorage(FileDisk dataDisk, Path proofDirectory) throws IOException {
+  private NodeStorage(FileDisk dataDisk, Path dataDirectory, Path proofDirectory)
+      throws IOException {
     this.dataDisk = dataDisk;
+    this.dataDirectory = dataDirectory;
     this.proofDirectory = proofDirectory;
     proofDisk = new FileDisk(proofDirectory);
   }
@@ -35,9 +38,10 @@ final class NodeStorage implements Closeable {
       throws IOException {
     FileDisk dataDisk = new FileDisk(dataDirectory);
     try {
-      NodeStorage storage = new NodeStorage(dataDisk, createProofDirectory(cluster, node));
+      NodeStorage storage =
+          new NodeStorage(dataDisk, dataDirectory, createProofDirectory(cluster, node));
       if (node.id().role() == Role.SEQUENCER) {
-        storage.claimProof(dataDirectory);
+        storage.claimProof();
       }
       return storage;
     } catch (IOException e) {
@@ -53,13 +57,21 @@ final class NodeStorage implements Closeable {
   }
 
   NodeDisks getDisks() {
-    return new NodeDisks(dataDisk, proofDisk);
+    return new NodeDisks(dataDisk, new ProofDisk(proofDisk, this::restoreProofDirectory));
+  }
+
+  private void restoreProofDirectory() throws IOException {
+    PrivateFiles.createInSharedDirectory(proofDirectory);
+    claimProof();
   }
 
   @Override
   public void close() throws IOException {
     try (dataDisk;
         proofDisk) {
+      if (Files.notExists(proofDirectory)) {
+        return;
+      }
       if (!proofDirectory.startsWith(SHARED_MEMORY)
           || proofDisk.listFiles().stream().allMatch(PROOF_OWNER_FILE::equals)) {
         FileTrees.deleteTree(proofDirectory);
@@ -71,7 +83,7 @@ final class NodeStorage implements Closeable {
    * Discards the proof of another data directory. A copy of the cluster directory has the same
    * cluster ID, and its proof would mark this log as an old one.
    */
-  private void claimProof(Path dataDirectory) throws IOException {
+  private void claimProof() throws IOException {
     byte[] path = dataDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8);
     Optional<byte[]> owner = proofDisk.readFileIfExists(PROOF_OWNER_FILE, path.length + 1);
     if (owner.isPresent() && !Arrays.equals(owner.get(), path)) {

@@ -39,6 +39,17 @@ class NodeStorageTest {
   }
 
   @Test
+  void restoresADeletedProofDirectoryWithItsOwner(@TempDir Path directory) throws IOException {
+    try (NodeStorage storage = NodeStorage.open(directory, config, sequencer)) {
+      FileTrees.deleteTree(NodeStorage.getProofDirectory(config, sequencer));
+
+      storage.getDisks().proof().open(PROOF_FILE, Disk.Mode.WRITE).close();
+
+      assertThat(storage.getDisks().proof().listFiles()).contains(PROOF_FILE, "data-directory");
+    }
+  }
+
+  @Test
   void proofAppliesOnlyToTheDataDirectoryThatWroteIt(@TempDir Path original, @TempDir Path copy)
       throws IOException {
     try (NodeStorage storage = NodeStorage.open(copy, config, sequencer)) {

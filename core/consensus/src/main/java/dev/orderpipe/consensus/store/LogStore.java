@@ -116,6 +116,7 @@ public final class LogStore implements Closeable {
       lastProgressNs = nowNs;
     }
     reader.setReadableIndex(Math.min(log.getCommitIndex(), log.getDurableIndex()));
+    proofFile.restoreIfDeleted(nowNs);
     snapshots.doWork();
     segments.releaseBefore(snapshots.getFirstRequiredSegment());
     segments.doWork(nowNs, writer.getSegmentOffset());

@@ -7,7 +7,10 @@ import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Buffer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records, on a memory-backed disk, the newest disk state that the member has told its peers about.
@@ -23,17 +26,22 @@ final class ProofFile implements Closeable {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(ProofFile.class);
+  private static final long CHECK_INTERVAL_NS = 1_000_000_000;
   private static final String FILE_NAME = "log-proof";
   private static final String TRUST_FILE_NAME = "log-trusted";
   private static final int FILE_BYTES = RecordFormat.BODY_OFFSET + ProofEncoder.BLOCK_LENGTH;
 
   private final Buffer buffer = new Buffer(FILE_BYTES);
   private final ProofEncoder encoder = new ProofEncoder().wrap(buffer, RecordFormat.BODY_OFFSET);
-  private final DiskFile file;
+  private final Disk disk;
+  private DiskFile file;
+  private long nextCheckNs;
   private long writtenRevision = -1;
   private long writtenFrameNumber;
 
   ProofFile(Disk disk) throws IOException {
+    this.disk = disk;
     file = disk.open(FILE_NAME, Disk.Mode.WRITE);
   }
 
@@ -85,6 +93,46 @@ final class ProofFile implements Closeable {
     file.write(0, buffer.byteArray(), 0, FILE_BYTES);
     writtenRevision = vote.revision();
     writtenFrameNumber = durableFrameNumber;
+  }
+
+  /** Logind deletes an ordinary user's files in shared memory at that user's logout. */
+  void restoreIfDeleted(long nowNs) {
+    if (nowNs < nextCheckNs || writtenRevision < 0) {
+      return;
+    }
+    nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+    try {
+      if (isDeleted()) {
+        replaceDeletedFile();
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot restore the file {}: {}", FILE_NAME, e.toString());
+    }
+  }
+
+  /** Opens no file, because another user may have put a pipe in the deleted one's stead. */
+  private boolean isDeleted() throws IOException {
+    try {
+      return !disk.listFiles().contains(FILE_NAME);
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+  }
+
+  /** The deleted file stays in use until a write to the new one has succeeded. */
+  private void replaceDeletedFile() throws IOException {
+    DiskFile restored = disk.open(FILE_NAME, Disk.Mode.WRITE);
+    try {
+      restored.write(0, buffer.byteArray(), 0, FILE_BYTES);
+    } catch (IOException e) {
+      restored.close();
+      disk.delete(FILE_NAME);
+      throw e;
+    }
+    try (DiskFile _ = file) {
+      file = restored;
+    }
+    LOG.warn("Restored the file {}, which was deleted", FILE_NAME);
   }
 
   @Override

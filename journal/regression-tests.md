@@ -88,7 +88,7 @@ Names in lower case are chaos scenarios, and the checkers run in the simulator.
 | A slot moves to another machine without breaking a promise | `SlotOccupancyTest`, `ReplacementRulesTest`, `ReplacementTest`, and the simulator's replacement, migration and forgotten-fence scenarios |
 | P5 | `GatewayOutcomeTest`, `FailureDetectionTest`, `DelayChecker`, `majority-lost-ROLE`, `leader-killed` |
 | P6 | `ConfirmationTest`, `BrokenChainsScenario`, `DelayChecker`, `replicas-killed`, `replicas-paused` |
-| P8 | `LossMatrixTest`, `MembershipPolicyTest`, `HandoverPolicyTest`, `PacketLossSimulationTest`, `loss-into-X`, `loss-from-X` |
+| P8 | `LossMatrixTest`, `MembershipPolicyTest`, `LossBesideFaultyPeerTest`, `PacketLossSimulationTest`, `loss-into-X`, `loss-from-X` |
 | P9 | `RejoinTest`, `CheckpointSelectionTest`, `ProgressChecker`, `rejoin` |
 | P13 | `TradingDayPolicyTest`, `ClockScenario`, `TradingDayTest`, `leader-clock-ahead` |
 | P10 | `RequestIndexTest`, `BatchWindowTest`, `FlowWindowTest`, `GatewayOutcomeTest`. The simulator runs with tiny bounds |

@@ -179,13 +179,6 @@ public final class LogMember
   }
 
   @Override
-  public void offerHandover(String cause) {
-    if (!selection.isSuccessorTooSlow()) {
-      abdicate(cause);
-    }
-  }
-
-  @Override
   public void recordRefusal() {
     selection.recordRefusal();
   }

@@ -58,9 +58,6 @@ public interface ReplicatedLog extends Agent {
    */
   void recordRefusal();
 
-  /** Like {@link #abdicate}, unless the next leader is still warming up on a slow machine. */
-  void offerHandover(String cause);
-
   /**
    * Excludes {@code slot} from leading as long as the other two members are responsive. An excluded
    * leader offers a handover. Every member should make this call when it applies a membership

@@ -130,7 +130,7 @@ class ViewChangeTest extends GroupScenario {
     int excludedSlot = group.members.indexOf(third);
     group.members.forEach(member -> member.log.setExcluded(excludedSlot, true));
 
-    leader.log.offerHandover("the test requests it");
+    group.members.forEach(member -> member.log.setExcluded(leader.slot, true));
     group.runForMillis(500);
 
     assertThat(group.getLeader()).isSameAs(keepsLeader ? leader : second);

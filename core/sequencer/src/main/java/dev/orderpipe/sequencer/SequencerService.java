@@ -4,7 +4,6 @@ import dev.orderpipe.consensus.LogListener;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.health.LossProber;
-import dev.orderpipe.control.policy.HandoverPolicy;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.replacement.ReplacementContext;
 import dev.orderpipe.control.replacement.SlotReplacer;
@@ -54,7 +53,6 @@ public final class SequencerService implements NodeService, LogListener {
   private final LastRequestTime lastRequest = new LastRequestTime();
   private final SequencerState committed = new SequencerState();
   private final StallDetector stallDetector = new StallDetector();
-  private final NodeId self;
   private final SequencerSettings settings;
   private final Environment environment;
   private final ReplicatedLog log;
@@ -82,7 +80,6 @@ public final class SequencerService implements NodeService, LogListener {
       ReplicatedLog log,
       AuditRecord auditRecord,
       Disk dataDisk) {
-    this.self = self;
     this.settings = settings;
     this.environment = environment;
     this.log = log;
@@ -217,10 +214,7 @@ public final class SequencerService implements NodeService, LogListener {
     Stamper stamper =
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
     SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
-    List<Policy> policies =
-        List.of(
-            replacer.startLeading(log::abdicate),
-            new HandoverPolicy(self, log::offerHandover, monitor.getObservedNs()));
+    List<Policy> policies = List.of(replacer.startLeading(log::abdicate));
     leader =
         new Leader(
             settings,

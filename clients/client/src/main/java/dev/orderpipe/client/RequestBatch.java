@@ -83,8 +83,8 @@ final class RequestBatch {
     return length;
   }
 
-  void copyRecordsTo(Buffer target, int offset) {
-    target.putBytes(offset, records, 0, length);
+  Buffer getRecords() {
+    return records;
   }
 
   long getStartNumber() {

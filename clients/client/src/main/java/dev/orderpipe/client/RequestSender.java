@@ -1,9 +1,11 @@
 package dev.orderpipe.client;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +22,13 @@ final class RequestSender {
 
   private static final int MAX_MESSAGES_PER_CYCLE = 32;
   private static final long MAX_RETRANSMISSION_TIMEOUT_NS = 200_000_000;
+
+  /** A gap that retransmissions do not close for this long suggests a path with a small MTU. */
+  private static final long BLACK_HOLE_TIMEOUT_NS = 100_000_000;
+
+  private static final long SMALL_DATAGRAM_DURATION_NS = 5_000_000_000L;
+  private static final int SMALL_PAYLOAD_BYTES =
+      Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES);
 
   private final RequestsEncoder header = new RequestsEncoder();
   private final Backlog backlog;
@@ -41,6 +50,8 @@ final class RequestSender {
   private long lastRetransmittedNumber = -1;
   private long lastRetransmissionNs;
   private long retransmissionTimeoutNs;
+  private long firstRetransmissionNs;
+  private long smallDatagramsEndNs = Long.MIN_VALUE;
 
   RequestSender(
       GatewayContext context, Backlog backlog, RequestWindow window, ProgressTimer progress) {
@@ -76,6 +87,11 @@ final class RequestSender {
         status.gap() != 0
             && (!isRepeated || nowNs - lastRetransmissionNs > retransmissionTimeoutNs);
     if ((isNewView || isNewGap) && acknowledgedNumber < getNextNumber()) {
+      if (!isRepeated) {
+        firstRetransmissionNs = nowNs;
+      } else if (nowNs - firstRetransmissionNs >= BLACK_HOLE_TIMEOUT_NS) {
+        smallDatagramsEndNs = nowNs + SMALL_DATAGRAM_DURATION_NS;
+      }
       window.startRetransmission();
       lastRetransmittedNumber = acknowledgedNumber;
       lastRetransmissionNs = nowNs;
@@ -162,8 +178,29 @@ final class RequestSender {
     } else {
       window.cancelRetransmissionsBefore(batch.getEndNumber());
     }
-    int offset = claimMessage(session, outbox, batch.getStartNumber(), batch.getRecordBytes());
-    batch.copyRecordsTo(outbox.getBuffer(), offset);
+    if (nowNs < smallDatagramsEndNs) {
+      sendSmallDatagrams(session, outbox, batch);
+    } else {
+      int offset = claimMessage(session, outbox, batch.getStartNumber(), batch.getRecordBytes());
+      outbox.getBuffer().putBytes(offset, batch.getRecords(), 0, batch.getRecordBytes());
+    }
+  }
+
+  private void sendSmallDatagrams(Session session, Outbox outbox, RequestBatch batch) {
+    Buffer records = batch.getRecords();
+    outbox.flush();
+    long number = batch.getStartNumber();
+    for (int start = 0, end = 0; start < batch.getRecordBytes(); start = end) {
+      long firstNumber = number;
+      while (number < batch.getEndNumber()
+          && end + BatchLayout.getRecordLength(records, end) - start <= SMALL_PAYLOAD_BYTES) {
+        end += BatchLayout.getRecordLength(records, end);
+        number++;
+      }
+      int offset = claimMessage(session, outbox, firstNumber, end - start);
+      outbox.getBuffer().putBytes(offset, records, start, end - start);
+      outbox.flush();
+    }
   }
 
   /** Encodes the fields of a message, and returns the offset of its records. */

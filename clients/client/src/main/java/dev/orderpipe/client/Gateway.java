@@ -104,8 +104,8 @@ public final class Gateway implements Agent, AutoCloseable {
    * passed: a partition that is down does not delay the others. Calling it is optional; requests
    * submitted earlier wait up to 1 s for their session.
    *
-   * @throws ConnectException if no sequencer has responded within 5 s. The gateway keeps trying
-   *     until it is closed.
+   * @throws ConnectException if no sequencer has responded within 5 s, or without {@code takeOver}
+   *     no leader. The gateway keeps trying until it is closed.
    * @throws SessionRefusedException if the settings forbid the session. The gateway is then closed.
    */
   public boolean finishConnect() throws ConnectException {
@@ -114,6 +114,15 @@ public final class Gateway implements Agent, AutoCloseable {
     }
     long elapsedNs = clock.getMonotonicNs() - startNs;
     if (Arrays.stream(partitions).anyMatch(PartitionClient::hasResponded)) {
+      if (closeReason == null
+          && Arrays.stream(partitions).allMatch(client -> client.getOpenGuard().isUndecided())) {
+        if (elapsedNs < CONNECT_TIMEOUT.toNanos()) {
+          return false;
+        }
+        throw new ConnectException(
+            "no leader showed within %d s whether another process holds gateway ID %d"
+                .formatted(CONNECT_TIMEOUT.toSeconds(), access.principal()));
+      }
       return isAvailable() || closeReason != null || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
     }
     if (elapsedNs < CONNECT_TIMEOUT.toNanos()) {

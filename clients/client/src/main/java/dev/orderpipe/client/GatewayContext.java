@@ -1,6 +1,7 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.auth.Principals;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
@@ -16,13 +17,33 @@ record GatewayContext(
     BatchPool pool,
     DeadlineTable deadlines,
     ResultHandler handler,
-    IntConsumer messageListener) {
+    IntConsumer messageListener,
+    long gatewayNonce) {
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int RETRY_INTERVALS_PER_IDLE_PROBE = 4;
   private static final int IDLE_PROBES_PER_HOLDER_TIMEOUT = 5;
   private static final long IDLE_PROBE_INTERVAL_PER_PARTITION_NS =
       TimeUnit.MILLISECONDS.toNanos(20);
+
+  GatewayContext(
+      Environment environment,
+      ClusterAccess access,
+      GatewaySettings settings,
+      BatchPool pool,
+      DeadlineTable deadlines,
+      ResultHandler handler,
+      IntConsumer messageListener) {
+    this(
+        environment,
+        access,
+        settings,
+        pool,
+        deadlines,
+        handler,
+        messageListener,
+        GatewayNonces.createNonce(environment));
+  }
 
   /** The random part of the probe interval keeps the partitions from probing at the same time. */
   SequencerGroup createSequencerGroup() {
@@ -52,6 +73,9 @@ record GatewayContext(
   }
 
   Session createSession() {
-    return new Session(access.principal(), environment.getRandom());
+    boolean isOperator = access.principal() == Principals.OPERATOR;
+    return new Session(
+        access.principal(),
+        isOperator ? environment.getRandom().nextLong(1, Long.MAX_VALUE) : gatewayNonce);
   }
 }

@@ -23,8 +23,11 @@ final class OpenGuard {
   /** Another thread's probe can occupy the port, so one probe does not prove a holder. */
   private static final int MAX_PORT_PROBES = 4;
 
-  /** A session that appears this soon after the start counts as that of a predecessor. */
+  /** An older process's session that appears this soon is replaced without a leader's status. */
   private static final long START_WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A holder that has served for this long is a successor, even if its clock is behind. */
+  private static final long ESTABLISHED_AGE_NS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long NONE = -1;
 
@@ -34,6 +37,7 @@ final class OpenGuard {
   private final long holderTimeoutNs;
   private final boolean isOperator;
   private final long startNs;
+  private final long nonce;
   private @Nullable Kind refusal;
   private boolean isSuperseded;
   private long initialSessionNumber;
@@ -52,13 +56,15 @@ final class OpenGuard {
     isOperator = context.access().principal() == Principals.OPERATOR;
     takeOver = context.settings().takeOver() || isOperator;
     startNs = environment.getClock().getMonotonicNs();
+    nonce = context.gatewayNonce();
     testClusterOnly = context.settings().testClusterOnly();
     holderTimeoutNs = context.getHolderTimeoutNs();
   }
 
   /** Takes a status that arrived while the session was not open. */
   void applyStatus(SessionStatusDecoder status, long nowNs) {
-    if (isOperator || nowNs - startNs < START_WINDOW_NS) {
+    if (isOperator
+        || (nowNs - startNs < START_WINDOW_NS && !GatewayNonces.isNewer(status.nonce(), nonce))) {
       initialSessionNumber = Math.max(initialSessionNumber, status.sessionNumber());
     }
     if (status.fromLeader() == 0
@@ -89,6 +95,11 @@ final class OpenGuard {
         && (isPredecessor || expectedNumber == vacantSessionNumber);
   }
 
+  /** Returns whether a holder that forbids the session may still be found. */
+  boolean isUndecided() {
+    return !takeOver && vacantSessionNumber == NONE;
+  }
+
   /** Returns whether a running process has opened the session since this one started. */
   boolean isSuperseded() {
     return isSuperseded;
@@ -105,7 +116,9 @@ final class OpenGuard {
 
   private boolean isSuccessor(SessionStatusDecoder status, long nowNs) {
     return status.sessionNumber() > initialSessionNumber
-        && status.holderAgeNanos() < nowNs - startNs;
+        && status.holderAgeNanos() < nowNs - startNs
+        && (GatewayNonces.isNewer(status.nonce(), nonce)
+            || status.holderAgeNanos() >= ESTABLISHED_AGE_NS);
   }
 
   private void observeHolder(SessionStatusDecoder status, long nowNs) {

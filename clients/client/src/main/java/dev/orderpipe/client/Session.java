@@ -2,9 +2,8 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
-import java.util.random.RandomGenerator;
 
-/** One attempt to hold a session in a partition. Its random nonce identifies it in the log. */
+/** One attempt to hold a session in a partition. Its nonce identifies it in the log. */
 final class Session {
   private enum State {
     OPENING,
@@ -21,10 +20,10 @@ final class Session {
   /** While opening: the highest number seen, which is the expected value of the compare-and-set. */
   private long number;
 
-  Session(int principal, RandomGenerator random) {
+  Session(int principal, long nonce) {
     operator = principal == Principals.OPERATOR;
     id = principal;
-    nonce = random.nextLong(1, Long.MAX_VALUE);
+    this.nonce = nonce;
   }
 
   /** Takes the status of any member, which may be arbitrarily old. */

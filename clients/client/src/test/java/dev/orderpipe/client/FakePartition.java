@@ -68,6 +68,7 @@ final class FakePartition {
   boolean available = true;
   boolean lowDisk;
   boolean testCluster;
+  boolean relaysProbes = true;
   int tradingDay = 1;
   int requestMessageCount;
   int probeCount;
@@ -176,7 +177,10 @@ final class FakePartition {
         holderMessageCount += probe.nonce() == sessionNonce ? 1 : 0;
         boolean isKnown = probe.sessionId() != 0 || probe.nonce() == sessionNonce;
         claimStatus(node, client)
-            .fromLeader(Flags.encode(node.slot() == view % NodeId.GROUP_SIZE || probe.relay() != 0))
+            .fromLeader(
+                Flags.encode(
+                    node.slot() == view % NodeId.GROUP_SIZE
+                        || (relaysProbes && probe.relay() != 0)))
             .sessionId(isKnown ? toSessionId(client) : 0);
         return;
       }

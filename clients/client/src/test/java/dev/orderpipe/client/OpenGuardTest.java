@@ -11,7 +11,10 @@ import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
@@ -169,11 +172,64 @@ class OpenGuardTest {
     assertThat(delayed.isAvailable()).isTrue();
   }
 
+  /** The first process opens the session before the second one hears from the leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 3000})
+  void theNewerOfTwoWaitingProcessesStays(int outageMillis) throws IOException {
+    for (boolean newerIsFirst : List.of(false, true)) {
+      SimulatedProcess olderProcess = simulation.createProcess("older");
+      SimulatedProcess newerProcess = simulation.createProcess("newer");
+      Gateway older = startPausedTool(olderProcess, outageMillis);
+      Gateway newer = startPausedTool(newerProcess, outageMillis);
+
+      (newerIsFirst ? newerProcess : olderProcess).resume();
+      simulation.runFor(ofMillis(100));
+      (newerIsFirst ? olderProcess : newerProcess).resume();
+      simulation.runFor(ofSeconds(5));
+
+      assertThat(newer.isAvailable()).as("newerIsFirst=%s", newerIsFirst).isTrue();
+      assertThat(older.isFenced()).isTrue();
+    }
+  }
+
+  @Test
+  void aDelayedProcessDoesNotFenceAnEstablishedSuccessorWhoseClockIsBehind() throws IOException {
+    SimulatedProcess process = simulation.createProcess("delayed");
+    startPausedTool(process);
+    SimulatedProcess successorProcess = simulation.createProcess("successor");
+    successorProcess.setClockSkew(ofSeconds(-60), /* rate= */ 1);
+    Gateway successor = startTool(successorProcess, GatewaySettings.DEFAULT);
+    assertThat(successor.isAvailable()).isTrue();
+    simulation.runFor(ofSeconds(6));
+
+    process.resume();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(successor.isAvailable()).isTrue();
+  }
+
+  @Test
+  void doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder() throws IOException {
+    simulation.getNetwork().isolate("p0-sequencer-1");
+    partition.relaysProbes = false;
+    Gateway tool = startTool(NO_TAKE_OVER);
+
+    simulation.runFor(ofSeconds(3));
+    assertThat(tool.finishConnect()).isFalse();
+
+    simulation.runFor(ofSeconds(3));
+    assertThatThrownBy(tool::finishConnect).hasMessageContaining("no leader");
+  }
+
   private Gateway startPausedTool(SimulatedProcess process) throws IOException {
+    return startPausedTool(process, /* pauseMillis= */ 3000);
+  }
+
+  private Gateway startPausedTool(SimulatedProcess process, int pauseMillis) throws IOException {
     Gateway tool = new Gateway(process, access, GatewaySettings.DEFAULT, (_, _) -> {});
     process.start(tool);
     process.pause();
-    simulation.runFor(ofSeconds(3));
+    simulation.runFor(ofMillis(pauseMillis));
     return tool;
   }
 

@@ -71,11 +71,42 @@ class PrefetchGateTest {
     assertThat(stamps).filteredOn(stamp -> stamp.sessionId() == 1).hasSize(expectedCount);
   }
 
+  @Test
+  void aBacklogAdvancesAsFastAsItsReadsEnd() {
+    for (int first = 3; first < 603; first += 20) {
+      heldGateway.sendRequests(first, 20);
+      otherGateway.sendRequests(first / 20, 1);
+    }
+    long initialCount = countHeldStamps();
+
+    for (int step = 0; step < 20; step++) {
+      // The gate ignores the confirmations beyond its window.
+      for (long windowSize = 4; windowSize <= 16; windowSize *= 2) {
+        Buffer done =
+            encodeDone(heldGateway.sessionNumber, countHeldStamps() + windowSize, 800_000);
+        cluster.chains.get(0).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
+        cluster.chains.get(1).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
+      }
+      cluster.simulation.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(countHeldStamps() - initialCount).as("the pace permits 50").isGreaterThan(2 * 50);
+  }
+
+  private long countHeldStamps() {
+    return stamps.stream().filter(stamp -> stamp.sessionId() == 1).count();
+  }
+
   private void confirmPrefetch(int slot, long sessionNumber, long endNumber) {
     confirmPrefetch(slot, sessionNumber, endNumber, 0);
   }
 
   private void confirmPrefetch(int slot, long sessionNumber, long endNumber, int costPerRequestNs) {
+    sendFromOrderReplica(
+        slot, MessageType.PREFETCH_DONE, encodeDone(sessionNumber, endNumber, costPerRequestNs));
+  }
+
+  private Buffer encodeDone(long sessionNumber, long endNumber, int costPerRequestNs) {
     Buffer body = new Buffer(PrefetchDoneEncoder.BLOCK_LENGTH);
     new PrefetchDoneEncoder()
         .wrap(body, 0)
@@ -83,7 +114,7 @@ class PrefetchGateTest {
         .sessionNumber(sessionNumber)
         .endRequestNumber(endNumber)
         .costPerRequestNs(costPerRequestNs);
-    sendFromOrderReplica(slot, MessageType.PREFETCH_DONE, body);
+    return body;
   }
 
   private void sendFromOrderReplica(int slot, MessageType type, Buffer body) {

@@ -32,6 +32,12 @@ final class PrefetchGate {
 
   private static final int MIN_WINDOW = 4;
   private static final int MAX_WINDOW = 256;
+
+  /**
+   * Enlarges the window of a session with a backlog, whose rate only the reads' duration limits.
+   */
+  private static final int BACKLOG_WINDOW_FACTOR = 4;
+
   private static final int MAX_COST_PER_REQUEST_NS = 1_000_000;
 
   private final PrefetchRequestsEncoder header = new PrefetchRequestsEncoder();
@@ -84,7 +90,7 @@ final class PrefetchGate {
     windows[slot] =
         Math.clamp(
             MAX_WINDOW_COST_NS / costNs, MIN_WINDOW, Math.min(2 * windows[slot], MAX_WINDOW));
-    if (isPaced) {
+    if (isPaced && !hasBacklog()) {
       nextSendTimesNs[slot] =
           Math.max(nextSendTimesNs[slot], nowNs - MAX_BURST_NS) + requestCount * costNs;
     }
@@ -99,7 +105,7 @@ final class PrefetchGate {
     }
   }
 
-  /** With {@code isPaced}, the cost of the confirmed reads delays the next requests. */
+  /** With {@code isPaced}, the cost of the confirmed reads delays a short queue. */
   void sendRequests(Transport transport, boolean isPaced, long nowNs) {
     this.isPaced = isPaced;
     while (sentNumber < getSendLimit() && nowNs >= getMedian(nextSendTimesNs)) {
@@ -118,8 +124,14 @@ final class PrefetchGate {
 
   /** Returns the number of the first request that cannot be sent yet. */
   private long getSendLimit() {
-    long window = isPaced ? getMedian(windows) : MAX_WINDOW;
+    long pacedWindow = getMedian(windows) * (hasBacklog() ? BACKLOG_WINDOW_FACTOR : 1);
+    long window = isPaced ? Math.min(pacedWindow, MAX_WINDOW) : MAX_WINDOW;
     return Math.min(queue.getNextRequestNumber(), queue.getReleasedNumber() + window);
+  }
+
+  /** Delaying such a queue would use up its credit, and its gateway would refuse new requests. */
+  private boolean hasBacklog() {
+    return queue.getNextRequestNumber() - queue.getReleasedNumber() > MAX_WINDOW;
   }
 
   private static long getMedian(long[] values) {

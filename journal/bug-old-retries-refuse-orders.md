@@ -1,0 +1,17 @@
+# A gateway's old retries made it refuse its new orders and cancels
+
+**Found by** a review of the journal and the code (a model), in the measurements of [read charging](read-charging.md).
+
+**Cause.** The leader paced such a session at 1,250 disk reads/s, to protect the latency of the others. Requests keep their order, so new ones waited behind the retries.
+Above that rate the queue only grew, and the gateway refused everything as `overloaded`, while the disk had capacity left.
+
+**Fix.** While over 256 requests wait, the leader adds no delay, and has four times as many reads in flight. It still stamps a request only after its reads.
+
+| Option | Why not |
+|---|---|
+| Let new requests overtake retries | It breaks the gateway's order: only the read shows that a request is a retry |
+| Always send 256 requests ahead | On a slow disk they time out, and are stamped without their reads, which stalls every gateway |
+
+**What remains.** Retries that arrive faster than the replicas can read are an overload like any other.
+
+**Test.** `PrefetchGateTest.aBacklogAdvancesAsFastAsItsReadsEnd`.

@@ -131,6 +131,7 @@ CORRUPTIONS = {
     "permission denied": ("submissions", '"unknown"', '"forbidden"', "permissions"),
     "wrong clock": ("audit", "01T00:00:07", "03T00:00:07", "P13"),
     "wrong fill total": ("readings", '"filled_quantity": 2', '"filled_quantity": 0', "reading"),
+    "totals withheld": ("readings", '"filled_quantity": 2', '"has_quantities": false', "reading"),
     "wrong symbol": ("readings", '"X"', '"OTHER"', "reading"),
     "state from the future": ("readings", "8.7", "6.7", "reading"),
     "state from the past": ("readings", '6.6, "end_time": 8.7', '20, "end_time": 21', "reading"),

@@ -46,7 +46,8 @@ def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:
     message, dated, undated = submission.message, entry.dated_answer, entry.undated_answer
     if submission.interface == "fix":
         # The gateway chooses the day. It must search both days before it executes a resend.
-        answers = [undated] if message.is_resend and is_executed(entry.row) else [dated, undated]
+        is_executed_resend = message.is_resend and is_executed(entry.row)
+        answers = [undated] if is_executed_resend else [dated, undated, entry.assumed_day_answer]
     elif message.day == 0:
         answers = [undated]
     elif abs(message.day) == entry.row["trading_day"]:

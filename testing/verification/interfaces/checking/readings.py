@@ -48,7 +48,9 @@ def describe_order(model: PartitionModel, order: Original) -> Fields:
     else:
         status = "filled" if order.is_filled else "cancelled"
     may_be_closed = order.follows_fill and status in ("filled", "cancelled")
+    may_lack_totals = may_be_closed or status in ("rejected", "closed")
     return {
+        "has_quantities": {True, False} if may_lack_totals else True,
         **format_fields(request),
         **answer._asdict(),
         "status": {status, "closed"} if may_be_closed else status,

@@ -9,7 +9,14 @@ from interfaces.recording.client import NO_ANSWER, RESPONSE_TIMEOUT_SECONDS, Cli
 from interfaces.recording.cluster import GATEWAY_HOST
 from interfaces.recording.fix_session import FixFields, FixSession, Tag
 from record_files import Violation
-from request_fields import Request
+from request_fields import Fields, Request
+
+
+def read_order_state(report: FixFields) -> Fields | None:
+    """Adds the claim that quantities are not stored, which the model must confirm."""
+    state = fix_messages.decode_order_state(report)
+    lacks_quantities = "not stored:" in report.get(Tag.TEXT, "")
+    return state | {"has_quantities": False} if state and lacks_quantities else state
 
 
 class FixClient(Client):
@@ -38,7 +45,7 @@ class FixClient(Client):
     def send_query(self, query: Query) -> None:
         start_time = time.time()
         for report in self._exchange_messages([fix_messages.encode_query(query)]).values():
-            if state := fix_messages.decode_order_state(report):
+            if state := read_order_state(report):
                 self.record_reading(start_time, query, state)
 
     def _record_named_order(
@@ -47,7 +54,7 @@ class FixClient(Client):
         """The report of a cancel or of a conflicting order also describes an earlier order."""
         is_conflict = request.type == "order" and answer.reason == "id_conflict"
         is_cancel = request.type == "cancel" and answer.outcome != "forbidden"
-        if (is_conflict or is_cancel) and (state := fix_messages.decode_order_state(report)):
+        if (is_conflict or is_cancel) and (state := read_order_state(report)):
             day = state.get("trading_day", 0)
             if is_conflict and not day:
                 return  # The report does not name the day on which the ID is not an order's.

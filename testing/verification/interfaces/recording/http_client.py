@@ -56,6 +56,8 @@ class HttpClient(Client):
         elif status == HTTPStatus.GONE:
             self.record_reading(start_time, query, {"reason": fields["reason"]})
         else:
+            if "status" in fields:
+                fields["has_quantities"] = "filled_quantity" in fields
             self.record_reading(start_time, query, fields)
 
     def _send_request(self, path: str, body: Fields | None) -> tuple[int | None, Fields]:

@@ -34,7 +34,10 @@ public enum Reason {
   VALUE_LIMIT(13, REJECTED),
   /** A query names a request that has not been decided, or no further control exists. */
   NOT_FOUND(14, REJECTED),
-  /** A fill was added to the exposure although its order was not open. */
+  /**
+   * A fill was added to the exposure and released nothing: its order was not open, or it named no
+   * order day, and an earlier day may have had its order ID too.
+   */
   LATE_FILL(15, ACCEPTED),
   /** An undated request repeats one of the previous day. Date it; the ID stays unused. */
   AMBIGUOUS_DAY(16, REJECTED),

@@ -30,6 +30,16 @@ class BatchingTest {
   }
 
   @Test
+  void isLowOnCreditOnceHalfOfItIsUsed() {
+    RequestQueue queue = new RequestQueue(1, 0, 8);
+
+    offerRequests(queue, 0, 3);
+    assertThat(queue.isLowOnCredit()).isFalse();
+    offerRequests(queue, 3, 1);
+    assertThat(queue.isLowOnCredit()).isTrue();
+  }
+
+  @Test
   void rejectsBrokenFraming() {
     RequestQueue queue = new RequestQueue(1, 0, 4);
 

@@ -143,6 +143,11 @@ public final class ReplayCommand implements Callable<Integer> {
               + " their results name. Set their trading_day to that day for those decisions, or to"
               + " the next day to execute them again.");
     }
+    if (counts.getCount(Reason.LATE_FILL) > 0) {
+      output.println(
+          "The late_fill rows were added, but released nothing: their order is not open, or they"
+              + " lack an order_day and an earlier day may have had their order_id too.");
+    }
     if (counts.getCount(Reason.DAY_CHANGED) > 0) {
       output.println(
           "The day_changed rows were not executed before their assumed day closed. For their"

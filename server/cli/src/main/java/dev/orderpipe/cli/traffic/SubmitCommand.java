@@ -150,6 +150,10 @@ public final class SubmitCommand implements Callable<Integer> {
           "This attempt executed nothing, but an equal request may have been accepted on day %d,"
               + " whose decisions are no longer kept. To execute a new one, use another --id.%n",
           Math.abs(day));
+    } else if (result.getReason() == Reason.LATE_FILL && orderDay == 0) {
+      output.println(
+          "The fill was added, but released nothing: its order is not open, or an earlier day may"
+              + " have had that order ID too. Pass --order-day with every fill.");
     } else if (result.getOutcome() == Outcome.UNKNOWN) {
       output.printf(
           "The request may have been applied. Retry with %s and --trading-day=%d.%n",

@@ -70,7 +70,17 @@ public final class SimulatedCluster {
     List<ClusterAccess> accesses =
         IntStream.rangeClosed(1, config.gatewayCount()).mapToObj(this::createAccess).toList();
     load = new LoadAgent(loadProcess, accesses, gatewaySettings, plan);
+    for (int partition = 0; partition < config.getPartitionCount(); partition++) {
+      load.setMemoryLimit(partition, computeMemoryLimit(partition));
+    }
     loadProcess.start(load);
+  }
+
+  /** Returns the open orders that fit beside the accounts, by the rule of docs/storage.md. */
+  private long computeMemoryLimit(int partition) {
+    long capacity = settingsByPartition.get(partition).replica().openOrderCapacity().getAsLong();
+    long accountRows = config.accountCount() / config.getPartitionCount() + 100_000;
+    return capacity == 0 ? Long.MAX_VALUE : capacity - 2 * Math.min(accountRows, capacity / 4);
   }
 
   public Simulation getSimulation() {

@@ -6,7 +6,8 @@ import dev.orderpipe.workload.history.AnswerCounts;
  * What a history without any violation contained.
  *
  * @param uncheckedCount requests whose decision could not be learned, because their trading day
- *     expired first, and later decisions of the same accounts
+ *     expired first, and later decisions of the same accounts, and orders that were rejected at a
+ *     limit which the cluster derived from its memory
  */
 public record CheckSummary(AnswerCounts answers, long uncheckedCount) {
   public long getCheckedCount() {

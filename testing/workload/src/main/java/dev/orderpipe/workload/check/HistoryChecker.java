@@ -74,6 +74,11 @@ public final class HistoryChecker {
     model.setInitialState(account, tradingDay, state);
   }
 
+  /** Takes the open orders that the memory of the risk replicas of {@code partition} holds. */
+  public void setMemoryLimit(int partition, long maxOpenOrders) {
+    model.setMemoryLimit(partition, maxOpenOrders);
+  }
+
   /** Takes a limit of open orders that the log of {@code partition} had during the run. */
   public void observeOpenOrderLimit(int partition, long limit) {
     model.observeOpenOrderLimit(partition, limit);

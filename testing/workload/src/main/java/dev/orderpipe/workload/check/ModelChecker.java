@@ -41,6 +41,10 @@ final class ModelChecker {
     getPartition(account).addAccount(getAccount(account), state);
   }
 
+  void setMemoryLimit(int partition, long maxOpenOrders) {
+    partitions[partition].setMemoryLimit(maxOpenOrders);
+  }
+
   void observeOpenOrderLimit(int partition, long limit) {
     partitions[partition].observeOpenOrderLimit(limit);
   }
@@ -66,7 +70,9 @@ final class ModelChecker {
       throw new PromiseViolationException(
           Kind.WRONG_DECISION, request + " got " + answer + ", expected " + expected);
     }
-    if (account != null && account.isIndeterminate) {
+    if ((account != null && account.isIndeterminate)
+        || (expected == Reason.TOO_MANY_OPEN_ORDERS
+            && getPartition(accountNumber).isLimitUnverified())) {
       uncheckedCount++;
     }
   }

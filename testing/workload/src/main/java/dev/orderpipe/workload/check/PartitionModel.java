@@ -18,9 +18,12 @@ final class PartitionModel {
   /** Fits the memory below which a risk replica refuses to start, beside as many accounts. */
   private static final long MIN_MEMORY_LIMIT = 200_000;
 
-  private static final long MAX_ARCHIVED_ORDERS = 4_194_304;
+  static final long MAX_ARCHIVED_ORDERS = 4_194_304;
 
-  private final long minValidLimit;
+  private final long configuredLimit;
+
+  /** The limit that the replicas' memory gives, or 0 if that memory is unknown. */
+  private long expectedLimit;
 
   // The range of the limits of open orders that were in effect during the run.
   private long lowestLimit;
@@ -34,13 +37,30 @@ final class PartitionModel {
   private boolean hasForgottenDay;
 
   PartitionModel(long maxOpenOrders) {
-    minValidLimit = Math.min(maxOpenOrders, MIN_MEMORY_LIMIT);
+    configuredLimit = maxOpenOrders;
     lowestLimit = maxOpenOrders;
     highestLimit = maxOpenOrders;
   }
 
+  void setMemoryLimit(long maxOpenOrders) {
+    expectedLimit = Math.min(configuredLimit, maxOpenOrders);
+  }
+
+  /**
+   * Returns whether only the cluster's own limit justifies a TOO_MANY_OPEN_ORDERS at this point.
+   */
+  boolean isLimitUnverified() {
+    return expectedLimit == 0 && lowestLimit < configuredLimit;
+  }
+
   /** The first logged limit replaces the configured one, and later ones widen the range. */
   void observeOpenOrderLimit(long limit) {
+    if (expectedLimit != 0 && limit != expectedLimit && limit != configuredLimit) {
+      throw new PromiseViolationException(
+          Kind.WRONG_DECISION,
+          "the limit of open orders is %d, expected %d".formatted(limit, expectedLimit));
+    }
+    long minValidLimit = Math.min(configuredLimit, MIN_MEMORY_LIMIT);
     if (limit < minValidLimit) {
       throw new PromiseViolationException(
           Kind.WRONG_DECISION,

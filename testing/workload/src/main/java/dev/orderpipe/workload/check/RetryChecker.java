@@ -2,14 +2,16 @@ package dev.orderpipe.workload.check;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.workload.check.ExpiredAttempts.Content;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -18,6 +20,8 @@ import org.agrona.collections.LongArrayList;
  * applied before its original, so whichever was applied first counts as the original.
  */
 final class RetryChecker {
+  private record MissedClose(Content content, int day) {}
+
   private static final Set<RequestType> MONEY_TYPES =
       EnumSet.of(
           RequestType.DEPOSIT, RequestType.WITHDRAWAL, RequestType.FILL, RequestType.SETTLEMENT);
@@ -38,11 +42,10 @@ final class RetryChecker {
   /** IDs for which an unanswered attempt may have been recorded, but only as DAY_CLOSED. */
   private final BitSet possiblyDayClosed = new BitSet();
 
-  /** By repeatable index: undated IDs whose lost attempt may be DAY_CLOSED on an unknown day. */
-  private final BitSet possiblyDayClosedLater = new BitSet();
+  private final ExpiredAttempts expiredAttempts = new ExpiredAttempts();
 
-  /** The repeatable index of each undated identity that got DAY_CLOSED. */
-  private final Int2IntHashMap dayClosedIds = new Int2IntHashMap(IdentityTable.NONE);
+  /** By identity: the undated requests that got DAY_CLOSED. */
+  private final Map<Integer, MissedClose> missedCloses = new HashMap<>();
 
   /** Pairs of request number and day, of the undated first attempts that got DAY_EXPIRED. */
   private final LongArrayList expiries = new LongArrayList();
@@ -77,7 +80,7 @@ final class RetryChecker {
         throw createViolation(request, answer, "its ID was sent only once");
       }
     } else if (request.isUndated() && answer.isResubmitted()) {
-      possiblyDayClosedLater.set(request.getRepeatableIndex());
+      expiredAttempts.addAttempt(getContent(request), answer.getTradingDay());
     } else if (request.isUndated()) {
       expiries.addLong(request.getNumber());
       expiries.addLong(answer.getTradingDay());
@@ -94,7 +97,7 @@ final class RetryChecker {
       return true;
     }
     if (request.isUndated() && answer.getReason() == Reason.DAY_CLOSED) {
-      dayClosedIds.put(index, request.getRepeatableIndex());
+      missedCloses.put(index, new MissedClose(getContent(request), answer.getTradingDay()));
     }
     if (!answer.isDuplicate()) {
       if (answeredAsNew.get(index)) {
@@ -172,10 +175,11 @@ final class RetryChecker {
   }
 
   private boolean mayHaveUnansweredOriginal(int index) {
+    MissedClose missedClose = missedCloses.get(index);
     return possiblyApplied.get(index)
-        || (dayClosedIds.containsKey(index)
+        || (missedClose != null
             && (possiblyDayClosed.get(index)
-                || possiblyDayClosedLater.get(dayClosedIds.get(index))));
+                || expiredAttempts.tryAssignDay(missedClose.content(), missedClose.day())));
   }
 
   private int addIdentity(GeneratedRequest request, int day) {
@@ -197,15 +201,21 @@ final class RetryChecker {
         && isDecidedBefore(request, day - 1, altered, answer)
         && !hasMissedClose(request, day - 1)) {
       throw createViolation(request, answer, "it is undated, and was executed on the previous day");
-    } else if (MONEY_TYPES.contains(request.getType()) && answer.getReason() != Reason.DAY_CLOSED) {
+    } else if (answer.getReason() != Reason.DAY_CLOSED) {
       checkEarlierDays(request, answer);
     }
   }
 
   private void checkEarlierDays(GeneratedRequest request, Answer answer) {
+    boolean movesMoney = MONEY_TYPES.contains(request.getType());
+    if (!movesMoney && answer.getSequence() > PartitionModel.MAX_ARCHIVED_ORDERS) {
+      return;
+    }
     for (int day = 1; day < answer.getTradingDay() - 1; day++) {
+      int equalIndex = identities.findIdentity(request, day, request.isAltered());
       if (identities
           .findIdentities(request, day)
+          .filter(index -> movesMoney || index == equalIndex)
           .anyMatch(index -> sequences[index] != 0 && mayBeExecuted(index))) {
         throw createViolation(request, answer, "it is undated, and was executed on day " + day);
       }
@@ -219,16 +229,20 @@ final class RetryChecker {
 
   private boolean mayPrecede(GeneratedRequest request, int day, boolean altered, Answer answer) {
     int index = identities.findIdentity(request, day, altered);
-    if (answer.getReason() == Reason.ID_CONFLICT
-        && request.getRepeatableIndex() >= 0
-        && possiblyDayClosedLater.get(request.getRepeatableIndex())
-        && (index < 0 || sequences[index] == 0)) {
+    if (index >= 0 && sequences[index] != 0) {
+      return isDecidedBefore(request, day, altered, answer);
+    }
+    if (index >= 0 && possiblyApplied.get(index)) {
       return true;
     }
-    return (index >= 0 && sequences[index] == 0)
-        ? possiblyApplied.get(index)
-            || (possiblyDayClosed.get(index) && answer.getReason() != Reason.AMBIGUOUS_DAY)
-        : isDecidedBefore(request, day, altered, answer);
+    return answer.getReason() == Reason.ID_CONFLICT
+        && ((index >= 0 && possiblyDayClosed.get(index))
+            || expiredAttempts.tryAssignDay(
+                new Content(request.getRepeatableIndex(), altered), day));
+  }
+
+  private static Content getContent(GeneratedRequest request) {
+    return new Content(request.getRepeatableIndex(), request.isAltered());
   }
 
   private boolean isDecidedBefore(

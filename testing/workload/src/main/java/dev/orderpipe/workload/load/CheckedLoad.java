@@ -60,6 +60,10 @@ final class CheckedLoad {
     checker = new HistoryChecker(state.workload(), rules, state.history());
   }
 
+  void setMemoryLimit(int partition, long maxOpenOrders) {
+    checker.setMemoryLimit(partition, maxOpenOrders);
+  }
+
   /** Returns the consecutive steps that fund the accounts and tell the checker their state. */
   List<BulkRequests> createSetup(GatewayGroup gateways) {
     return List.of(

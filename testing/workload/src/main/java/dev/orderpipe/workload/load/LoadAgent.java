@@ -67,6 +67,11 @@ public final class LoadAgent implements Agent {
     return gateways.getNextDeadlineNs();
   }
 
+  /** Makes the check demand this limit of open orders, unless the configured one is lower. */
+  public void setMemoryLimit(int partition, long maxOpenOrders) {
+    load.setMemoryLimit(partition, maxOpenOrders);
+  }
+
   public GatewayGroup getGateways() {
     return gateways;
   }

@@ -27,7 +27,9 @@ public record LoadResult(
         check.getCheckedCount(),
         check.uncheckedCount() == 0
             ? ""
-            : ", apart from " + check.uncheckedCount() + " that an expired day left unverifiable");
+            : ", apart from "
+                + check.uncheckedCount()
+                + " that an expired day or a memory limit left unverifiable");
   }
 
   public String formatKeyValues() {

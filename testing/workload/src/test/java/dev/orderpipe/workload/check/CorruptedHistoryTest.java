@@ -1,11 +1,13 @@
 package dev.orderpipe.workload.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
+import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,37 @@ class CorruptedHistoryTest {
     setResult(findDuplicate(), Reason.DAY_EXPIRED, 0, false);
 
     assertViolation(Kind.INCONSISTENT_RETRY);
+  }
+
+  @Test
+  void findsALimitOfOpenOrdersThatDiffersFromAKnownMemory() {
+    run.checker.setMemoryLimit(0, 800_000);
+    run.checker.observeOpenOrderLimit(0, 800_000);
+    for (long limit : new long[] {799_999, 800_001}) {
+      assertThatThrownBy(() -> run.checker.observeOpenOrderLimit(0, limit))
+          .hasMessageContaining("expected 800000");
+    }
+  }
+
+  @Test
+  void countsRejectionsByAnUnverifiedLimitAsUnchecked() {
+    RecordedRun limitedRun = new RecordedRun(1, 1, Long.MAX_VALUE);
+    GeneratedRequest order =
+        limitedRun.getRequest(
+            limitedRun.findNumber(
+                number ->
+                    limitedRun.getRequest(number).getType() == RequestType.ORDER
+                        && limitedRun.submit(number).getReason() == Reason.OK));
+    ModelChecker model =
+        new ModelChecker(limitedRun.workload, new ClusterRules(1, 30, Long.MAX_VALUE));
+    model.setInitialState(
+        (int) order.getAccount(), 1, new AccountSnapshot(Long.MAX_VALUE, 0, 0, 300_000));
+    model.observeOpenOrderLimit(0, 300_000);
+
+    model.checkDecision(
+        order, new Answer().setTimes(1, 0).setResult(Reason.TOO_MANY_OPEN_ORDERS, 1, false, false));
+
+    assertThat(model.getUncheckedCount()).isOne();
   }
 
   @Test

@@ -28,7 +28,7 @@ final class RecordedRun {
   final Answer[] answers = new Answer[REQUEST_COUNT];
   final ReferenceCluster cluster;
   final History history = new History(REQUEST_COUNT, 4 * ROUND_SIZE);
-  private final Workload workload;
+  final Workload workload;
   final HistoryChecker checker;
   private final Map<Long, Integer> tradingDaysByKey = new HashMap<>();
 

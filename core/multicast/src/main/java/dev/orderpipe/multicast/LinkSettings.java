@@ -49,7 +49,7 @@ public record LinkSettings(
 
   public LinkSettings withMaxRingBytes(long bytes) {
     return new LinkSettings(
-        ringBytes,
+        Math.min(ringBytes, bytes),
         bytes,
         windowBytes,
         maxBatches,

@@ -8,7 +8,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RingGrowthTest {
   @ParameterizedTest
-  @CsvSource({"4000000, 0, true", "4000000, 4000000, false", "32768, 4000000, true"})
+  @CsvSource({
+    "4000000, 0, true",
+    "4000000, 4000000, false",
+    "32768, 4000000, true",
+    "16384, 4000000, true"
+  })
   void growsOnlyOnRequestAndUpToItsMaximum(
       long maxRingBytes, long requestedBytes, boolean fallsOffRing) {
     TestPipeline pipeline =

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import dev.orderpipe.tuning.TuningProfile;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -56,7 +57,8 @@ final class CollectionSchedule {
    * Checks the heap at least once per turn. The heaps of a group grow together, so its slots check
    * at different times, which separates their collections out of turn.
    */
-  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode) {
+  static void start(
+      NodeId node, TuningProfile profile, long memoryBytesPerNode, BooleanSupplier isWarmingUp) {
     boolean hasSpareMemory = memoryBytesPerNode >= MIN_AMPLE_MEMORY_BYTES;
     boolean defers = hasSpareMemory && profile.name() == ProfileName.DEDICATED;
     boolean isSequencer = node.role() == Role.SEQUENCER;
@@ -64,7 +66,12 @@ final class CollectionSchedule {
     CollectionSchedule schedule =
         new CollectionSchedule(
             node,
-            hasSpareMemory ? RelocationReserve::commitReserve : () -> {},
+            () -> {
+              // The warm-up's heap becomes the reserve.
+              if (hasSpareMemory && !isWarmingUp.getAsBoolean()) {
+                RelocationReserve.commitReserve();
+              }
+            },
             CollectionSchedule::collectGarbage,
             defers ? minGrowthBytes : 0);
     long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;

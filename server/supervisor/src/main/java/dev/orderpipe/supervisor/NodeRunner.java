@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,8 +66,12 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
+        AtomicLong warmingUp = environment.getMetrics().register(SummaryMetrics.WARMING_UP);
         CollectionSchedule.start(
-            node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()));
+            node.id(),
+            profile,
+            memory.machineBytes() / Math.max(1, countLocalNodes()),
+            () -> warmingUp.get() != 0);
         startLogging(mode);
 
         if (node.id().role() == Role.SEQUENCER || cluster.config().compression()) {

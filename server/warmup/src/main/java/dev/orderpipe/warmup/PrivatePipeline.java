@@ -8,6 +8,7 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeHooks;
@@ -42,6 +43,11 @@ final class PrivatePipeline implements Agent, Closeable {
   private static final StorageSettings STORAGE = new StorageSettings(12, 12, Long.MAX_VALUE);
 
   private static final int SEGMENT_BYTES = 1 << 20;
+
+  /** A dedicated node never returns the heap that the nine private rings take. */
+  private static final LinkSettings LINK =
+      LinkSettings.DEFAULTS.withCapacity(2 << 20, 8 << 20, 8192);
+
   private static final ResourceLimits LIMITS =
       new ResourceLimits(
           /* maxOpenOrders= */ 1_000_000,
@@ -162,7 +168,12 @@ final class PrivatePipeline implements Agent, Closeable {
             store.maxWritesInFlight());
     LogSettings log =
         new LogSettings(smallStore, defaults.log().pipelineDepth(), defaults.log().repairBytes());
-    return new NodeSettings(log, defaults.sequencer(), defaults.replica(), STORAGE, profile);
+    return new NodeSettings(
+        log,
+        defaults.sequencer().withMaxRingBytes(LINK.ringBytes()),
+        defaults.replica().withMemory(LINK, defaults.replica().openOrderCapacity()),
+        STORAGE,
+        profile);
   }
 
   private Disk openDisk(Path directory) throws IOException {

@@ -47,9 +47,10 @@ class Fault:
     ejections: set = dataclasses.field(default_factory=set)
 
     def add_attempt(self, send_time, attempt):
-        self.outcomes[attempt.outcome] += 1
+        has_missed_close = attempt.reason == "day_changed"  # The closed day has rejected it.
+        self.outcomes["rejected" if has_missed_close else attempt.outcome] += 1
         delay = attempt.latency_us / 1e6
-        if attempt.sequence is not None:
+        if attempt.sequence is not None or has_missed_close:
             self.max_delay_seconds = max(self.max_delay_seconds, delay)
             self.answers_during_fault += (
                 send_time > self.start_time + TIME_MARGIN_SECONDS

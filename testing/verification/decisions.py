@@ -47,6 +47,8 @@ class AccountChecker:
         day, assumed_day = attempt.day, -attempt.requested_day
         if attempt.requested_day > 0:
             return True
+        if attempt.reason == "day_closed":
+            return False  # It must be day_changed.
         is_in_next_day = (day + 1, attempt.request_id) in self.originals
         if attempt.requested_day == 0:
             return not is_in_next_day
@@ -82,6 +84,11 @@ class AccountChecker:
             raise Violation(f"P5: {attempt} must have the reason {expected}")
         self.originals[attempt.day, attempt.request_id] = attempt
 
+    def check_day_change(self, attempt):
+        """Requires that all decisions have been checked."""
+        if self._was_decided_on(attempt.day, attempt):
+            raise Violation(f"P2: {attempt} must have the decision of its assumed day")
+
     def check_sample(self, sample):
         earliest_day, latest_day = self.days.get_possible_days(sample["sequence"])
         model = self.model
@@ -105,6 +112,9 @@ def check_account(number, attempts, samples, days):
     steps += [((sample["sequence"], False), checker.check_sample, sample) for sample in samples]
     for _, check, value in sorted(steps, key=lambda step: step[0]):
         check(value)
+    for attempt in attempts:
+        if attempt.reason == "day_changed":
+            checker.check_day_change(attempt)
 
 
 def check_shard(directory, days, shard_count, shard_index):
@@ -126,6 +136,7 @@ def check_shard(directory, days, shard_count, shard_index):
         attempts = [parse_attempt(*row) for row in rows_by_account.pop(number, [])]
         check_account(number, attempts, samples_by_account[number], days)
     for (phase, outcome, reason), count in counts.items():
-        if phase == RETRY and outcome in ("refused", "unknown"):
+        # A dated retry follows each one with an assumed day.
+        if phase == RETRY and outcome in ("refused", "unknown") and reason != "day_changed":
             raise Violation(f"record: {count} final retries were {outcome} ({reason})")
     return counts

@@ -82,6 +82,8 @@ def parse_attempt(row, request, result):
     if (outcome == "accepted") != (reason == "ok"):
         raise Violation(f"record: outcome and reason contradict each other in {result!r}")
     requested_day, day = int(requested_day_text or 0), int(day_text or 0)
+    if reason == "day_changed":
+        day = day + 1 if requested_day <= 0 else 0  # The attempt belongs to the day that closed.
     if not is_possible_result_day(day, requested_day, is_decided=bool(sequence)):
         raise Violation(f"P2: a request of trading day {requested_day} has the result {result!r}")
     return Attempt(

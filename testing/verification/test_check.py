@@ -61,11 +61,13 @@ CORRECT_RECORD = {
     "retry-requests.csv": REQUEST_HEADER
     + "0,2,cancel,7,C,,,,,,A,1\n"
     + "1,2,deposit,9,F,,,,,5,,1\n"
-    + "2,2,deposit,8,E,,,,,1,,1\n",
+    + "2,2,deposit,8,E,,,,,1,,1\n"
+    + "3,2,deposit,9,Z,,,,,5,,-1\n",
     "retry-results.csv": RESULT_HEADER
     + "1,accepted,ok,0,60,true,900,1\n"
     + "2,rejected,day_closed,0,90,false,900,1\n"
-    + "3,accepted,ok,0,50,true,900,1\n",
+    + "3,accepted,ok,0,50,true,900,1\n"
+    + "4,unknown,day_changed,0,,false,900,-2\n",
     "accounts.jsonl": (
         '{"account": 7, "balance": "100.0", "exposure": "60.0", "open_orders": 1, "sequence": 45}\n'
         '{"account": 6, "balance": "0.0", "exposure": "0.0", "open_orders": 0, "sequence": 46}\n'
@@ -99,6 +101,8 @@ CORRUPTIONS = {
         "P2",
     ),
     "refused but applied": ("retry-results.csv", "90,false", "65,true", "refusal"),
+    "decision withheld": ("retry-requests.csv", "9,Z,,,,,5,,-1", "8,E,,,,,1,,-1", "P2"),
+    "next day not assumed": ("retry-results.csv", "900,-2", "900,2", "P2"),
     "gateway order": ("load-results.csv", "0,10,false", "0,25,false", "P4"),
     "real-time order": ("load-results.csv", "0,50,false", "0,5,false", "P1"),
     "shared sequence": ("load-results.csv", "0,30,false", "0,20,false", "P7"),
@@ -144,8 +148,10 @@ RESULTS_AROUND_CLOSE = {
     ("A", 1, -2, 50): {("ambiguous_day", 50, 1)},
     ("B", 2, -1, 50): {("ok", 30, 2)},
     ("C", 1, -1, 50): {("ok", 40, 2)},
-    ("C", 9, -1, 50): {("day_closed", 50, 1)},
-    ("D", 1, -1, 50): {("day_closed", 50, 1)},
+    ("C", 9, 1, 50): {("day_closed", 50, 1)},
+    ("C", 9, -1, 50): set(),
+    ("D", 1, 1, 50): {("day_closed", 50, 1)},
+    ("D", 1, -1, 50): set(),
     ("D", 1, -2, 50): {("ok", 50, 2)},
 }
 

@@ -11,6 +11,7 @@ import static dev.orderpipe.stages.LoggedRecord.createSessionOpened;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -24,6 +25,7 @@ import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -233,6 +235,30 @@ class RequestIdentityTest {
     assertDecision(createDeposit(1, 1, "D", 7), "id_conflict");
     assertDecision(createDeposit(1, 1, "D", 100), "ok, duplicate");
     assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A conflict is not recorded, and its ID is free again after the close",
+      withExceptions = AssertionError.class)
+  void delayedAttemptOfAConflictIsNotExecutedOnTheNextDay() {
+    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
+    assertDecision(createEndOfDay(1), "ok");
+
+    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "id_conflict");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "As unknown, a retry loop would give a new request the previous day's decision",
+      withExceptions = AssertionError.class)
+  void repetitionOfAnAcceptedRequestIsNoRejection() {
+    assertDecision(createEndOfDay(1), "ok");
+
+    String reason = chain.decideRecord(createDeposit(2, 1, "D", 100).withoutDate());
+
+    assertThat(Reason.valueOf(reason.toUpperCase(Locale.ROOT)).outcome())
+        .isNotEqualTo(Outcome.REJECTED);
   }
 
   @Test

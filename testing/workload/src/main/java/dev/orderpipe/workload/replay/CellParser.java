@@ -58,6 +58,13 @@ final class CellParser {
               + "' may be a number that a spreadsheet has changed. Format the column as text and"
               + " enter the IDs again, or pass --exact-ids if they are right");
     }
+    if (!hasExactIds && id.startsWith("'")) {
+      throw table.createError(
+          column,
+          id
+              + " starts with an apostrophe, which an export may have added. Remove it, or pass"
+              + " --exact-ids if it is part of the ID");
+    }
     return id;
   }
 
@@ -77,13 +84,13 @@ final class CellParser {
   }
 
   long parseMoney(Column column) throws MalformedFileException {
-    if (table.allowsDecimalComma() && DIGIT_GROUP.matcher(getText(column)).matches()) {
+    if (table.mayGroupDigitsByPoint() && DIGIT_GROUP.matcher(getText(column)).matches()) {
       throw table.createError(
           column,
           "'"
               + getText(column)
-              + "' is ambiguous in a file with semicolons; write four decimals, or no thousands"
-              + " separator");
+              + "' is ambiguous in a file with semicolons or tabs; write four decimals, or no"
+              + " thousands separator");
     }
     String text = getPlainNumber(column, Money.DECIMALS);
     long value;

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -26,6 +27,8 @@ final class CsvTable {
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
 
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+(\\.[0-9]+)?");
+
   /** A title may name a column or two, as in "Account,17". */
   private static final int MIN_HEADER_NAMES = 3;
 
@@ -33,6 +36,9 @@ final class CsvTable {
 
   /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
   private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
+
+  /** The columns that are ignored only because of their name, such as {@code note}. */
+  private final BitSet informationalIndexes = new BitSet();
 
   private final CsvReader rows;
   private final char delimiter;
@@ -75,6 +81,7 @@ final class CsvTable {
           lineNumber, "the row has " + cells.size() + " fields, but the header has " + columnCount);
     }
     checkUnknownColumnsAreEmpty();
+    checkNoNumberIsSplit();
     return true;
   }
 
@@ -91,6 +98,11 @@ final class CsvTable {
   /** Spreadsheets separate fields by semicolons in the locales that write a decimal comma. */
   boolean allowsDecimalComma() {
     return delimiter == ';';
+  }
+
+  /** The locales that group digits by a point do not separate fields by commas. */
+  boolean mayGroupDigitsByPoint() {
+    return delimiter != ',';
   }
 
   MalformedFileException createError(Column column, String cause) {
@@ -169,10 +181,12 @@ final class CsvTable {
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index).strip();
       Optional<Column> column = Column.findByHeader(name);
-      if (column.isEmpty()
-          && Stream.concat(INFORMATIONAL_COLUMNS.stream(), ignoredColumns.stream())
-              .noneMatch(ignored -> Column.isSameName(ignored, name))) {
-        unknownNamesByIndex.put(index, name);
+      if (column.isEmpty() && !containsName(ignoredColumns, name)) {
+        if (containsName(INFORMATIONAL_COLUMNS, name)) {
+          informationalIndexes.set(index);
+        } else {
+          unknownNamesByIndex.put(index, name);
+        }
       }
       if (column.isPresent() && indexesByColumn.put(column.get(), index) != null) {
         throw createError(column.get(), "the header has this column twice");
@@ -197,6 +211,36 @@ final class CsvTable {
                 .formatted(index + 1, unknown.getValue(), cells.get(index)));
       }
     }
+  }
+
+  private static boolean containsName(List<String> names, String name) {
+    return names.stream().anyMatch(candidate -> Column.isSameName(candidate, name));
+  }
+
+  /** An unquoted comma, as in 1,250.00, shifts a number into a cell where it causes no error. */
+  private void checkNoNumberIsSplit() throws MalformedFileException {
+    boolean hasSurplusField = cells.size() > columnCount;
+    for (int index = 1; delimiter == ',' && index < cells.size(); index++) {
+      if ((informationalIndexes.get(index) || (hasSurplusField && isOptionalColumn(index)))
+          && NUMBER.matcher(cells.get(index)).matches()
+          && NUMBER.matcher(cells.get(index - 1).strip()).matches()) {
+        throw new MalformedFileException(
+            lineNumber,
+            "'%s,%s' may be one number. Write it without the comma, or else %s"
+                .formatted(
+                    cells.get(index - 1),
+                    cells.get(index),
+                    hasSurplusField
+                        ? "remove the row's surplus fields"
+                        : "name column " + (index + 1) + " in --ignore-columns"));
+      }
+    }
+  }
+
+  private boolean isOptionalColumn(int index) {
+    return !indexesByColumn.containsValue(index)
+        || indexesByColumn.getOrDefault(Column.TRADING_DAY, -1) == index
+        || indexesByColumn.getOrDefault(Column.ORDER_DAY, -1) == index;
   }
 
   private boolean isBlankFrom(int firstIndex) {

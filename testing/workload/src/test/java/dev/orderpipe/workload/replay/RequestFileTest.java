@@ -221,6 +221,11 @@ class RequestFileTest {
             + "time_us,gateway,type,account,id,amount' | line 1: the row has too many",
         "'Title\ntime,gateway,type,account,id' | line 2, column time_us: missing",
         "'Title\ntype,account,id,amount\ndeposit,1,a,1' | line 2, column time_us: missing",
+        "'time_us,gateway,type,account,id,amount,note\n0,1,deposit,1,a,1,250.00,' | one number",
+        "'time_us,gateway,type,account,id,amount,note\n0,1,deposit,1,a,12,50' | one number",
+        "'time_us,gateway,type,account,id,amount,trading_day\n0,1,deposit,1,a,2,5,' | one number",
+        "'time_us\tgateway\ttype\taccount\tid\tamount\n0\t1\tdeposit\t1\ta\t5.000' | is ambiguous",
+        "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,''123' | starts with an apostrophe",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

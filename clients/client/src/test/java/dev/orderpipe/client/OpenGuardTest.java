@@ -197,7 +197,7 @@ class OpenGuardTest {
     SimulatedProcess process = simulation.createProcess("delayed");
     startPausedTool(process);
     SimulatedProcess successorProcess = simulation.createProcess("successor");
-    successorProcess.setClockSkew(ofSeconds(-60), /* rate= */ 1);
+    successorProcess.setClockSkew(ofSeconds(-50), /* rate= */ 1);
     Gateway successor = startTool(successorProcess, GatewaySettings.DEFAULT);
     assertThat(successor.isAvailable()).isTrue();
     simulation.runFor(ofSeconds(6));

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * @param link the bounds of its input and output links
  * @param minFreeDiskBytes the free space below which it reports a low disk
- * @param openOrderCapacity supplies the memory that it reports for the risk tables, or 0 if unknown
+ * @param openOrderCapacity supplies the memory that it reports for the risk tables
  * @param overlapsStages whether a stage emits a backlog in several steps. The extra datagrams cost
  *     more than they gain where consecutive stages share cores; see journal/data-path.md.
  * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog

@@ -142,7 +142,7 @@ final class Reporter {
         .stateNonce(stateNonce)
         .state(state)
         .lowDisk(Flags.encode(diskSpace.isLow()))
-        .openOrderCapacity(openOrderCapacity.getAsLong())
+        .openOrderCapacity(Math.max(1, openOrderCapacity.getAsLong()))
         .filesVerified(Flags.encode(filesVerified))
         .appliedIndex(reportedIndex)
         .checkpointIndex(checkpoint.index())

@@ -78,7 +78,7 @@ public record NodeSettings(
             link,
             transfer,
             minFreeDiskBytes,
-            /* openOrderCapacity= */ () -> 0,
+            /* openOrderCapacity= */ () -> Integer.MAX_VALUE,
             profile.batching().overlapsStages(),
             plansOnSecondThread),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB),

@@ -22,6 +22,7 @@ import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.BackgroundTurns;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class ReplicaService implements NodeService {
   private int stateNonce;
 
   private boolean diverged;
+  private long checkedStableIndex;
 
   /** Also starts to serve snapshots to its peers, until the process ends. */
   public ReplicaService(ReplicaContext context, StagePreloader preloader) throws IOException {
@@ -162,10 +164,27 @@ public final class ReplicaService implements NodeService {
       discardState(stage, cause);
       return runRecovery(nowNs);
     }
+    checkDiskFailure(stage);
     if (cleaner.isDue(pinned.getVersion(), nowNs)) {
       cleaner.startCleanup(view.createRetention(), pinned.getVersion(), nowNs);
     }
     return stage.doWork(nowNs) + recovery.restoreStableCheckpoint(stage, nowNs);
+  }
+
+  /**
+   * Ends the process if its disk has failed, so that the slot can be refilled. That happens only
+   * when both peers have just stored a checkpoint, and so can do without this replica.
+   */
+  private void checkDiskFailure(RunningStage stage) {
+    if (checkedStableIndex == view.getStableCheckpoint().index()) {
+      return;
+    }
+    checkedStableIndex = view.getStableCheckpoint().index();
+    IOException failure = stage.findLastingWriteFailure();
+    if (failure != null && !diskSpace.isLow()) {
+      throw new UncheckedIOException(
+          "no checkpoint could be written for 15 s, although the disk has free space", failure);
+    }
   }
 
   private void discardState(RunningStage stage, DiscardCause cause) {

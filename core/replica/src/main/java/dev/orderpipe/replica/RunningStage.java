@@ -289,6 +289,10 @@ final class RunningStage implements Agent, MessageHandler {
     return catchUp.isCaughtUp() ? ReplicaState.LIVE : ReplicaState.CATCHING_UP;
   }
 
+  @Nullable IOException findLastingWriteFailure() {
+    return checkpointer.findLastingFailure();
+  }
+
   int getSnapshotFileCount() {
     return checkpointer.getDurableFiles().size();
   }

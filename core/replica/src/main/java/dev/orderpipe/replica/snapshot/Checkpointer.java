@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+  private static final long LASTING_FAILURE_NS = TimeUnit.SECONDS.toNanos(15);
 
   private final SnapshotStore store;
   private final Worker worker;
@@ -38,6 +39,8 @@ public final class Checkpointer {
   private boolean stateCorrupt;
   private @Nullable IOException lastFailure;
   private long startNs;
+  private long firstFailureNs = Long.MAX_VALUE;
+  private boolean isFailureLasting;
 
   public Checkpointer(
       SnapshotStore store, Worker worker, LoadedStage loaded, Environment environment) {
@@ -91,6 +94,11 @@ public final class Checkpointer {
     return lastFailure;
   }
 
+  /** Returns the last failure if every checkpoint has failed for 15 s, and otherwise null. */
+  public @Nullable IOException findLastingFailure() {
+    return isFailureLasting ? lastFailure : null;
+  }
+
   private void writeManifest(Manifest manifest) {
     worker.submit(
         () -> store.commitSnapshot(manifest),
@@ -102,6 +110,8 @@ public final class Checkpointer {
     writing = false;
     durableCheckpoint = checkpoint;
     durableFiles = files;
+    firstFailureNs = Long.MAX_VALUE;
+    isFailureLasting = false;
     writtenCheckpoints.incrementAndGet();
     timestampSeconds.set(TimeUnit.MICROSECONDS.toSeconds(clock.getEpochMicros()));
     durationMicros.set(TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNs() - startNs));
@@ -110,6 +120,8 @@ public final class Checkpointer {
   private void onFailure(StreamPosition position, IOException failure) {
     writing = false;
     lastFailure = failure;
+    firstFailureNs = Math.min(firstFailureNs, startNs);
+    isFailureLasting = startNs - firstFailureNs >= LASTING_FAILURE_NS;
     stateCorrupt |= failure instanceof CorruptFileException;
     failedCheckpoints.incrementAndGet();
     LOG.warn("Cannot write checkpoint {}: {}", position.index(), failure.toString());

@@ -66,6 +66,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private List<NodeConfig> nodes;
   private @Nullable ProcessorLoad load;
   private int coreCount;
+  private long probedNonce;
   private long startEndNs = Long.MIN_VALUE;
 
   /** Reads the stored tables and binds the supervisor port. Blocking. */
@@ -193,7 +194,14 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     names.add(name);
     // A query precedes each reservation, so the measurement is recent by then.
     diskSpace.pollFreeSpace(nowNs);
+    SlotTableWriter writer = writersByPartition.get(partition);
+    if (probedNonce != request.nonce()) {
+      // A failed disk can report free space.
+      probedNonce = request.nonce();
+      writer.storeTable(config.getSlotTable(partition), _ -> {}, _ -> {});
+    }
     if (diskSpace.isLow()
+        || writer.isFailing()
         || !new MemoryBudget(memory, config, host, names)
             .canRunNodes(request.openOrderCapacity())) {
       return new HostResponse(request.nonce(), HostResponse.TOO_SMALL, /* reserved= */ false);

@@ -83,6 +83,15 @@ class HostAgentTest {
         .isEqualTo(new HostResponse(NONCE, HostResponse.TOO_SMALL, false));
   }
 
+  @Test
+  void reservesNoSlotOnADiskThatFailsWrites() throws IOException {
+    disk.setUnwritableFiles(_ -> true);
+    requestRiskSlot(0); // Stands for the leader's query.
+
+    assertThat(requestRiskSlot(0))
+        .isEqualTo(new HostResponse(NONCE, HostResponse.TOO_SMALL, false));
+  }
+
   private SlotMessage requestRiskSlot(long openOrderCapacity) throws IOException {
     HostRequest request = new HostRequest(NONCE, NodeId.of(Role.RISK, 0), 8, openOrderCapacity);
     byte[] bytes =

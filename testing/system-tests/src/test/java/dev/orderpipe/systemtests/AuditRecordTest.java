@@ -40,8 +40,8 @@ class AuditRecordTest {
     fixture = new ClusterFixture(directory);
     fixture.initializeCluster("--test", "--accounts=100");
     clusterPath = fixture.openCluster().directory().path();
-    setLimit("log_retention_mib", 0);
-    setLimit("checkpoint_interval_requests", 10_000);
+    fixture.setLimit("log_retention_mib", 0);
+    fixture.setLimit("checkpoint_interval_requests", 10_000);
   }
 
   @AfterEach
@@ -84,7 +84,7 @@ class AuditRecordTest {
 
   @Test
   void failsForDiscardedRecordsUnlessTheArchiveHasThem() throws Exception {
-    setLimit("audit_record_mib", 1);
+    fixture.setLimit("audit_record_mib", 1);
     Files.createDirectory(clusterPath.resolve("archive"));
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
@@ -154,7 +154,7 @@ class AuditRecordTest {
 
   @Test
   void refusesOrdersAtTheLimitUntilTheArchiveHasTheEarlierDays() throws Exception {
-    setLimit("audit_record_mib", 1);
+    fixture.setLimit("audit_record_mib", 1);
     Path archive = clusterPath.resolve("unmounted/archive");
     Files.createSymbolicLink(clusterPath.resolve("archive"), archive);
     runCommand("up --no-restart --warm-up 0", 0);
@@ -262,12 +262,6 @@ class AuditRecordTest {
       runCommand("bench --rate 40000 --seconds 4 --warmup 0 --traffic long-ids", 0);
     }
     assertThat(clusterPath.resolve(file)).doesNotExist();
-  }
-
-  private void setLimit(String key, long value) throws IOException {
-    Path config = clusterPath.resolve("cluster.toml");
-    Files.writeString(
-        config, Files.readString(config).replaceFirst(key + " = .*", key + " = " + value));
   }
 
   private CommandProcess.Result runCommand(String commandLine, int expectedExitCode)

@@ -14,6 +14,7 @@ import dev.orderpipe.supervisor.PidFile;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,12 @@ final class ClusterFixture {
     }
     arguments.add("--base-port=" + PortReservations.reservePorts(partitionCount * PORT_COUNT));
     runCommand("init", arguments.toArray(String[]::new)).assertExitCode(0);
+  }
+
+  void setLimit(String key, long value) throws IOException {
+    Path config = directory.getConfigFile();
+    Files.writeString(
+        config, Files.readString(config).replaceFirst(key + " = .*", key + " = " + value));
   }
 
   Cluster openCluster() throws IOException {

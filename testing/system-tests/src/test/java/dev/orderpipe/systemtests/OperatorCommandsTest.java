@@ -45,7 +45,14 @@ class OperatorCommandsTest {
     assertThat(runCommand("submit deposit --account 500000 --amount 1", 0).output())
         .contains("unknown_account");
 
-    runCommand("resize --accounts 500000 --gateways 25 --max-open-orders 5000 --cause growth", 0);
+    assertThat(
+            runCommand(
+                    "resize --accounts 500000 --gateways 25 --max-open-orders 5000 --cause growth",
+                    0)
+                .output())
+        .contains(
+            "This machine's cluster.toml has 500000 accounts and 25 gateways, and at most 5000 open"
+                + " orders");
     try (GatewayClient client =
         GatewayClient.connect(
             ClusterAccess.readGateway(clusterPath, 25), GatewaySettings.DEFAULT)) {

@@ -6,12 +6,17 @@ import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +124,48 @@ class RouterTest {
       }
     }
     assertThat(directory.resolve("router/errors")).content().contains("OVERFLOWING", "overflow");
+  }
+
+  /** A delay for each of the refused fills would add up to five minutes. */
+  @Test
+  void continuesSoonAfterAnOutageWithABacklog() throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Cluster cluster = fixture.openCluster();
+    long lastSequence;
+    try (GatewayClient client = GatewayClient.connect(cluster.directory().path(), 1)) {
+      submitAccepted(client, new Request().setDeposit(1, "D", Money.parse("1000000")));
+      for (int round = 0; round < 30; round++) {
+        assertThat(
+                IntStream.range(100 * round, 100 * (round + 1))
+                    .mapToObj(
+                        index ->
+                            client.submit(
+                                new Request().setOrder(1, "A-" + index, "X", Side.BUY, 1, PRICE)))
+                    .toList())
+            .allMatch(result -> result.join().getOutcome() == Outcome.ACCEPTED);
+      }
+      lastSequence = submitOrder(client, 1, "LAST", Side.SELL).getSequence();
+    }
+    fixture.killNodes(List.of(cluster.selectNode("risk-1"), cluster.selectNode("risk-2")));
+    fixture.awaitStatus(
+        status ->
+            status.nodes().stream()
+                .flatMap(node -> node.findStatus().stream())
+                .noneMatch(NodeStatus::available));
+
+    try (RouterProcess router = startRouter(cluster.directory().path())) {
+      assertThat(
+              Polling.waitUntil(
+                  CommandProcess.TIMEOUT, () -> Files.size(directory.resolve("router/output")) > 0))
+          .isTrue();
+      fixture.runCommand("up", "--no-restart").assertExitCode(0);
+      long startNs = System.nanoTime();
+
+      assertThat(router.awaitRouted(lastSequence)).hasSize(3001);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(Duration.ofSeconds(40));
+    }
   }
 
   private void routeFromStart(Path clusterPath, GatewayClient client) throws IOException {

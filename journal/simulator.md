@@ -159,7 +159,14 @@ A regression seed's history changes with any timing, so each product bug needs a
 |---|---|---|
 | 93, 5144 | `RegressionScenarioTest` | Yes |
 | 594, 1778 | `RegressionScenarioTest`, with the simulated supervisor only | Yes |
-| 240; 49,685; 213,777; 314,726 | `GatewayOutcomeTest`; `StreamTest`; `RejoinTest`; `CorruptFileTest` | Not tried |
+| 240 | `GatewayOutcomeTest.refusesRetriesWhileATimedOutRequestIsUnanswered` | Yes |
+| 49,685 | `StreamTest.replaysOnlyRetainedLogAfterRestartWithOldRewindEntry` | Yes |
+| 213,777 | `RejoinTest.newerCheckpointIsLoadedWithoutTheReloadDelay` | Yes |
+| 314,726 | `CorruptFileTest.restartedReplicaReplacesACorruptFileThatItsLoadAccepted` | Yes |
+| 508,997 | `CheckpointSelectionTest.miscomputedLocalCheckpointIsNeverLoaded` | Yes |
+| 720,198; [1257](bug-checkpoint-timers-restart.md) | `RegressionScenarioTest` | Yes |
+| 730,148 | `LostAttemptCheckTest` | Yes |
+| [1229](bug-audit-silent-damage.md) | `AuditRecordSimulationTest` | Yes |
 
 Seeds 115, 1415, 1760 and 415,424 were defects of the test code.
 

@@ -13,6 +13,7 @@ import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
 import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
+import dev.orderpipe.simulator.cluster.SimulatedSubscriber;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +93,18 @@ class RegressionScenarioTest {
     changeLeaderEveryFourSeconds(/* changeCount= */ 3);
 
     assertThat(metrics.register("replica_checkpoints_total").get()).isPositive();
+  }
+
+  /** Seed 720,198. */
+  @Test
+  void subscriberKeepsItsIdWhileItsPollsFail() {
+    cluster.getGroup(0, Role.SEQUENCER).forEach(SimulatedNode::crash);
+    SimulatedSubscriber subscriber = SimulatedSubscriber.startSubscribers(cluster).getFirst();
+
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(subscriber.hasReadWholeLog()).isFalse();
+    assertThat(subscriber.getReaderCount()).isOne();
   }
 
   private void changeLeaderEveryFourSeconds(int changeCount) {

@@ -31,6 +31,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
   private final Worker worker;
   private List<InetSocketAddress> readerAddresses = List.of();
   private FeedReader reader;
+  private int readerCount;
   private long lastSequence;
   private long pollStartSequence;
   private long nextPollNs;
@@ -51,6 +52,11 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
             .toList();
     subscribers.forEach(subscriber -> subscriber.process.start(subscriber));
     return subscribers;
+  }
+
+  /** Returns the number of subscriber IDs that it has used. */
+  public int getReaderCount() {
+    return readerCount;
   }
 
   public boolean hasReadWholeLog() {
@@ -107,6 +113,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
    * reader takes another entry of the sequencers' bounded subscriber tables.
    */
   private FeedReader createReader() {
+    readerCount++;
     readerAddresses = listAddresses();
     ClusterConfig config = cluster.getConfig();
     FeedClient client =

@@ -8,15 +8,18 @@ AvgPx 0. Only Text said that they were placeholders.
 **Cause:** FIX 4.4 requires both fields in an ExecutionReport, and the risk stage keeps totals only for the current day
 and up to a limit.
 
-**Fix:** A BusinessMessageReject, which has no quantities, takes the place of such a report. Its Text has the order's
-status, and for a cancel or a rejected order also the decision and its ExecID. A first fix covered only status requests.
+**Fix:** A status request now gets a BusinessMessageReject whose Text has the status. **The bug remains** in Canceled
+reports and in rejections that name such an order: they are decisions, and need an ExecutionReport. Only totals on disk
+for both days would fix those.
 
 **Not chosen:** Omitting the fields: an engine that validates against the standard dictionary rejects the report, and
-its client never learns the decision. A negative value is a wrong number too. Storing the totals of both days without a
-limit needs a new store on disk, and would still lack those that an older release has dropped.
+its client never learns the decision. A negative value is a wrong number too.
 
-**Cost:** The answer is only in Text, also if an order of the previous day had no fills. A client that does not read it
-takes an accepted cancel for undecided. That is safer than taking a filled quantity for 0, and ordering it again.
+**Failed attempt:** A BusinessMessageReject with the decision in its Text replaced those reports too. It stated no false
+quantity, but a FIX client reads it as a rejection of an accepted cancel, and it also hit every unfilled order of the
+previous day. It was undone. Storing all totals was not tried, and cannot restore those that a release has dropped.
 
-**Test:** `FixRequestTest.aStatusRequestStatesNoQuantityThatIsNotStored`,
-`aRepeatedCancelStatesNoQuantityThatIsNotStored` and `aCancelBeyondTheLimitOfFillTotalsStatesNoQuantity`.
+**Cost:** The status of such an order is only in Text, also if it had no fills.
+
+**Test:** `FixRequestTest.aStatusRequestStatesNoQuantityThatIsNotStored`.
+`aRepeatedCancelStatesNoQuantityThatIsNotStored` is expected to fail.

@@ -25,9 +25,9 @@ QUANTITY_NAMES = {
 }
 DECISION_EXEC_ID = re.compile(r"(\d+)-(\d+)-[0-9a-f]+")
 NO_ORDER_ID = "NONE"
+PLACEHOLDER_PREFIX = "not stored:"
 NO_SYMBOL = "[N/A]"
 NOT_AUTHORIZED = "6"
-DECISION_TEXT = re.compile(r"(\w+): (\w+); ExecID: (\d+)-(\d+)-[0-9a-f]+; OrderID: (\d+)-")
 STATUS_TEXT = re.compile(r"status: (\w+)(?:; open quantity: (\d+))?; not stored: .+")
 
 
@@ -68,10 +68,7 @@ def get_order_day(report: FixFields) -> int:
 
 
 def decode_answer(report: FixFields) -> Answer:
-    text = report.get(Tag.TEXT, "")
-    is_duplicate = report.get(Tag.POSS_RESEND) == "Y"
-    if match := DECISION_TEXT.match(text):
-        return Answer(match[1], match[2], int(match[3]), int(match[4]), is_duplicate, int(match[5]))
+    text, _, _ = report.get(Tag.TEXT, "").partition(f"; {PLACEHOLDER_PREFIX}")
     if report.get(Tag.BUSINESS_REJECT_REASON) == NOT_AUTHORIZED:
         return Answer("forbidden", text)
     if report[Tag.MSG_TYPE] == "j" or report.get(Tag.EXEC_TYPE) in ("A", "6"):
@@ -80,6 +77,7 @@ def decode_answer(report: FixFields) -> Answer:
     partition, sequence = None, None
     if match := DECISION_EXEC_ID.fullmatch(report.get(Tag.EXEC_ID, "")):
         partition, sequence = map(int, match.groups())
+    is_duplicate = report.get(Tag.POSS_RESEND) == "Y"
     if report.get(Tag.EXEC_TYPE) in ("0", "4") or report.get(Tag.MASS_CANCEL_RESPONSE) == "7":
         return Answer("accepted", "ok", partition, sequence, is_duplicate, get_order_day(report))
     # A reason is one word. Other texts are the gateway's own rejections.
@@ -88,18 +86,15 @@ def decode_answer(report: FixFields) -> Answer:
 
 
 def remove_placeholders(report: FixFields) -> FixFields:
-    """A rejected order has no fills of its own, so its 0 need not count those that name its ID."""
-    if report[Tag.ORD_STATUS] != "8" or report.get(Tag.CUM_QTY) != "0":
-        return report
-    return {tag: value for tag, value in report.items() if tag not in (Tag.CUM_QTY, Tag.AVG_PX)}
+    _, _, names = report.get(Tag.TEXT, "").partition(PLACEHOLDER_PREFIX)
+    return {tag: value for tag, value in report.items() if f"({tag})" not in names}
 
 
 def decode_order_state(report: FixFields) -> Fields | None:
     """Returns what `report` states about an order, or None if it has no status."""
-    if match := STATUS_TEXT.search(report.get(Tag.TEXT, "")):
-        decision = DECISION_TEXT.match(report[Tag.TEXT])
-        numbers = {"open_quantity": match[2], "trading_day": decision[5] if decision else None}
-        return {"status": match[1]} | {name: int(text) for name, text in numbers.items() if text}
+    if match := STATUS_TEXT.fullmatch(report.get(Tag.TEXT, "")):
+        status, open_quantity = match.groups()
+        return {"status": status} | ({"open_quantity": int(open_quantity)} if open_quantity else {})
     if report.get(Tag.ORD_STATUS) not in ORDER_STATUSES:
         return None
     if report[Tag.ORDER_ID] == NO_ORDER_ID:

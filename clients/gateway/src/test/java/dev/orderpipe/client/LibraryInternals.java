@@ -11,10 +11,6 @@ public final class LibraryInternals {
     result.setOrderState(order);
   }
 
-  public static void omitFillTotals(Result result) {
-    result.setFillTotals(Result.NOT_STORED, 0);
-  }
-
   public static int getTradingDay(Request request) {
     return request.getTradingDay();
   }

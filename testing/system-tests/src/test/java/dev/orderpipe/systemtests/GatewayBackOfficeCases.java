@@ -97,7 +97,10 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
         trader.requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8", "55=[N/A]", "54=7");
     assertFields(trader.requestReport(createCancel(24, "C", "A")), "35=9", "39=2");
     trader.requestReport(createOrder(24, "B", 1000));
-    assertFields(trader.requestStatus(24, "B"), "39=8", "14=0", "58=insufficient_funds");
+    assertFields(
+        trader.requestStatus(24, "B"),
+        "39=8",
+        "58=insufficient_funds; not stored: CumQty(14) AvgPx(6)");
   }
 
   @Test

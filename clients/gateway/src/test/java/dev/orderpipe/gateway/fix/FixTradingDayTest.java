@@ -213,7 +213,7 @@ class FixTradingDayTest {
     pipeline.answerCall(1, Reason.ID_CONFLICT, 1, false);
     pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
     pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
-    assertThat(connection.expectMessage("35=j")).contains("58=rejected: id_conflict;");
+    connection.expectMessage("150=8", "103=6");
   }
 
   @Test

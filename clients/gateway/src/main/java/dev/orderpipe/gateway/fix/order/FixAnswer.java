@@ -2,7 +2,6 @@ package dev.orderpipe.gateway.fix.order;
 
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import org.jspecify.annotations.Nullable;
@@ -89,16 +88,6 @@ final class FixAnswer {
     isInconclusive = true;
     pendingText =
         getRejectionText() + ". This is no decision: another attempt may have been accepted";
-  }
-
-  /** A rejected order was never routed, so its totals of 0 are exact. */
-  boolean hasFillTotals() {
-    return filledQuantity != Result.NOT_STORED
-        || (order != null && order.status() == OrderStatus.REJECTED);
-  }
-
-  boolean hasOpenQuantity() {
-    return order == null || order.hasOpenQuantity();
   }
 
   boolean isRejected() {

@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.record.Side;
@@ -24,6 +25,9 @@ final class ReportBuilder {
   private final StringBuilder scratchText = new StringBuilder();
   private final SessionOutput output;
 
+  /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
+  private final StringBuilder placeholderNames = new StringBuilder();
+
   /** A restored cluster reuses sequence numbers, but has a new ID. */
   private final String execIdSuffix;
 
@@ -36,6 +40,7 @@ final class ReportBuilder {
 
   void beginReport(char type, boolean isRepeated) {
     message = output.beginMessage(type);
+    placeholderNames.setLength(0);
     if (isRepeated) {
       addField(FIX44Tags.PossResend).setBoolean(true);
     }
@@ -59,12 +64,27 @@ final class ReportBuilder {
   }
 
   void addOrderId(FixRequest request, FixAnswer answer, boolean orderExists) {
+    scratchText.setLength(0);
     addText(
-        FIX44Tags.OrderID, orderExists ? formatOrderId(request, answer) : FixRequest.NO_ORDER_ID);
+        FIX44Tags.OrderID,
+        orderExists
+            ? OrderIds.appendOrderId(
+                scratchText, answer.tradingDay, request.account, request.getOrderClOrdId())
+            : FixRequest.NO_ORDER_ID);
   }
 
   void addExecId(FixAnswer answer) {
-    addText(FIX44Tags.ExecID, formatExecId(answer));
+    scratchText.setLength(0);
+    boolean isDecision = answer.error == null && answer.pendingText == null;
+    addText(
+        FIX44Tags.ExecID,
+        isDecision
+            ? scratchText
+                .append(answer.partition)
+                .append('-')
+                .append(answer.sequence)
+                .append(execIdSuffix)
+            : UUID.randomUUID().toString());
   }
 
   void addStatus(char execType, char orderStatus) {
@@ -105,10 +125,16 @@ final class ReportBuilder {
 
   void addRecordedQuantities(FixAnswer answer) {
     addField(FIX44Tags.LeavesQty).setInt(answer.order == null ? 0 : answer.order.openQuantity());
+    if (answer.order != null && !answer.order.hasOpenQuantity()) {
+      placeholderNames.append(" LeavesQty(151)");
+    }
     addFillTotals(answer);
   }
 
   void addFillTotals(FixAnswer answer) {
+    if (answer.filledQuantity == Result.NOT_STORED) {
+      placeholderNames.append(" CumQty(14) AvgPx(6)");
+    }
     if (answer.filledQuantity <= 0) {
       addField(FIX44Tags.CumQty).setInt(0);
       addField(FIX44Tags.AvgPx).setInt(0);
@@ -124,26 +150,16 @@ final class ReportBuilder {
     addText(FIX44Tags.AvgPx, averagePrice.stripTrailingZeros().toPlainString());
   }
 
-  String formatDecisionIds(FixRequest request, FixAnswer answer) {
-    String execId = formatExecId(answer).toString();
-    return "ExecID: " + execId + "; OrderID: " + formatOrderId(request, answer);
-  }
-
-  private CharSequence formatOrderId(FixRequest request, FixAnswer answer) {
+  /** Adds Text(58), after the quantities. {@code cause} may be empty. */
+  void addExplanation(String cause) {
     scratchText.setLength(0);
-    return OrderIds.appendOrderId(
-        scratchText, answer.tradingDay, request.account, request.getOrderClOrdId());
-  }
-
-  private CharSequence formatExecId(FixAnswer answer) {
-    if (answer.error != null || answer.pendingText != null) {
-      return UUID.randomUUID().toString();
+    scratchText.append(cause);
+    if (!placeholderNames.isEmpty()) {
+      scratchText
+          .append(cause.isEmpty() ? "" : "; ")
+          .append("not stored:")
+          .append(placeholderNames);
     }
-    scratchText.setLength(0);
-    return scratchText
-        .append(answer.partition)
-        .append('-')
-        .append(answer.sequence)
-        .append(execIdSuffix);
+    addText(FIX44Tags.Text, scratchText);
   }
 }

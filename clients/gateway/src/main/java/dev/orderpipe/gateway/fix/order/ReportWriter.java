@@ -14,6 +14,8 @@ import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the one message that answers a request. */
 final class ReportWriter {
@@ -29,8 +31,7 @@ final class ReportWriter {
     buildBusinessReject(
         message.getUnsignedLong(FIX44Tags.MsgSeqNum),
         message.getTypeText(),
-        BusinessRejectReasonValues.UnsupportedMessageType,
-        /* isRepeated= */ false);
+        BusinessRejectReasonValues.UnsupportedMessageType);
     report.addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, H, q");
     output.sendMessage();
   }
@@ -38,18 +39,16 @@ final class ReportWriter {
   void sendReport(FixRequest request, FixAnswer answer) {
     if (answer.pendingText != null) {
       buildPendingReport(request, answer);
-      report.addText(FIX44Tags.Text, answer.pendingText);
-    } else if (lacksQuantities(request, answer)) {
-      buildRequestReject(request, answer);
-      report.addText(
-          FIX44Tags.Text, describeDecision(request, answer) + describeOrder(request, answer));
+      report.addExplanation(answer.pendingText);
     } else if (answer.isRejected()) {
       buildRejection(request, answer);
-      report.addText(FIX44Tags.Text, answer.getRejectionText());
+      report.addExplanation(answer.getRejectionText());
+    } else if (request.type == RequestType.STATUS_QUERY && lacksQuantities(answer.order)) {
+      buildRequestReject(request, answer);
+      report.addExplanation(describeUnstoredQuantities(Objects.requireNonNull(answer.order)));
     } else {
       buildAcceptance(request, answer);
-      report.addText(
-          FIX44Tags.Text, request.type == RequestType.STATUS_QUERY ? getStatusCause(answer) : "");
+      report.addExplanation(request.type == RequestType.STATUS_QUERY ? getStatusCause(answer) : "");
     }
     output.sendMessage();
   }
@@ -130,37 +129,20 @@ final class ReportWriter {
     }
   }
 
-  /** Returns whether the answer needs an ExecutionReport, whose required quantities are unknown. */
-  private static boolean lacksQuantities(FixRequest request, FixAnswer answer) {
-    boolean describesRecordedOrder =
-        switch (request.type) {
-          case ORDER -> answer.isRejected();
-          case CANCEL, STATUS_QUERY -> !answer.isRejected();
-          case MASS_CANCEL -> false;
-        };
-    return describesRecordedOrder && !(answer.hasFillTotals() && answer.hasOpenQuantity());
+  /** An ExecutionReport must have the quantities. A rejected order never had any. */
+  private static boolean lacksQuantities(@Nullable OrderState order) {
+    return order != null
+        && order.status() != OrderStatus.REJECTED
+        && !(order.hasFillTotals() && order.hasOpenQuantity());
   }
 
-  private String describeDecision(FixRequest request, FixAnswer answer) {
-    if (request.type == RequestType.STATUS_QUERY) {
-      return "";
-    }
-    String decision =
-        answer.isRejected() ? "rejected: " + answer.getRejectionText() : "accepted: ok";
-    return decision + "; " + report.formatDecisionIds(request, answer) + "; ";
-  }
-
-  private static String describeOrder(FixRequest request, FixAnswer answer) {
-    OrderState order = request.type == RequestType.CANCEL ? null : answer.order;
-    OrderStatus status = order == null ? OrderStatus.CANCELLED : order.status();
+  private static String describeUnstoredQuantities(OrderState order) {
     return "status: "
-        + status.name().toLowerCase(Locale.ROOT)
-        + (order != null && order.openQuantity() > 0
-            ? "; open quantity: " + order.openQuantity()
-            : "")
+        + order.status().name().toLowerCase(Locale.ROOT)
+        + (order.openQuantity() > 0 ? "; open quantity: " + order.openQuantity() : "")
         + "; not stored:"
-        + (answer.hasOpenQuantity() ? "" : " LeavesQty(151)")
-        + (answer.hasFillTotals() ? "" : " CumQty(14) AvgPx(6)");
+        + (order.hasOpenQuantity() ? "" : " LeavesQty(151)")
+        + (order.hasFillTotals() ? "" : " CumQty(14) AvgPx(6)");
   }
 
   private static String getStatusCause(FixAnswer answer) {
@@ -197,14 +179,12 @@ final class ReportWriter {
     buildBusinessReject(
         request.sequenceNumber,
         String.valueOf(request.type.messageType),
-        FixCodes.getBusinessRejectReason(answer),
-        answer.pendingText == null && answer.isDuplicate);
+        FixCodes.getBusinessRejectReason(answer));
     report.addText(FIX44Tags.BusinessRejectRefID, request.id);
   }
 
-  private void buildBusinessReject(
-      long sequenceNumber, CharSequence messageType, int reason, boolean isRepeated) {
-    report.beginReport(FIX44MsgTypes.BusinessMessageReject, isRepeated);
+  private void buildBusinessReject(long sequenceNumber, CharSequence messageType, int reason) {
+    report.beginReport(FIX44MsgTypes.BusinessMessageReject, /* isRepeated= */ false);
     report.addField(FIX44Tags.RefSeqNum).setInt(sequenceNumber);
     report.addText(FIX44Tags.RefMsgType, messageType);
     report.addField(FIX44Tags.BusinessRejectReason).setInt(reason);

@@ -6,7 +6,6 @@ import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import dev.orderpipe.tuning.TuningProfile;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -25,7 +24,7 @@ final class CollectionSchedule {
   /** The growth below which a replica that keeps its heap does not collect. */
   private static final long REPLICA_MIN_GROWTH_BYTES = 128 << 20;
 
-  /** A sequencer's memory budget has no room for more garbage. */
+  /** A sequencer's memory budget has no room for more garbage, or for a reserve. */
   private static final long SEQUENCER_MAX_GROWTH_BYTES = 48 << 20;
 
   /** A sequencer that reads its log makes that much garbage in under a second. */
@@ -57,8 +56,7 @@ final class CollectionSchedule {
    * Checks the heap at least once per turn. The heaps of a group grow together, so its slots check
    * at different times, which separates their collections out of turn.
    */
-  static void start(
-      NodeId node, TuningProfile profile, long memoryBytesPerNode, BooleanSupplier isWarmingUp) {
+  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode) {
     boolean hasSpareMemory = memoryBytesPerNode >= MIN_AMPLE_MEMORY_BYTES;
     boolean defers = hasSpareMemory && profile.name() == ProfileName.DEDICATED;
     boolean isSequencer = node.role() == Role.SEQUENCER;
@@ -66,12 +64,7 @@ final class CollectionSchedule {
     CollectionSchedule schedule =
         new CollectionSchedule(
             node,
-            () -> {
-              // The warm-up's heap becomes the reserve.
-              if (hasSpareMemory && !isWarmingUp.getAsBoolean()) {
-                RelocationReserve.commitReserve();
-              }
-            },
+            hasSpareMemory && !isSequencer ? RelocationReserve::commitReserve : () -> {},
             CollectionSchedule::collectGarbage,
             defers ? minGrowthBytes : 0);
     long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;

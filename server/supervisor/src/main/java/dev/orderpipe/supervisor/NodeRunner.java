@@ -27,7 +27,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,12 +65,8 @@ public final class NodeRunner {
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
-        AtomicLong warmingUp = environment.getMetrics().register(SummaryMetrics.WARMING_UP);
         CollectionSchedule.start(
-            node.id(),
-            profile,
-            memory.machineBytes() / Math.max(1, countLocalNodes()),
-            () -> warmingUp.get() != 0);
+            node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()));
         startLogging(mode);
 
         if (node.id().role() == Role.SEQUENCER || cluster.config().compression()) {

@@ -11,7 +11,8 @@ the Logout lost its reports in the same way.
 
 **Fix:** A finished connection drains: it sends all output, shuts its direction down, and discards input until the peer
 closes. That applies to every Logout, whichever side starts it, and to HTTP's last response. A session does not read
-between the client's Logout and its own.
+between the client's Logout and its own. My first version discarded input without a limit, which a system test of
+oversized messages showed. The limit is 8 MiB.
 
 **Cost:** An ended session keeps its socket and up to 16 MiB of reports for at most 10 minutes. Java cannot see the
 kernel's queue, so the timeout is fixed. Each client has one such session, and it can be evicted at the connection limit.

@@ -227,7 +227,7 @@ abstract class GatewayResendCases extends GatewayCases {
         .extracting(Result::getReason, Result::getSequence, Result::getTradingDay)
         .containsExactly(Reason.OK, original.getSequence(), -assumedDay);
     Request lostDeposit = new Request().setDeposit(19, "E", 1).setTradingDay(assumedDay);
-    assertThat(submitThroughLibrary(lostDeposit).getReason()).isEqualTo(Reason.DAY_CLOSED);
+    assertThat(submitThroughLibrary(lostDeposit).getReason()).isEqualTo(Reason.DAY_CHANGED);
     closeTradingDay();
     assertThat(submitThroughLibrary(deposit).getReason()).isEqualTo(Reason.DAY_EXPIRED);
     assertThat(treasury.getAccountField(19, "balance")).isEqualTo("100.0000");

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class TcpConnection implements Protocol.Peer {
   private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
 
+  /** A peer that sends more than its socket's buffers can hold is not reading the output. */
+  private static final int MAX_DISCARDED_BYTES = 8 << 20;
+
   /** An incomplete message and the next read fit. */
   private final ByteBuffer input =
       ByteBuffer.allocate(Endpoint.MAX_MESSAGE_BYTES + ByteStream.MIN_READ_BYTES);
@@ -31,6 +34,7 @@ final class TcpConnection implements Protocol.Peer {
   private boolean isReadable;
   private boolean isScheduled;
   private boolean hasOutputEnded;
+  private int discardedBytes;
 
   TcpConnection(TcpServer server, SocketChannel channel, @Nullable SSLContext tls)
       throws IOException {
@@ -163,9 +167,10 @@ final class TcpConnection implements Protocol.Peer {
       }
     }
     boolean hasInputEnded = channel.read(input.clear()) < 0;
+    discardedBytes += input.position();
     input.clear();
-    if (hasInputEnded && hasOutputEnded) {
-      abortConnection("the client has closed the connection");
+    if ((hasInputEnded && hasOutputEnded) || discardedBytes > MAX_DISCARDED_BYTES) {
+      abortConnection("draining has ended");
     } else {
       selectOperations(!hasInputEnded, !hasOutputEnded);
     }

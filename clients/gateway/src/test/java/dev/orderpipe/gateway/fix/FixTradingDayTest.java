@@ -417,6 +417,30 @@ class FixTradingDayTest {
     connection.expectMessage(isDecided ? "531=7" : "35=j");
   }
 
+  /** The Heartbeat that would rule out the previous day is behind the burst. */
+  @Test
+  void aBurstAfterTheCloseTakesFewRoundTripsAndKeepsItsOrder() {
+    int orderCount = 100;
+    fixture.setDayAge(Duration.ofSeconds(10));
+    for (int index = 0; index < orderCount; index++) {
+      connection.sendMessage('D', index + 2, ORDER.replace("11=A", "11=A" + index));
+    }
+    connection.expectMessage("35=1");
+    fixture.advanceTime(Duration.ofSeconds(1), connection);
+    for (int roundTrip = 0; roundTrip < 3; roundTrip++) {
+      for (int count = pipeline.calls.size(); count > 0; count--) {
+        if (pipeline.calls.element().isQuery()) {
+          pipeline.answerQuery(1, Reason.NOT_FOUND, 1, false);
+        } else {
+          pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
+        }
+      }
+    }
+    for (int index = 0; index < orderCount; index++) {
+      connection.expectMessage("11=A" + index, "150=0");
+    }
+  }
+
   private void setUnconfirmedCalendar(Instant clusterTime) {
     Instant lowerBound = pipeline.calendar.previousDayStart();
     pipeline.calendar = new TradingCalendar(2, lowerBound, lowerBound, null, clusterTime);

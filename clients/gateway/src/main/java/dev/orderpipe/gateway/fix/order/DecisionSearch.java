@@ -60,6 +60,15 @@ final class DecisionSearch {
     return isBlocking;
   }
 
+  /** Queries before {@link #startSearch}, so that a search for an unused ID need not block. */
+  void prefetchPreviousDay() {
+    request.prefetchedLookup = new ClosedDayLookup();
+    if (request.needsDecision()) {
+      // After a refusal, the search sends its own query.
+      pipeline.submitRequest(createDecisionQuery(getCurrentDay() - 1), request.prefetchedLookup);
+    }
+  }
+
   /** Executes nothing if the answer already has an error. */
   void startSearch(long nowMillis) {
     TradingCalendar calendar = findCalendar();
@@ -95,6 +104,10 @@ final class DecisionSearch {
    */
   private void searchPreviousDayFirst(TradingCalendar calendar) {
     int previousDay = calendar.currentDay() - 1;
+    if (request.prefetchedLookup != null && request.prefetchedLookup.provesAbsence(previousDay)) {
+      onAbsenceFromPreviousDay(calendar);
+      return;
+    }
     isBlocking = true;
     findEqualRequest(
         previousDay,
@@ -106,12 +119,18 @@ final class DecisionSearch {
           } else if (isConflict || !isAbsent(result)) {
             submittedDay = previousDay;
             onClosedDayResult(result);
-          } else if (DayRules.mayPrecedeKeptDays(request, calendar, earliestMillis)) {
-            searchBeforePending(POSSIBLY_EXPIRED);
           } else {
-            submitToOpenDay(calendar);
+            onAbsenceFromPreviousDay(calendar);
           }
         });
+  }
+
+  private void onAbsenceFromPreviousDay(TradingCalendar calendar) {
+    if (DayRules.mayPrecedeKeptDays(request, calendar, earliestMillis)) {
+      searchBeforePending(POSSIBLY_EXPIRED);
+    } else {
+      submitToOpenDay(calendar);
+    }
   }
 
   private void submitToOpenDay(TradingCalendar calendar) {

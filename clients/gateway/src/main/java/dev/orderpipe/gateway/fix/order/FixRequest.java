@@ -46,6 +46,9 @@ final class FixRequest {
   /** The start of the search, on the gateway's clock. */
   long searchMillis;
 
+  /** See {@link DecisionSearch#prefetchPreviousDay}. */
+  @Nullable ClosedDayLookup prefetchedLookup;
+
   /** An account that the client may use, or else 0. */
   long account;
 
@@ -64,6 +67,7 @@ final class FixRequest {
     account = 0;
     orderDay = 0;
     hasContent = false;
+    prefetchedLookup = null;
     sequenceNumber = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     isMarkedAsResend =
         message.getFlag(FIX44Tags.PossResend) || message.getFlag(FIX44Tags.PossDupFlag);

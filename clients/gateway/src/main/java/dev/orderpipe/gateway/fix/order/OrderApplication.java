@@ -128,6 +128,11 @@ public final class OrderApplication implements Application {
     while (!deferred.isEmpty() && !isBlocked(partition) && tryBoundAge(deferred.element())) {
       startExchange(deferred.remove());
     }
+    if (deferred.size() > 1 && isBlocked(partition)) {
+      deferred.reversed().stream()
+          .takeWhile(exchange -> exchange.request.prefetchedLookup == null)
+          .forEach(exchange -> exchange.search.prefetchPreviousDay());
+    }
   }
 
   /** Returns false while the day's exact start or a measurement of the client's clock is due. */

@@ -19,10 +19,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/replacement.md, with a cluster directory for each machine. */
+/** Follows docs/replacement.md, with a separate cluster directory for the new machine. */
 class ReplacementProcedureTest {
-  private static final String FIRST_HOST = "127.0.0.1";
-  private static final String NEW_HOST = "127.0.0.2";
+  private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+  private static final String NEW_HOST = "127.0.0.4";
 
   @TempDir private Path directory;
   private final List<ClusterFixture> machines = new ArrayList<>();
@@ -38,8 +38,12 @@ class ReplacementProcedureTest {
   void movesASlotAwayAndBackAndThenReusesTheMachineAsASpare() throws Exception {
     ClusterFixture first = new ClusterFixture(directory);
     machines.add(first);
-    first.initializeCluster("--refill-delay=3");
-    first.runCommand("up", "--no-restart").assertExitCode(0);
+    first.initializeCluster("--hosts", String.join(",", HOSTS), "--refill-delay=3");
+    for (String host : HOSTS) {
+      first.runCommand("format", "--host", host).assertExitCode(0);
+      first.runCommand("up", "--host", host).assertExitCode(0);
+    }
+    first.awaitStatus(ClusterStatus::isHealthy);
     first.runCommand("submit", "deposit", "--account=17", "--amount=100").assertExitCode(0);
     Cluster cluster = first.openCluster();
     ClusterFixture second = createMachine(cluster.directory(), "second");
@@ -54,8 +58,7 @@ class ReplacementProcedureTest {
     Cluster secondCluster = second.openCluster();
     NodeConfig fenced = secondCluster.selectNode("risk-2");
     preventSlotTableWrites(secondCluster.directory());
-    first.runCommand("up", "--host", FIRST_HOST).assertExitCode(0);
-    first.runCommand("replace", "risk-2", "--host", FIRST_HOST).assertExitCode(0);
+    first.runCommand("replace", "risk-2", "--host", HOSTS.get(1)).assertExitCode(0);
     assertThat(FileTrees.listFiles(cluster.directory().getDataRoot(), "risk-2*"))
         .map(path -> path.getFileName().toString())
         .containsExactly("risk-2", "risk-2.g2");
@@ -91,7 +94,7 @@ class ReplacementProcedureTest {
   private void assertOneCurrentHostRevealsTheMove(ClusterDirectory source) throws Exception {
     ClusterFixture client = createMachine(source, "client");
     Path configFile = client.openCluster().directory().getConfigFile();
-    replaceText(configFile, FIRST_HOST, "127.0.0.9");
+    replaceText(configFile, "127.0.0.", "127.0.9.");
     replaceText(configFile, "spares = []", "spares = [\"" + NEW_HOST + "\"]");
     assertThat(client.runCommand("status").output()).containsPattern("risk-2 .*" + NEW_HOST);
   }

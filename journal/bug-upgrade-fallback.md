@@ -13,6 +13,9 @@ The first fix admitted requests at once, and blocked the fallback until the next
 which weakened the promise about power losses. Making both states equal was considered: it discards the fields of replayed orders, and changes how logs
 of `5851d0f4` replay.
 
+The wait at first never ended where replicas reported no capacity, and so no limit was logged: in the warm-up, and in 5% of the simulator's seeds.
+Every replica now reports one.
+
 **Cost.** The first start after that upgrade refuses requests for one more checkpoint, which needs disk space on two nodes of every group.
 
 **Tests.** `UpgradeTest.keepsDecisionsIfAStageLosesItsNewestCheckpointJustAfterTheUpgrade`, `RewindPolicyTest`, `OpenOrderLimitPolicyTest`.

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated cluster with the configuration of the samples, and one operator session. */
 final class SampleCluster {
   private static final int BASE_PORT = 9000;
+  private static final long AMPLE_CAPACITY = 1_000_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final ClusterConfig CONFIG = createConfig();
 
@@ -87,7 +88,7 @@ final class SampleCluster {
   }
 
   static SampleCluster startEmpty() throws IOException {
-    return startEmpty(new long[NodeId.GROUP_SIZE]);
+    return startEmpty(AMPLE_CAPACITY, AMPLE_CAPACITY, AMPLE_CAPACITY);
   }
 
   /** {@code capacitiesBySlot} is the memory that the replicas report, in open orders. */
@@ -97,7 +98,7 @@ final class SampleCluster {
 
   /** The seed differs from that of {@link #startEmpty}, so that no boot ID or nonce repeats. */
   static SampleCluster startFromArchive(Path archive) throws IOException {
-    return startFromArchive(archive, new long[NodeId.GROUP_SIZE]);
+    return startFromArchive(archive, AMPLE_CAPACITY, AMPLE_CAPACITY, AMPLE_CAPACITY);
   }
 
   static SampleCluster startFromArchive(Path archive, long... capacitiesBySlot) throws IOException {

@@ -7,6 +7,8 @@ Found by an independent tester (a model), who started it without `--take-over` d
 **Fix.** Without `takeOver`, connecting waits until the leader of some partition has shown that the ID is free, and fails after 5 s. One partition suffices,
 because a running process holds its ID in all of them.
 
-**Cost.** Without `--take-over`, `replay` and `load` no longer start in an outage of all partitions.
+That alone passed its test and failed the tester's script: `replay` took the failure for a warning, and sent its rows once the cluster answered. It now refuses all of them.
 
-**Test.** `OpenGuardTest.doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder`.
+**Cost.** Without `--take-over`, a `replay` that starts in an outage of all partitions, of over 5 s, must be run again.
+
+**Test.** `OpenGuardTest.doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder`, and `ReplayOutageTest`.

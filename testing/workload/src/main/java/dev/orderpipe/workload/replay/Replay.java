@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replay implements AutoCloseable {
   /** Follows a replay, on the thread that executes it. */
   public interface Listener {
-    /** The replay goes on, and its rows are refused until the cluster responds. */
+    /**
+     * The rows are refused: with {@code takeOver} until the cluster responds, and otherwise all.
+     */
     void onConnectFailure(ConnectException failure);
 
     void onProgress(long resultCount);
@@ -123,8 +125,11 @@ public final class Replay implements AutoCloseable {
     if (connected && requests.getRowCount() >= MIN_WARM_UP_ROWS) {
       warmUpFileHandling();
     }
+    // A holder that is found later would stop only the rows of its own gateway ID.
+    boolean maySend = connected || settings.takeOver();
     loop.startInBackground(
-        new ReplaySender(rows, history, settings, loop.getGateways(), loop.selectStartTimeNs()));
+        new ReplaySender(
+            rows, history, settings, loop.getGateways(), loop.selectStartTimeNs(), maySend));
   }
 
   /** Decodes rows and formats results without sending anything, so that this code is compiled. */

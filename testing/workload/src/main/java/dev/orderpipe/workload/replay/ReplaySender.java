@@ -22,6 +22,7 @@ final class ReplaySender implements RequestSource {
   private final ReplaySettings settings;
   private final GatewayGroup gateways;
   private final long startNs;
+  private final boolean maySend;
   private long nextDeadlineNs;
   private long nextNumber;
   private long answeredCount;
@@ -31,12 +32,14 @@ final class ReplaySender implements RequestSource {
       History history,
       ReplaySettings settings,
       GatewayGroup gateways,
-      long startNs) {
+      long startNs,
+      boolean maySend) {
     this.rows = rows;
     this.history = history;
     this.settings = settings;
     this.gateways = gateways;
     this.startNs = startNs;
+    this.maySend = maySend;
     readNextRow();
   }
 
@@ -48,7 +51,8 @@ final class ReplaySender implements RequestSource {
         nextNumber < end && nextDeadlineNs <= nowNs;
         nextNumber++) {
       Gateway gateway = Objects.requireNonNull(gateways.findGateway(row.gatewayId));
-      Reason refusal = gateway.submit(row.toRequest(request), nextNumber);
+      Reason refusal =
+          maySend ? gateway.submit(row.toRequest(request), nextNumber) : Reason.UNAVAILABLE;
       if (refusal == Reason.OVERLOADED && !settings.refusesOverload()) {
         // The row waits until the gateway's queue drains, or its partition becomes unavailable.
         return false;

@@ -23,4 +23,5 @@ the audit are unchanged. `Result.getDatedResult` has the closed day's answer, wh
 **What remains.** An `id_conflict` binds only its day, because IDs are free again after a close. `ambiguous_day` keeps the outcome `rejected`: as `unknown`,
 the retry loop would report yesterday's acceptance for a new request.
 
-**Tests.** `GatewayOutcomeTest.aClosedDayRejectsOnlyARequestThatNamesIt`, `HttpTradingDayTest`, and `check_interfaces.py`.
+**Tests.** `GatewayOutcomeTest.aClosedDayRejectsOnlyARequestThatNamesIt`, `HttpTradingDayTest`, and `check_interfaces.py`. `RequestIdentityTest` has both remaining
+cases as expected failures.

@@ -11,4 +11,9 @@ handling in every front end and caller.
 
 **Cost.** The refusals begin at about 10^10 IDs in the kept days, by calculation. Cancels and fills are still taken, and use the remaining margin.
 
+**What remains.** Cancels must be taken on a low disk, and their IDs kept until a close, so no limit of files can hold. With 65,536 descriptors the margin is 14,000 files, or about
+7 x 10^9 cancels. Closing idle files was not built, because the manifest's limit comes first. `EarlierRequestsTest.cancelsOfOneDayNeedABoundedNumberOfFiles` is expected to fail.
+
+The archive's files are never freed, but are at most 8,192, so alone they reach the limit only with under 24,832 descriptors. Then only a higher limit ends the refusals.
+
 **Test.** `StatusSimulationTest.refusesOrdersBeforeFileDescriptorsRunOut`.

@@ -11,4 +11,7 @@ requests the comparison by negating the order's sequence number, because the ris
 **What remains.** A fill has no symbol, and trying all 38^8 is not feasible. So the order still counts as open until the close, with its remaining value as exposure,
 and a cancel without a symbol is accepted.
 
+**A failed attempt.** A prototype assumed that the filled quantity is the order's, and searched both sides and all symbols for the fingerprint. It found complete fills, but refuting a partial one
+took 3 ms of CPU time up to 3 characters, 66 ms up to 4, and 2.1 s up to 5. Each further character multiplies that by 37, and every request of the partition would wait.
+
 **Cost.** None. **Tests.** `Format2MigrationTest`, with the remaining case as an expected failure.

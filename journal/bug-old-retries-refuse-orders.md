@@ -12,6 +12,14 @@ Above that rate the queue only grew, and the gateway refused everything as `over
 | Let new requests overtake retries | It breaks the gateway's order: only the read shows that a request is a retry |
 | Always send 256 requests ahead | On a slow disk they time out, and are stamped without their reads, which stalls every gateway |
 
+**Cost.** The other gateways' latency rises during such a backlog. These runs had all nodes on one 32-core virtual machine, `--traffic cold-retries --rate 500000 --seconds 10`,
+and `benchmarks/evict-files` every second. The old rate is that of cached reads, so the eviction had little effect. No other gateway refused a request.
+
+| Commit | Retries decided per second, of 100,000 | Their p99, ms | The others' p99, ms |
+|---|---|---|---|
+| d13656dc | 30,283, 30,237, 29,917 | 7,188, 7,193, 7,225 | 2.6, 2.2, 3.5 |
+| b0dcb810 | 76,365, 77,449, 74,809 | 377, 398, 355 | 6.7, 7.4, 6.9 |
+
 **What remains.** Retries that arrive faster than the replicas can read are an overload like any other.
 
 **Test.** `PrefetchGateTest.aBacklogAdvancesAsFastAsItsReadsEnd`.

@@ -12,6 +12,13 @@ from record_files import Violation
 from request_fields import Fields, Request
 
 
+def read_answer(report: FixFields) -> Answer:
+    """The gateway's own doubt about a day is pending, and states no answer of the cluster."""
+    if "clock does not rule out" in report.get(Tag.TEXT, ""):
+        return fix_messages.decode_answer(report)._replace(reason="day_unproven")
+    return fix_messages.decode_answer(report)
+
+
 def read_order_state(report: FixFields) -> Fields | None:
     """Adds the claim that quantities are not stored, which the model must confirm."""
     state = fix_messages.decode_order_state(report)
@@ -36,7 +43,7 @@ class FixClient(Client):
         answers = []
         for request in (message.request for message in messages):
             report = reports.get(request.id)
-            answer = fix_messages.decode_answer(report) if report else NO_ANSWER
+            answer = read_answer(report) if report else NO_ANSWER
             answers.append(answer)
             if report:
                 self._record_named_order(start_time, request, answer, report)

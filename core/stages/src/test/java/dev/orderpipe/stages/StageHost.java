@@ -42,6 +42,7 @@ public final class StageHost implements Agent, AutoCloseable {
   private final Loader loader;
   private StateMachine machine;
   private BatchApplier applier;
+  private int snapshotFileCount;
 
   public StageHost(Loader loader) throws IOException {
     this.loader = loader;
@@ -87,9 +88,15 @@ public final class StageHost implements Agent, AutoCloseable {
     CompletableFuture<List<StoredFile>> snapshot = new CompletableFuture<>();
     machine.writeSnapshot(snapshot::complete, snapshot::completeExceptionally);
     waitUntil(snapshot::isDone);
+    snapshotFileCount = snapshot.join().size();
     machine.close();
     loadMachine(snapshot.join(), applier.getPosition());
     assertEquals(stateHash, machine.getStateHash());
+  }
+
+  /** Returns the number of files of the last {@link #reloadFromSnapshot}. */
+  public int getSnapshotFileCount() {
+    return snapshotFileCount;
   }
 
   /** Loads a state from its sequence number, its hash, and the names and contents of its files. */

@@ -11,6 +11,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenOrderLimitPolicyTest {
   private static final long CEILING = 50_000_000;
@@ -49,6 +50,18 @@ class OpenOrderLimitPolicyTest {
 
     assertThat(reportCapacities(9_000_000, 0, 5_000_000))
         .containsExactly(new OpenOrderLimit(2_800_000, 600_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log has the limits, but not the memory of the absent replica",
+      withExceptions = AssertionError.class)
+  void addsTheAccountsOfAResizeUnderALowCeilingWithoutAReportOfEveryReplica() {
+    runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 500_000, 8), 1, 2));
+    runner.log.appendRecord(new OpenOrderLimit(8, 160_000));
+
+    assertThat(reportCapacities(9_000_000, 0, 5_000_000))
+        .containsExactly(new OpenOrderLimit(8, 600_000));
   }
 
   @Test

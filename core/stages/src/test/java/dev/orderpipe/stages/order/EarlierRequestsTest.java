@@ -9,6 +9,7 @@ import static dev.orderpipe.stages.LoggedRecord.createOrder;
 import static dev.orderpipe.stages.LoggedRecord.createSessionOpened;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.stages.LoggedRecord;
@@ -319,6 +320,19 @@ class EarlierRequestsTest {
     upgradeRules();
 
     assertExecutedOn(1, createDeposit(day, 1, "FUNDS", 1000).withoutDate());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Cancels are never refused for their files, and the index keeps each run file open",
+      withExceptions = AssertionError.class)
+  void cancelsOfOneDayNeedABoundedNumberOfFiles() throws IOException {
+    int descriptorLimit = 128;
+    startCurrentRules();
+    addRequests(day, descriptorLimit << SETTINGS.runBits());
+    chain.reloadFromSnapshots();
+
+    assertThat(chain.getStage(Role.ORDER).getSnapshotFileCount()).isLessThan(descriptorLimit);
   }
 
   private List<LoggedRecord> createMoneyRequests() {

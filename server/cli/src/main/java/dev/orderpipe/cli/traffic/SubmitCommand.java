@@ -37,7 +37,8 @@ import picocli.CommandLine.TypeConversionException;
       "  submit DIR deposit --account 17 --amount 5000",
       "  submit DIR order --account 17 --id A-1 --symbol BRK.B --side buy \\",
       "      --quantity 10 --price 412.5",
-      "  submit DIR fill --account 17 --order-id A-1 --quantity 4 --price 412",
+      "  submit DIR fill --account 17 --order-id A-1 --order-day 1 \\",
+      "      --quantity 4 --price 412",
       "  submit DIR cancel --account 17 --order-id A-1",
       "  submit DIR mass-cancel --account 17",
       "%nExit code: 0 if accepted or rejected, 1 if refused or unknown, 2 for bad input."

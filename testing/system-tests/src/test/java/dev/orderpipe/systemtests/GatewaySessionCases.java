@@ -70,7 +70,9 @@ abstract class GatewaySessionCases extends GatewayCases {
     for (int round = 0; round < 20; round++) {
       try (RawFixClient client = RawFixClient.logOn(gateway, fixture.getTreasury())) {
         client.sendText(client.formatOrder(63, "first-" + round));
-        assertThat(client.readMessage()).contains("|34=2|", "|11=first-" + round + "|");
+        String report = client.readMessage();
+        int expectedNumber = 2 + client.getTestRequestCount();
+        assertThat(report).contains("|34=" + expectedNumber + "|", "|11=first-" + round + "|");
         StringBuilder orders = new StringBuilder();
         for (int index = 0; index < 1500; index++) {
           orders.append(client.formatOrder(63, round + "-" + index));

@@ -23,6 +23,7 @@ final class RawFixClient implements AutoCloseable {
   private final InputStream input;
   private final String name;
   private int nextNumber = 1;
+  private int testRequestCount;
 
   RawFixClient(GatewayProcess gateway, String name) throws IOException {
     this.name = name;
@@ -70,9 +71,14 @@ final class RawFixClient implements AutoCloseable {
   String readMessage() throws IOException {
     String message;
     while ((message = readAnyMessage()).contains("|35=1|")) {
+      testRequestCount++;
       sendText(formatMessage('0', message.replaceAll(".*\\|(112=[^|]*).*", "$1")));
     }
     return message;
+  }
+
+  int getTestRequestCount() {
+    return testRequestCount;
   }
 
   private String readAnyMessage() throws IOException {

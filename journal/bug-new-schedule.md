@@ -21,4 +21,7 @@ for the upgrade, as an independent tester (a model) showed. That close is now ma
 after it. So a schedule that is added with the upgrade also closes the day at the start, if its first close of that day
 lies after the last request. The two logs are equal.
 
+Another tester (a model) found that a schedule which is moved to a later hour, after that date's close, waits until the
+next date. That is intended, because a second close would discard a day of retry records. The manual lacked the rule.
+
 **Tests.** In `TradingDayPolicyTest`: `closesWhenTheNewScheduleIsNextDue`, and the `owesNoClose` and `makesUpAClose` tests.

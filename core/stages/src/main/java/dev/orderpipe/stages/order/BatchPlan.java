@@ -216,7 +216,10 @@ final class BatchPlan {
       PlannedRecord record = archivedRequests.get(i);
       record.archiveLookupIndex =
           addLookup(
-              record, RequestIndex.ARCHIVE_DAY, record.keyHigh ^ record.valueHash, record.keyLow);
+              record,
+              RequestIndex.ARCHIVE_DAY,
+              RequestHasher.computeArchiveKeyHigh(record),
+              record.keyLow);
       if (record.type == RecordType.ORDER || record.isFillWithoutOrderDay()) {
         record.archivedOrderLookupIndex =
             addLookup(record, RequestIndex.ARCHIVE_DAY, record.orderKeyHigh, record.orderKeyLow);

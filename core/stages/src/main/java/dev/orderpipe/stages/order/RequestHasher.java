@@ -88,6 +88,14 @@ final class RequestHasher {
     target.sideCode = Instruments.getSideCode(condition);
   }
 
+  /**
+   * Returns the high part of the key of a request's ID and values. The two hashes are not
+   * independent, because an order ID may equal the request's ID, so they are hashed again.
+   */
+  static long computeArchiveKeyHigh(PlannedRecord request) {
+    return BatchDigest.HASHER.hashLongLongToLong(request.keyHigh, request.valueHash);
+  }
+
   private void hashId(Buffer buffer, long account, int offset) {
     identityHash.hash(account, buffer, offset + 1, buffer.getByte(offset));
   }

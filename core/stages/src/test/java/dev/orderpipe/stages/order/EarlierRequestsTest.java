@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -333,6 +334,25 @@ class EarlierRequestsTest {
     chain.reloadFromSnapshots();
 
     assertThat(chain.getStage(Role.ORDER).getSnapshotFileCount()).isLessThan(descriptorLimit);
+  }
+
+  /** A run of this archive has 4,096 entries, and one of its blocks holds at most 1,024. */
+  @ParameterizedTest
+  @EnumSource(names = {"CANCEL", "FILL"})
+  void archivesManyRequestsThatNameTheirOwnId(RecordType type) throws IOException {
+    try (StageChain largeChain = new StageChain(new StorageSettings(15, 12, 1 << 20))) {
+      largeChain.decideRecord(createConfigure(1));
+      largeChain.decideRecord(createSessionOpened(RulesVersion.CURRENT));
+      for (int i = 0; i < 5000; i++) {
+        String id = "R" + i;
+        boolean isCancel = type == RecordType.CANCEL;
+        assertThat(
+                largeChain.decideRecord(
+                    isCancel ? createCancel(1, 1, id, id) : createFill(1, 1, id, id, 1, 1)))
+            .isEqualTo(isCancel ? "unknown_order" : "late_fill");
+      }
+      largeChain.reloadFromSnapshots();
+    }
   }
 
   private List<LoggedRecord> createMoneyRequests() {

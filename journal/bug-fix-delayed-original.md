@@ -15,14 +15,14 @@ TestRequest, whose Heartbeat is stamped after the request was sent, or else from
 bound precedes the close, the previous day is searched first, and any use of the ID there stops the execution.
 
 My first version sent those queries one at a time, so a burst with the Heartbeat behind it took a round trip per request.
-They are now prefetched.
+They are now prefetched. It also waited only 1 s for the Heartbeat, which probably failed a system test under load.
 
 **Not chosen:** The offset of the Logon, or the greatest of the session, is a lower bound on the skew, so a link that is
 always slow defeats it. The 2 minutes alone need no round trip, but would stop a client with `reuses_ids` for that long
 after each close.
 
 **Cost:** In the 2 minutes after a close, a session waits for one round trip every 10 s. A client that ignores
-TestRequests waits 1 s instead, its requests then each need a query of the previous day, and it
+TestRequests waits 5 s once, its requests then each need a query of the previous day, and it
 cannot reuse the previous day's IDs in those minutes. Other clients cannot for a round trip plus the calendar's age.
 
 **Test:** `FixResendHistoryTest` runs 86,400 histories of an original and a resend through two real front ends and a

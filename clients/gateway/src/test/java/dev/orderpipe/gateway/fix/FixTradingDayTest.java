@@ -426,7 +426,7 @@ class FixTradingDayTest {
       connection.sendMessage('D', index + 2, ORDER.replace("11=A", "11=A" + index));
     }
     connection.expectMessage("35=1");
-    fixture.advanceTime(Duration.ofSeconds(1), connection);
+    fixture.advanceTime(Duration.ofSeconds(5), connection);
     for (int roundTrip = 0; roundTrip < 3; roundTrip++) {
       for (int count = pipeline.calls.size(); count > 0; count--) {
         if (pipeline.calls.element().isQuery()) {

@@ -160,7 +160,7 @@ final class ResendHistory {
       connection.sendFields(attempt);
       String testRequest = connection.pollMessage(/* checksDictionary= */ false);
       if (settings.fault == Fault.TEST_REQUESTS_UNANSWERED) {
-        now = now.plusSeconds(1);
+        now = now.plusSeconds(5);
         connection.checkTimers();
       } else if (testRequest != null) {
         connection.sendHeartbeat(testRequest, nextNumber++, formatClientTime());

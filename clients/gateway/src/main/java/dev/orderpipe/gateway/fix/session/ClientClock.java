@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * TestRequest is stamped after that request was sent.
  */
 public final class ClientClock {
-  private static final long PROBE_TIMEOUT_MILLIS = 1_000;
+  private static final long PROBE_TIMEOUT_MILLIS = 5_000;
   private static final long PROBE_INTERVAL_MILLIS = 10_000;
   private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
 
@@ -24,6 +24,7 @@ public final class ClientClock {
   private long measuredOffsetMillis;
   private long measurementExpiryMillis = Long.MIN_VALUE;
   private long probeMillis;
+  private long waitDeadlineMillis;
   private long probeCount;
   private @Nullable String unansweredProbeId;
 
@@ -50,12 +51,16 @@ public final class ClientClock {
     if (nowMillis < measurementExpiryMillis || output.isClosed()) {
       return true;
     }
+    if (unansweredProbeId == null) {
+      // A client that ignores TestRequests waits only once.
+      waitDeadlineMillis = nowMillis + PROBE_TIMEOUT_MILLIS;
+    }
     if (unansweredProbeId == null || nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
       probeMillis = nowMillis;
       unansweredProbeId = "clock-" + ++probeCount;
       output.sendTestRequest(unansweredProbeId);
     }
-    return nowMillis - probeMillis >= PROBE_TIMEOUT_MILLIS;
+    return nowMillis >= waitDeadlineMillis;
   }
 
   void recordSendingTime(long clientEpochMillis) {

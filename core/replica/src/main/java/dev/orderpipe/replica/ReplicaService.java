@@ -176,12 +176,15 @@ public final class ReplicaService implements NodeService {
    * when both peers have just stored a checkpoint, and so can do without this replica.
    */
   private void checkDiskFailure(RunningStage stage) {
+    if (diskSpace.isLow()) {
+      stage.forgetWriteFailures();
+    }
     if (checkedStableIndex == view.getStableCheckpoint().index()) {
       return;
     }
     checkedStableIndex = view.getStableCheckpoint().index();
     IOException failure = stage.findLastingWriteFailure();
-    if (failure != null && !diskSpace.isLow()) {
+    if (failure != null) {
       throw new UncheckedIOException(
           "no checkpoint could be written for 15 s, although the disk has free space", failure);
     }

@@ -293,6 +293,10 @@ final class RunningStage implements Agent, MessageHandler {
     return checkpointer.findLastingFailure();
   }
 
+  void forgetWriteFailures() {
+    checkpointer.forgetFailures();
+  }
+
   int getSnapshotFileCount() {
     return checkpointer.getDurableFiles().size();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
@@ -43,6 +44,21 @@ class FailedDiskTest {
     simulation.runFor(FOUR_CHECKPOINTS);
 
     assertThat(process.isAlive()).isFalse();
+  }
+
+  @Test
+  void replicaContinuesAfterItsFullDiskIsFreed() {
+    SimulatedNode replica = replicas.getFirst();
+    SimulatedProcess process = replica.getProcess();
+    replica.getDataDisk().setCapacityBytes(0);
+    simulation.runFor(FOUR_CHECKPOINTS);
+
+    replica.getDataDisk().setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    // The peers then store the next checkpoint first.
+    replica.getDataDisk().setLatency(Duration.ofMillis(300), Duration.ofMillis(300));
+    simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(process.isAlive()).isTrue();
   }
 
   @Test

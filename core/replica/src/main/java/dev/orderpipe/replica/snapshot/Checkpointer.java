@@ -99,6 +99,12 @@ public final class Checkpointer {
     return isFailureLasting ? lastFailure : null;
   }
 
+  /** Restarts the period of {@link #findLastingFailure}. */
+  public void forgetFailures() {
+    firstFailureNs = Long.MAX_VALUE;
+    isFailureLasting = false;
+  }
+
   private void writeManifest(Manifest manifest) {
     worker.submit(
         () -> store.commitSnapshot(manifest),
@@ -110,8 +116,7 @@ public final class Checkpointer {
     writing = false;
     durableCheckpoint = checkpoint;
     durableFiles = files;
-    firstFailureNs = Long.MAX_VALUE;
-    isFailureLasting = false;
+    forgetFailures();
     writtenCheckpoints.incrementAndGet();
     timestampSeconds.set(TimeUnit.MICROSECONDS.toSeconds(clock.getEpochMicros()));
     durationMicros.set(TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNs() - startNs));

@@ -56,6 +56,23 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
     return listByDirectory(directories, RECORD_GLOB);
   }
 
+  /** Returns a filter for the archived files whose writer and range place them in this history. */
+  Predicate<RecordFile> createOriginFilter() throws IOException {
+    List<RestoreOrigin> origins = new ArrayList<>();
+    for (NodeConfig node : listNodes(Role.SEQUENCER)) {
+      RestoreOrigin.readFile(getDataDirectory(node)).ifPresent(origins::add);
+    }
+    long clusterId = cluster.config().clusterId();
+    RestoreOrigin origin =
+        origins.isEmpty() ? new RestoreOrigin(clusterId, Long.MAX_VALUE) : origins.getFirst();
+    return file -> {
+      // A file without an ID is older than any restore that has recorded its origin.
+      long writerId = AuditArchive.findClusterId(file.name()).orElse(origin.clusterId());
+      return writerId == clusterId
+          || (writerId == origin.clusterId() && file.lastSequence() <= origin.lastSequence());
+    };
+  }
+
   /** Returns the sequencers, selected or not, that have a log here and do not run. */
   List<NodeConfig> listStoppedSequencers() throws IOException {
     List<NodeConfig> stopped = new ArrayList<>();

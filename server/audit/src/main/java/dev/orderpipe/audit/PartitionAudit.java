@@ -44,7 +44,9 @@ final class PartitionAudit {
   Optional<String> exportEvents(
       PartitionEnd liveEnd, Predicate<BatchReader> filter, FeedHandler handler) throws IOException {
     try (WorkDirectory work = new WorkDirectory();
-        RecordCursor cursor = new RecordCursor(() -> linkNewRecordFiles(work), this::printLine)) {
+        RecordCursor cursor =
+            new RecordCursor(
+                () -> linkNewRecordFiles(work), files.createOriginFilter(), this::printLine)) {
       cursor.seek(range);
       boolean replaysLog = files.listRunningSequencers().isEmpty();
       StoppedLogs logs = new StoppedLogs(files, work, this::printLine);

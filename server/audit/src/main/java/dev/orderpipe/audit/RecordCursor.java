@@ -1,5 +1,6 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.audit.HistorySelection.Part;
 import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.BulkMessage;
@@ -9,10 +10,14 @@ import dev.orderpipe.recorder.store.RecordFileReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +37,24 @@ final class RecordCursor implements Closeable {
       new PriorityQueue<>(Comparator.comparingLong(Source::firstSequence));
   private final BulkMessage block = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
+  private final List<Part> listedFiles = new ArrayList<>();
+  private final Set<Part> selectedFiles = new HashSet<>();
   private final FileLister lister;
+  private final Predicate<RecordFile> originFilter;
   private final Consumer<String> warnings;
   private @Nullable Source source;
   private @Nullable RecordFileReader reader;
   private @Nullable DecidedEntry entry;
 
-  /** The sequence number after the last block that was read. */
+  /** The sequence number after the usable part of the last block that was read. */
   private long nextSequence = 1;
 
   private long previousIndex;
   private long previousDigest;
 
-  RecordCursor(FileLister lister, Consumer<String> warnings) throws IOException {
+  RecordCursor(FileLister lister, Predicate<RecordFile> originFilter, Consumer<String> warnings)
+      throws IOException {
+    this.originFilter = originFilter;
     this.lister = lister;
     this.warnings = warnings;
     addNewSources();
@@ -73,7 +83,7 @@ final class RecordCursor implements Closeable {
         if (!tryReadBlock()) {
           return null;
         }
-      } else if (entry.getIndex() <= previousIndex) {
+      } else if (entry.getIndex() <= previousIndex || entry.getLastSequence() >= nextSequence) {
         entry = null;
       } else {
         verifyChain(entry);
@@ -104,13 +114,19 @@ final class RecordCursor implements Closeable {
         }
       }
     } while (hasFailed);
+    for (var selection : HistorySelection.selectParts(listedFiles, originFilter).entrySet()) {
+      if (selectedFiles.add(selection.getKey())) {
+        Part part = selection.getValue();
+        sources.add(new Source(part.disk(), part.file(), part.file().firstSequence()));
+      }
+    }
   }
 
   private boolean tryAddSource(Disk disk, String name) throws IOException {
     try (RecordFileReader candidate = new RecordFileReader(disk, name)) {
       RecordFile file = candidate.describeFile();
       if (file != null) {
-        sources.add(new Source(disk, file, file.firstSequence()));
+        listedFiles.add(new Part(disk, file));
       } else {
         warnings.accept(name + " starts with no intact block");
       }
@@ -162,10 +178,12 @@ final class RecordCursor implements Closeable {
       try {
         reader.readBlock(block);
       } catch (IOException e) {
-        sources.add(new Source(current.disk(), current.file(), blockEnd));
+        if (blockEnd <= current.file().lastSequence()) {
+          sources.add(new Source(current.disk(), current.file(), blockEnd));
+        }
         throw e;
       }
-      nextSequence = blockEnd;
+      nextSequence = Math.min(blockEnd, current.file().lastSequence() + 1);
       entries.wrap(block);
       return true;
     } catch (IOException e) {

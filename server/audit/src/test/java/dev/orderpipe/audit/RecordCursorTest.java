@@ -78,6 +78,7 @@ class RecordCursorTest {
                     .filter(listedFiles::add)
                     .map(List::of)
                     .toList()),
+        _ -> true,
         warnings::add);
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.RestoreOrigin;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.consensus.store.Snapshot;
@@ -174,10 +175,12 @@ public final class Restore {
     return files;
   }
 
-  private static void restoreSequencer(
+  private void restoreSequencer(
       RestorePoint point, Disk record, RecordChain chain, Path dataDirectory) throws IOException {
     StableCheckpoint checkpoint = point.getCheckpoint();
     try (FileDisk disk = new FileDisk(dataDirectory)) {
+      new RestoreOrigin(backup.readConfig().clusterId(), point.getSequence())
+          .writeFile(dataDirectory);
       PreUpgradeFiles.markUpgraded(dataDirectory);
       LogDisks.formatAfter(
           disk, new Snapshot(checkpoint.index(), checkpoint.logDigest(), point.getEncodedState()));

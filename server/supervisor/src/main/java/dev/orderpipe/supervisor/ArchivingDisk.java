@@ -27,14 +27,17 @@ final class ArchivingDisk implements Disk {
   private final Disk delegate;
   private final Path directory;
   private final AuditArchive archive;
+  private final long clusterId;
   private final Duration copyTimeout;
   private Future<?> lastCopy = CompletableFuture.completedFuture(null);
 
-  ArchivingDisk(Disk delegate, Path directory, AuditArchive archive) {
-    this(delegate, directory, archive, COPY_TIMEOUT);
+  ArchivingDisk(Disk delegate, Path directory, AuditArchive archive, long clusterId) {
+    this(delegate, directory, archive, clusterId, COPY_TIMEOUT);
   }
 
-  ArchivingDisk(Disk delegate, Path directory, AuditArchive archive, Duration copyTimeout) {
+  ArchivingDisk(
+      Disk delegate, Path directory, AuditArchive archive, long clusterId, Duration copyTimeout) {
+    this.clusterId = clusterId;
     this.delegate = delegate;
     this.directory = directory;
     this.archive = archive;
@@ -94,7 +97,7 @@ final class ArchivingDisk implements Disk {
     FutureTask<Path> copy =
         new FutureTask<>(
             () -> {
-              archive.addFile(file);
+              archive.addFile(file, clusterId);
               return file;
             });
     lastCopy = copy;

@@ -94,7 +94,8 @@ public final class NodeRunner {
     AuditArchive archive = AuditArchive.of(cluster.directory(), node);
     Path dataDirectory = cluster.directory().getDataDirectory(node);
     return archive.isEnabled()
-        ? disks.withData(new ArchivingDisk(disks.data(), dataDirectory, archive))
+        ? disks.withData(
+            new ArchivingDisk(disks.data(), dataDirectory, archive, cluster.config().clusterId()))
         : disks;
   }
 

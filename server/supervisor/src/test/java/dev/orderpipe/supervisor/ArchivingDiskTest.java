@@ -27,7 +27,7 @@ class ArchivingDiskTest {
   void openDisk() throws IOException {
     files = new FileDisk(dataDirectory);
     archive = new AuditArchive(archiveRoot, "sequencer-1");
-    disk = new ArchivingDisk(files, dataDirectory, archive);
+    disk = new ArchivingDisk(files, dataDirectory, archive, /* clusterId= */ 1);
   }
 
   @Test
@@ -65,7 +65,8 @@ class ArchivingDiskTest {
   void failsWhileTheArchiveBlocks() throws Exception {
     Path pipe = Files.createDirectory(archive.getDirectory()).resolve("copy.partial");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    disk = new ArchivingDisk(files, dataDirectory, archive, Duration.ofMillis(10));
+    disk =
+        new ArchivingDisk(files, dataDirectory, archive, /* clusterId= */ 1, Duration.ofMillis(10));
     String name = writeFile("audit-1.record", "first");
 
     assertThatIOException().isThrownBy(() -> disk.delete(name)).withMessageContaining("Timeout");

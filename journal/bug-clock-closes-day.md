@@ -19,9 +19,13 @@ disks and inputs as one that was down for eight hours, after which the day must 
 the result is less than 48 hours away.
 
 **A regression of the fix.** A step that was undone while the cluster was stopped still delayed the close, as an
-independent tester (a model) showed. Each step is now logged with the machine's boot time by the stepped clock. A leader
-that computes another boot time discards the steps, because the clock was set, or the machine rebooted, unobserved.
+independent tester (a model) showed. The plan now holds the machine's boot time by its clock. A leader that computes another
+one, but has seen no step, discards the steps: the clock was set, or the machine rebooted, unobserved.
 
-**Tests.** In `TradingDayPolicyTest`: the two `sharedClock` tests, `closesOnTimeAfterASharedClockWasCorrectedDuringARestart`,
+Another tester (a model) then stepped the clock while no view could start, and the next leader took that step for a
+logged one. Steps are now computed from the logged boot time. One that the next leader's process did not see, because
+it started later, still counts as a downtime.
+
+**Tests.** In `TradingDayPolicyTest`: the `sharedClock` tests, `closesOnTimeAfterASharedClockWasCorrectedDuringARestart`,
 `laterLeaderRestoresTheDayAfterAllClocksWereBehind`
 and `restartedLeaderStampsTheTimeOfItsPeersAtOnce`.

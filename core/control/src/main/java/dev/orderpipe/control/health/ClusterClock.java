@@ -34,7 +34,7 @@ public final class ClusterClock implements Clock {
   private long offsetMicros = NO_TIME;
   private long stepOffsetMicros = NO_TIME;
   private long stepStartMicros;
-  private long totalStepMicros;
+  private boolean hasStepped;
   private boolean agreed;
 
   public ClusterClock(int ownSlot, Clock localClock) {
@@ -59,9 +59,7 @@ public final class ClusterClock implements Clock {
     long expected = offsetMicros == NO_TIME ? offsetsMicros[ownSlot] : offsetMicros;
     agreed = isClose(candidate, expected) || nowMicros - stepStartMicros >= STEP_DELAY_MICROS;
     if (agreed) {
-      if (offsetMicros != NO_TIME && !isClose(candidate, offsetMicros)) {
-        totalStepMicros += candidate - offsetMicros;
-      }
+      hasStepped |= offsetMicros != NO_TIME && !isClose(candidate, offsetMicros);
       offsetMicros = candidate;
     }
   }
@@ -89,9 +87,9 @@ public final class ClusterClock implements Clock {
     return agreed ? getEpochMicros() : NO_TIME;
   }
 
-  /** Returns the sum of the steps that the agreed time has made, which is negative backwards. */
-  public long getTotalStepMicros() {
-    return totalStepMicros;
+  /** Returns whether the agreed time has made a step during the life of this process. */
+  public boolean hasStepped() {
+    return hasStepped;
   }
 
   /** Returns when this machine booted, by the agreed time. Only a step changes the result. */

@@ -33,9 +33,6 @@ public final class TradingDayPolicy implements Policy {
   private int observedDay;
   private long observedSinceNs;
 
-  /** The part of the clock's steps that is logged, or that preceded this leader or this day. */
-  private long knownStepMicros;
-
   /** Whether the day began in a log without dates, whose timestamp is all that is known. */
   private boolean hasUndatedStart;
 
@@ -54,7 +51,6 @@ public final class TradingDayPolicy implements Policy {
     calendar = new CloseCalendar(schedule);
     this.clock = clock;
     this.sharedClock = sharedClock;
-    knownStepMicros = clock.getTotalStepMicros();
   }
 
   @Override
@@ -77,16 +73,16 @@ public final class TradingDayPolicy implements Policy {
               day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros(), day.plan())
           : null;
     }
-    long stepMicros = clock.getTotalStepMicros() - knownStepMicros;
-    knownStepMicros += stepMicros;
+    ClosePlan plan =
+        sharedClock ? day.plan().withSteps(updateSteps(day.plan().steps())) : day.plan();
     if (!day.confirmed()) {
       long observedMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(nowNs - observedSinceNs);
       Dating dating = createDating(day, selectStartMicros(day, observedMicros), day.epochDay());
-      return createRecord(day, dating, day.plan(), nowMicros);
+      return createRecord(day, dating, plan, nowMicros);
     }
-    ClockSteps steps = updateSteps(day.plan().steps(), stepMicros);
-    if (sharedClock && !steps.equals(day.plan().steps())) {
-      return createRecord(day, getDating(day), day.plan().withSteps(steps), nowMicros);
+    if (!plan.equals(day.plan())) {
+      return new DayStarted(
+          day.number(), day.epochDay(), day.startMicros(), day.previousStartMicros(), plan);
     }
     DayStarted correction = findCorrection(day, nowMicros);
     if (correction != null) {
@@ -95,13 +91,14 @@ public final class TradingDayPolicy implements Policy {
     return isDue(day, nowMicros) ? new EndOfDay(day.number()) : null;
   }
 
-  /** After a reboot or an unobserved step, the logged steps say nothing about the clock's error. */
-  private ClockSteps updateSteps(ClockSteps logged, long stepMicros) {
-    if (stepMicros != 0) {
-      return new ClockSteps(logged.totalMicros() + stepMicros, clock.getBootMicros());
+  /** A change of the boot time is a step if this process has seen one, and may else be a reboot. */
+  private ClockSteps updateSteps(ClockSteps logged) {
+    long changeMicros = clock.getBootMicros() - logged.bootMicros();
+    if (Math.abs(changeMicros) <= ClusterClock.TOLERANCE_MICROS) {
+      return logged;
     }
-    long unobservedMicros = Math.abs(clock.getBootMicros() - logged.bootMicros());
-    return unobservedMicros > 2 * ClusterClock.TOLERANCE_MICROS ? ClockSteps.NONE : logged;
+    boolean isStep = clock.hasStepped() && !logged.equals(ClockSteps.NONE);
+    return new ClockSteps(isStep ? logged.totalMicros() + changeMicros : 0, clock.getBootMicros());
   }
 
   /** Keeps the timestamp of the close if the time at which this leader saw the day confirms it. */

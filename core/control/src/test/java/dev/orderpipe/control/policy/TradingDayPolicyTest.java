@@ -288,6 +288,20 @@ class TradingDayPolicyTest implements Clock {
     expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void sharedClockThatStepsWithoutALeaderClosesNoDayEarly(int leaderlessSeconds) {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(1);
+    runner.startView((_, _, _) -> null);
+    Arrays.fill(errorsMicros, TimeUnit.HOURS.toMicros(9));
+    runForSeconds(leaderlessSeconds);
+
+    startView(SCHEDULE, /* sharedClock= */ true);
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
   @Test
   void sharedClockThatStepsBackClosesNoDayEarly() {
     startView(SCHEDULE, /* sharedClock= */ true);

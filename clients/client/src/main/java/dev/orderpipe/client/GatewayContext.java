@@ -2,6 +2,8 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.auth.Principals;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
@@ -9,6 +11,7 @@ import java.util.function.IntConsumer;
  * What all partition clients of one gateway share.
  *
  * @param messageListener gets the partition after each of its messages
+ * @param predecessorNonces of the holders that this gateway may fence in some partition
  */
 record GatewayContext(
     Environment environment,
@@ -18,7 +21,8 @@ record GatewayContext(
     DeadlineTable deadlines,
     ResultHandler handler,
     IntConsumer messageListener,
-    long gatewayNonce) {
+    long gatewayNonce,
+    Set<Long> predecessorNonces) {
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int RETRY_INTERVALS_PER_IDLE_PROBE = 4;
@@ -42,7 +46,8 @@ record GatewayContext(
         deadlines,
         handler,
         messageListener,
-        GatewayNonces.createNonce(environment));
+        GatewayNonces.createNonce(environment),
+        new HashSet<>());
   }
 
   /** The random part of the probe interval keeps the partitions from probing at the same time. */

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class OpenGuard {
   private final boolean isOperator;
   private final long startNs;
   private final long nonce;
+  private final Set<Long> predecessorNonces;
   private @Nullable Kind refusal;
   private boolean isSuperseded;
   private long initialSessionNumber;
@@ -57,6 +59,7 @@ final class OpenGuard {
     takeOver = context.settings().takeOver() || isOperator;
     startNs = environment.getClock().getMonotonicNs();
     nonce = context.gatewayNonce();
+    predecessorNonces = context.predecessorNonces();
     testClusterOnly = context.settings().testClusterOnly();
     holderTimeoutNs = context.getHolderTimeoutNs();
   }
@@ -66,6 +69,7 @@ final class OpenGuard {
     if (isOperator
         || (nowNs - startNs < START_WINDOW_NS && !GatewayNonces.isNewer(status.nonce(), nonce))) {
       initialSessionNumber = Math.max(initialSessionNumber, status.sessionNumber());
+      predecessorNonces.add(status.nonce());
     }
     if (status.fromLeader() == 0
         || status.view() < view
@@ -79,6 +83,7 @@ final class OpenGuard {
       }
     } else if (status.nonce() == 0 || (takeOver && !isSuccessor(status, nowNs))) {
       vacantSessionNumber = status.sessionNumber();
+      predecessorNonces.add(status.nonce());
     } else {
       observeHolder(status, nowNs);
     }
@@ -116,6 +121,7 @@ final class OpenGuard {
 
   private boolean isSuccessor(SessionStatusDecoder status, long nowNs) {
     return status.sessionNumber() > initialSessionNumber
+        && !predecessorNonces.contains(status.nonce())
         && status.holderAgeNanos() < nowNs - startNs
         && (GatewayNonces.isNewer(status.nonce(), nonce)
             || status.holderAgeNanos() >= ESTABLISHED_AGE_NS);

@@ -209,6 +209,37 @@ class OpenGuardTest {
   }
 
   @Test
+  void aProcessDoesNotYieldToAHolderThatItFencesInAnotherPartition() throws IOException {
+    ClusterAccess twoPartitions =
+        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+    for (int number = 1; number <= 3; number++) {
+      simulation.getNetwork().isolate("p1-sequencer-" + number);
+    }
+    SimulatedProcess olderProcess = simulation.createProcess("older");
+    olderProcess.start(
+        new Gateway(olderProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {}));
+    olderProcess.pause();
+    simulation.runFor(ofSeconds(2));
+    SimulatedProcess newerProcess = simulation.createProcess("newer");
+    Gateway newer = new Gateway(newerProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    newerProcess.start(newer);
+    newerProcess.pause();
+    olderProcess.resume();
+    simulation.runFor(ofSeconds(8));
+    simulation.getNetwork().heal();
+    simulation.runFor(ofSeconds(1));
+
+    // The older process keeps probing partition 0, because it does not learn that it is fenced.
+    for (int number = 1; number <= 3; number++) {
+      simulation.getNetwork().partition("older", "p1-sequencer-" + number);
+    }
+    newerProcess.resume();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(newer.isAvailable()).isTrue();
+  }
+
+  @Test
   void doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder() throws IOException {
     simulation.getNetwork().isolate("p0-sequencer-1");
     partition.relaysProbes = false;

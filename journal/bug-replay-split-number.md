@@ -8,6 +8,8 @@
 | `5.000` in a German file with tabs deposited 5 | Only semicolons counted as a sign of such a locale | Money of that form, with tabs too |
 | `'123`, from an audit export, was a new ID | The export protects IDs from spreadsheets with an apostrophe | A leading apostrophe, without `--exact-ids` |
 
+A second tester (a model) then split a price so that its rest became the `order_id`. So a group of three digits counts in any column, if the row has surplus fields and a value in the last column.
+
 Rejecting every surplus field would have missed the row that omits its empty note, and broken files whose rows end with a comma.
 
 **Cost.** A file with tabs needs four decimals for a price such as 412.125, and numeric notes need `--ignore-columns`.

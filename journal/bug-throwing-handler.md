@@ -8,4 +8,6 @@
 
 **Fix.** The first exception is held, and rethrown at the end of `doWork` or `close`.
 
+**The first fix was incomplete,** which an independent tester (a model) showed: closing a connection rethrew after its first gateway, so the others got no results. It now closes all first.
+
 **Cost.** None. **Test.** `GatewayOutcomeTest.aHandlerThatThrowsStillGetsEveryResultOnce`.

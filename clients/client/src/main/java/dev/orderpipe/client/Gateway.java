@@ -244,11 +244,18 @@ public final class Gateway implements Agent, AutoCloseable {
    */
   @Override
   public void close() {
+    closeSessions();
+    if (!connection.isPolling()) {
+      connection.getHandlerFailures().throwFirstFailure();
+    }
+  }
+
+  /** Like {@link #close}, but leaves a handler's failure to the caller. */
+  void closeSessions() {
     if (closeReason == null) {
       closeReason = Reason.CLOSED;
       if (!connection.isPolling()) {
         closePartitions(closeReason);
-        connection.getHandlerFailures().throwFirstFailure();
       }
     }
   }

@@ -126,7 +126,10 @@ public final class GatewayConnection implements Agent, AutoCloseable {
   @Override
   public void close() {
     try (socket) {
-      List.copyOf(gateways).forEach(Gateway::close);
+      List.copyOf(gateways).forEach(Gateway::closeSessions);
+    }
+    if (!polling) {
+      handlerFailures.throwFirstFailure();
     }
   }
 

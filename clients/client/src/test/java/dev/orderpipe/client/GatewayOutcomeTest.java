@@ -245,6 +245,29 @@ class GatewayOutcomeTest {
   }
 
   @Test
+  void aHandlerThatThrowsDuringACloseLosesNoResultOfAnotherGateway() throws IOException {
+    List<Long> tags = new ArrayList<>();
+    GatewayConnection connection =
+        new GatewayConnection(
+            simulation.createProcess("gateways"),
+            List.of(
+                FakePartition.createAccess(1, partition),
+                FakePartition.createAccess(2, partition)));
+    ResultHandler handler =
+        (tag, _) -> {
+          tags.add(tag);
+          throw new IllegalStateException("handler failed");
+        };
+    for (int id = 1; id <= 2; id++) {
+      Gateway gateway = connection.openGateway(id, GatewaySettings.DEFAULT, handler);
+      assertThat(gateway.submit(new Request().setDeposit(1, "D", 1), id)).isNull();
+    }
+
+    assertThatThrownBy(connection::close).hasMessage("handler failed");
+    assertThat(tags).containsExactly(1L, 2L);
+  }
+
+  @Test
   void connectErrorNamesAWrongKey() throws IOException {
     ClusterAccess access =
         new ClusterAccess(

@@ -27,6 +27,7 @@ final class CsvTable {
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
 
+  private static final Pattern DIGIT_GROUP = Pattern.compile("[0-9]{3}(\\.[0-9]+)?");
   private static final Pattern NUMBER = Pattern.compile("[0-9]+(\\.[0-9]+)?");
 
   /** A title may name a column or two, as in "Account,17". */
@@ -221,7 +222,8 @@ final class CsvTable {
   private void checkNoNumberIsSplit() throws MalformedFileException {
     boolean hasSurplusField = cells.size() > columnCount;
     for (int index = 1; delimiter == ',' && index < cells.size(); index++) {
-      if ((informationalIndexes.get(index) || (hasSurplusField && isOptionalColumn(index)))
+      if ((informationalIndexes.get(index)
+              || (hasSurplusField && (isOptionalColumn(index) || mayBeDigitGroup(index))))
           && NUMBER.matcher(cells.get(index)).matches()
           && NUMBER.matcher(cells.get(index - 1).strip()).matches()) {
         throw new MalformedFileException(
@@ -235,6 +237,11 @@ final class CsvTable {
                         : "name column " + (index + 1) + " in --ignore-columns"));
       }
     }
+  }
+
+  /** A split number has shifted the following cells, so the last column has a value. */
+  private boolean mayBeDigitGroup(int index) {
+    return !cells.get(columnCount - 1).isBlank() && DIGIT_GROUP.matcher(cells.get(index)).matches();
   }
 
   private boolean isOptionalColumn(int index) {

@@ -191,7 +191,7 @@ class RequestFileTest {
           0,1,cancel,1,a,,,,,,1e+15                     | order_id: '1e+15' may be a number
           0,1,fill,1,a,,,1,1,,1234.0                    | order_id: '1234.0' may be a number
           0,1,deposit,1,"123,456",,,,,1,                | id: '123,456' may be a number
-          0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
+          0,1,deposit,1,a,,,,,5,000.00,                 | may be one number
           0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
           0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
           0,1,order,1,a,abc,buy,1,1,,                   | symbol: must be 1 to 8
@@ -226,6 +226,8 @@ class RequestFileTest {
         "'time_us,gateway,type,account,id,amount,trading_day\n0,1,deposit,1,a,2,5,' | one number",
         "'time_us\tgateway\ttype\taccount\tid\tamount\n0\t1\tdeposit\t1\ta\t5.000' | is ambiguous",
         "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,''123' | starts with an apostrophe",
+        "'time_us,gateway,type,account,id,quantity,price,order_id,note\n"
+            + "0,1,fill,1,a,5,1,250.75,A-1,' | one number",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

@@ -9,7 +9,8 @@ another checkpoint becomes stable, which proves that both peers work. A spare wr
 
 Counting such a replica as low on disk was not built: after a repair, orders would be refused until the next checkpoint.
 
-The first version also counted the failures of a full disk, so replicas exited once it was freed. Another independent tester (a model) found that.
+The first version also counted the failures of a full disk, so replicas exited once it was freed. Another independent tester (a model) found that, and that the restarted replica
+stayed `recovering` and so got no spare. A replica that cannot write a file despite free space now fails at its start.
 
 **Cost.** A stage loses a replica that could still compute. A spare whose write is slower than the leader's next request is still chosen.
 

@@ -71,6 +71,7 @@ public final class ReplicaService implements NodeService {
   /** Also starts to serve snapshots to its peers, until the process ends. */
   public ReplicaService(ReplicaContext context, StagePreloader preloader) throws IOException {
     this.context = context;
+    context.snapshots().checkWritable(context.settings().minFreeDiskBytes());
     Environment environment = context.environment();
     Role role = context.self().role();
     pinned = new PinnedCheckpoints(context.snapshots().listCheckpoints());

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Brings a backup directory up to date from a running cluster. */
@@ -105,6 +106,24 @@ public final class Backup {
     return new Copy(point, record);
   }
 
+  /** The source may be the damaged one, so only an insufficient pre-upgrade copy is replaced. */
+  private Optional<String> describeRequiredGap(int partition, Copy copy, RecordStore record)
+      throws IOException {
+    Cluster backup = new Cluster(directory, cluster.config());
+    RecordChain chain = copy.record().chain();
+    Optional<String> gap =
+        RequiredDays.describeGap(copy.point(), chain, record.getDisk(), backup, partition);
+    return gap.isPresent()
+            && PreUpgradeCopy.repairFiles(
+                cluster.config().getNodes().stream()
+                    .filter(node -> node.partition() == partition)
+                    .toList(),
+                cluster.directory(),
+                directory)
+        ? RequiredDays.describeGap(copy.point(), chain, record.getDisk(), backup, partition)
+        : gap;
+  }
+
   private void recordOmissions(int partition, Copy copy, RecordStore record) throws IOException {
     for (RecordStore.Gap gap : copy.record().gaps()) {
       if (gap.firstSequence() > 1) {
@@ -113,12 +132,7 @@ public final class Backup {
                 .formatted(partition, gap.firstSequence(), gap.lastSequence()));
       }
     }
-    RequiredDays.describeGap(
-            copy.point(),
-            copy.record().chain(),
-            record.getDisk(),
-            new Cluster(directory, cluster.config()),
-            partition)
+    describeRequiredGap(partition, copy, record)
         .ifPresent(
             gap ->
                 omissions.add(

@@ -18,15 +18,34 @@ final class PreUpgradeCopy {
   /** Adds the files of {@code nodes} that {@code target} lacks; they never change. */
   static void copyFiles(List<NodeConfig> nodes, ClusterDirectory source, ClusterDirectory target)
       throws IOException {
+    copyFiles(nodes, source, target, /* comparesContent= */ false);
+  }
+
+  /** Also replaces the copies that differ from their source. Returns whether it copied a file. */
+  static boolean repairFiles(
+      List<NodeConfig> nodes, ClusterDirectory source, ClusterDirectory target) throws IOException {
+    return copyFiles(nodes, source, target, /* comparesContent= */ true);
+  }
+
+  private static boolean copyFiles(
+      List<NodeConfig> nodes,
+      ClusterDirectory source,
+      ClusterDirectory target,
+      boolean comparesContent)
+      throws IOException {
+    boolean hasCopied = false;
     for (NodeConfig node : nodes) {
       Path sourceDirectory = PreUpgradeFiles.getDirectory(source.getDataDirectory(node));
       Path targetDirectory = getCopyDirectory(target, node);
       for (Path file : FileTrees.listFiles(sourceDirectory, "*")) {
-        if (!Files.exists(targetDirectory.resolve(file.getFileName()))) {
+        Path copy = targetDirectory.resolve(file.getFileName());
+        if (!Files.exists(copy) || (comparesContent && Files.mismatch(file, copy) != -1)) {
           copyFile(file, targetDirectory);
+          hasCopied = true;
         }
       }
     }
+    return hasCopied;
   }
 
   /** A restored node has generation 0, so its directory has the node's name. */

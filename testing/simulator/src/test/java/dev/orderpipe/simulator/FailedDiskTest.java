@@ -44,6 +44,11 @@ class FailedDiskTest {
     simulation.runFor(FOUR_CHECKPOINTS);
 
     assertThat(process.isAlive()).isFalse();
+    replicas.getFirst().startIfDown();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.findLeader(0).orElseThrow().getStatus().orElseThrow().assessment().cause())
+        .as("only a silent slot is refilled")
+        .contains("unresponsive: risk-1");
   }
 
   @Test

@@ -88,9 +88,11 @@ class UpgradeTest {
   void backupFailsIfTheOldLogEndsBeforeTheAuditRecord() throws Exception {
     unpackRelease("4346c72");
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Map<Path, byte[]> intactSegments = new LinkedHashMap<>();
     for (Path file : FileTrees.listTree(directory.resolve("cluster/data"))) {
       if (file.getParent().endsWith("pre-upgrade") && file.toString().endsWith(".segment")) {
         byte[] bytes = Files.readAllBytes(file);
+        intactSegments.put(file, bytes.clone());
         Arrays.fill(bytes, 32 << 10, bytes.length, (byte) 0);
         Files.write(file, bytes);
       }
@@ -101,6 +103,11 @@ class UpgradeTest {
         .contains("has the current state", "is incomplete");
     assertThatThrownBy(() -> Restore.restoreCluster(backup, directory.resolve("restored")))
         .hasMessageContaining("--accept-audit-gap");
+
+    for (Map.Entry<Path, byte[]> segment : intactSegments.entrySet()) {
+      Files.write(segment.getKey(), segment.getValue());
+    }
+    fixture.runCommand("backup", backup.toString()).assertExitCode(0);
   }
 
   /** After a failed copy and a restart, this release renamed the archive and began another. */

@@ -55,6 +55,16 @@ public final class SnapshotStore {
     disk.syncDirectory();
   }
 
+  /** Fails if no file can be written although more than {@code minFreeBytes} are free. */
+  public void checkWritable(long minFreeBytes) throws IOException {
+    if (disk.getFreeBytes() > minFreeBytes) {
+      try (DiskFile file = disk.open(TEMPORARY_NAME, Disk.Mode.WRITE)) {
+        file.write(0, new byte[1], 0, 1);
+      }
+      disk.delete(TEMPORARY_NAME);
+    }
+  }
+
   public Disk getDisk() {
     return disk;
   }

@@ -84,10 +84,15 @@ class AccountChecker:
             raise Violation(f"P5: {attempt} must have the reason {expected}")
         self.originals[attempt.day, attempt.request_id] = attempt
 
-    def check_day_change(self, attempt):
-        """Requires that all decisions have been checked."""
+    def check_day_change(self, attempt, decisions):
+        """Requires that all decisions have been checked. `decisions` are those of the same ID."""
         if self._was_decided_on(attempt.day, attempt):
             raise Violation(f"P2: {attempt} must have the decision of its assumed day")
+        if attempt.requested_day < 0 and self._was_decided_on(attempt.day + 1, attempt):
+            sequence = self.originals[attempt.day + 1, attempt.request_id].sequence
+            for other in decisions:
+                if other.sequence == sequence and other.get_answer_time() < attempt.get_send_time():
+                    raise Violation(f"P2: {attempt} must have the decision of {other}")
 
     def check_sample(self, sample):
         earliest_day, latest_day = self.days.get_possible_days(sample["sequence"])
@@ -112,16 +117,26 @@ def check_account(number, attempts, samples, days):
     steps += [((sample["sequence"], False), checker.check_sample, sample) for sample in samples]
     for _, check, value in sorted(steps, key=lambda step: step[0]):
         check(value)
+    check_day_changes(checker, attempts)
+
+
+def check_day_changes(checker, attempts):
+    day_changes = [attempt for attempt in attempts if attempt.reason == "day_changed"]
+    if not day_changes:
+        return
+    decisions_by_id = {attempt.request_id: [] for attempt in day_changes}
     for attempt in attempts:
-        if attempt.reason == "day_changed":
-            checker.check_day_change(attempt)
+        if attempt.request_id in decisions_by_id and attempt.sequence is not None:
+            decisions_by_id[attempt.request_id].append(attempt)
+    for attempt in day_changes:
+        checker.check_day_change(attempt, decisions_by_id[attempt.request_id])
 
 
 def check_shard(directory, days, shard_count, shard_index):
     """Checks the accounts of one shard, and counts their rows by (phase, outcome, reason)."""
-    rows_by_account = collections.defaultdict(list)
+    rows_by_phase = {phase: collections.defaultdict(list) for phase in (LOAD, RETRY)}
     counts = collections.Counter()
-    for phase in (LOAD, RETRY):
+    for phase, rows_by_account in rows_by_phase.items():
         for row, request, result in read_rows(directory, phase):
             number = int(request.split(",", 4)[3])
             if number % shard_count == shard_index:
@@ -132,8 +147,12 @@ def check_shard(directory, days, shard_count, shard_index):
     for sample in read_samples(directory / "accounts.jsonl"):
         if sample["account"] % shard_count == shard_index:
             samples_by_account[sample["account"]].append(sample)
-    for number in rows_by_account.keys() | samples_by_account.keys():
-        attempts = [parse_attempt(*row) for row in rows_by_account.pop(number, [])]
+    for number in set(samples_by_account).union(*rows_by_phase.values()):
+        attempts = [
+            parse_attempt(row, request, result, phase)
+            for phase, rows_by_account in rows_by_phase.items()
+            for row, request, result in rows_by_account.pop(number, ())
+        ]
         check_account(number, attempts, samples_by_account[number], days)
     for (phase, outcome, reason), count in counts.items():
         # A dated retry follows each one with an assumed day.

@@ -34,6 +34,14 @@ class Attempt(NamedTuple):
     latency_us: int
     day: int
     requested_day: int
+    phase: str
+
+    def get_send_time(self):
+        """Returns a lower bound that is comparable across phases, each of which starts at 0."""
+        return self.phase == RETRY, self.time_us
+
+    def get_answer_time(self):
+        return self.phase == RETRY, self.time_us + self.latency_us
 
     def get_content(self):
         return self.day, self.request_id, self.request_type, self.values
@@ -71,7 +79,7 @@ def is_possible_result_day(day, requested_day, is_decided):
     return day == requested_day if requested_day else day <= 0
 
 
-def parse_attempt(row, request, result):
+def parse_attempt(row, request, result, phase=LOAD):
     if not result.startswith(f"{row},"):
         raise Violation(f"record: row {row} has the result {result!r}")
     time_us, gateway, request_type, account, request_id, rest = request.split(",", 5)
@@ -101,11 +109,12 @@ def parse_attempt(row, request, result):
         int(latency_us),
         abs(day),
         requested_day,
+        phase,
     )
 
 
 def read_attempts(directory, phase):
-    return (parse_attempt(*row) for row in read_rows(directory, phase))
+    return (parse_attempt(*row, phase) for row in read_rows(directory, phase))
 
 
 def read_samples(path):

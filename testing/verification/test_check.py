@@ -102,6 +102,18 @@ CORRUPTIONS = {
     ),
     "refused but applied": ("retry-results.csv", "90,false", "65,true", "refusal"),
     "decision withheld": ("retry-requests.csv", "9,Z,,,,,5,,-1", "8,E,,,,,1,,-1", "P2"),
+    "day_changed before the close": (
+        "load-results.csv",
+        "9,refused,unavailable,0,,false,6,-1",
+        "9,unknown,day_changed,0,,false,6,-2",
+        "P2",
+    ),
+    "next day's decision withheld": (
+        "retry-requests.csv",
+        "deposit,9,Z,,,,,5,,-1",
+        "order,7,A,X,buy,10,10,,,-1",
+        "P2",
+    ),
     "next day not assumed": ("retry-results.csv", "900,-2", "900,2", "P2"),
     "gateway order": ("load-results.csv", "0,10,false", "0,25,false", "P4"),
     "real-time order": ("load-results.csv", "0,50,false", "0,5,false", "P1"),
@@ -185,6 +197,20 @@ def accepts_deposit_result(request, result):
     return True
 
 
+def insert_load_row(request, result):
+    """Returns the load files with one more row, in time order. `result` has no row number."""
+    requests = CORRECT_RECORD["load-requests.csv"].splitlines(keepends=True)[1:]
+    requests = sorted([*requests, request], key=lambda line: int(line.partition(",")[0]))
+    lines = CORRECT_RECORD["load-results.csv"].splitlines(keepends=True)[1:]
+    results = [line.partition(",")[2] for line in lines]
+    results.insert(requests.index(request), result)
+    return {
+        "load-requests.csv": REQUEST_HEADER + "".join(requests),
+        "load-results.csv": RESULT_HEADER
+        + "".join(f"{row},{line}" for row, line in enumerate(results, 1)),
+    }
+
+
 def check_files(files):
     with tempfile.TemporaryDirectory() as path, contextlib.redirect_stdout(io.StringIO()):
         directory = Path(path)
@@ -215,6 +241,22 @@ class CheckTest(unittest.TestCase):
                 results = itertools.product(reasons, sequences, (1, 2))
                 accepted = {result for result in results if accepts_deposit_result(request, result)}
                 self.assertEqual(expected, accepted)
+
+    def test_accepts_day_change_only_while_concurrent(self):
+        # Day 1 executes a row sent at 21000000. Day 2 answers the equal request at 22000900.
+        for time_us, latency_us, expected in (
+            (20999000, 999, ["P2"]),
+            (20999000, 1000, []),
+            (22000900, 900, []),
+            (22000901, 900, ["P2"]),
+        ):
+            with self.subTest(time_us=time_us, latency_us=latency_us):
+                files = insert_load_row(
+                    f"{time_us},2,order,7,A,X,buy,10,10,,,-1\n",
+                    f"unknown,day_changed,0,,false,{latency_us},-2\n",
+                )
+                violations = check_files(CORRECT_RECORD | files)
+                self.assertEqual(expected, [text.split(":")[0] for text in violations])
 
     def test_retries_an_unknown_row_with_its_assumed_day_and_then_dated(self):
         with tempfile.TemporaryDirectory() as path:

@@ -27,6 +27,7 @@ FILL = Request("fill", 7, "F", quantity=2, price=90_000, order_id="A")
 CANCEL = Request("cancel", 7, "C", "Y", "buy", order_id="A", client="desk-b")
 NODE = {"partition": 0, "role": "risk", "ejection_cause": None, "digests": {"1": "aa"}}
 BACKUP_SEQUENCE = 14
+DAY_UNPROVEN = Answer("unknown", "day_unproven")
 
 
 def add_row(record, sequence, fields, partition=0):
@@ -74,7 +75,7 @@ def create_original():
         add_command(record, sequence, setting, {"type": command, "setting": setting})
         add_decision(record, sequence + 1, ORDER._replace(id=command), reason)
     record.commands.append(Command("backup", BACKUP_SEQUENCE, BACKUP_SEQUENCE + 0.5))
-    add_command(record, 15, "close 1", {"type": "end_of_day", "trading_day": 1})
+    close_day(record, 15, day=1)
     add_decision(record, 16, DEPOSIT, "ambiguous_day", "replay", day=2)
     add_decision(record, 17, ORDER, interface="fix", original=3)
     record.submissions[-1] = record.submissions[-1]._replace(message=Message(ORDER, 0, 2.9, True))
@@ -171,6 +172,10 @@ def replace_last_submission(record, **fields):
     record.submissions[-1] = record.submissions[-1]._replace(**fields)
 
 
+def close_day(record, sequence, day):
+    add_command(record, sequence, f"close {day}", {"type": "end_of_day", "trading_day": day})
+
+
 def list_violation_kinds(original):
     return [text.partition(":")[0] for text in check_promises(original, create_restored(original))]
 
@@ -222,6 +227,39 @@ class CheckInterfacesTest(unittest.TestCase):
         day_change = Answer("unknown", "day_changed", 0, None, False, -2)
         replace_last_submission(original, answer=day_change)
         self.assertEqual([], list_violation_kinds(original))
+
+    def test_rejects_unproven_day_before_day_3(self):
+        for time, expected in ((22, ["FIX day"]), (26, [])):
+            with self.subTest(time=time):
+                original = create_original()
+                close_day(original, 25, day=2)
+                add_submission(original, time, ORDER._replace(id="E"), DAY_UNPROVEN, "fix")
+                self.assertEqual(expected, list_violation_kinds(original))
+
+    def test_rejects_execution_with_unproven_day(self):
+        original = create_original()
+        close_day(original, 22, day=2)
+        add_decision(original, 24, ORDER._replace(id="E"), "kill_switch", "fix", day=3)
+        self.assertEqual([], list_violation_kinds(original))
+        replace_last_submission(original, answer=DAY_UNPROVEN)
+        self.assertEqual(["refusal"], list_violation_kinds(original))
+
+    def test_rejects_unproven_day_if_a_kept_day_has_the_decision(self):
+        previous, current = ORDER._replace(id="E"), ORDER._replace(id="G")
+        for name, time, request, expected in (
+            ("previous day", 28, previous, ["FIX day"]),
+            ("current day", 28, current, ["FIX day"]),
+            ("concurrent decision", 26, current, []),
+            ("other values", 28, current._replace(quantity=1), []),
+            ("expired day", 28, ORDER, []),
+        ):
+            with self.subTest(name):
+                original = create_original()
+                add_decision(original, 22, previous, "kill_switch", day=2)
+                close_day(original, 23, day=2)
+                add_decision(original, 26, current, "kill_switch", day=3)
+                add_submission(original, time, request, DAY_UNPROVEN, "fix")
+                self.assertEqual(expected, list_violation_kinds(original))
 
     def test_rejects_record_without_readings(self):
         original = create_original()

@@ -9,6 +9,7 @@ from interfaces.checking.partition_model import (
     Entry,
     PartitionModel,
     is_executed,
+    is_retry,
 )
 from interfaces.checking.timeline import Timeline, get_row_time
 from interfaces.observations import Answer, Record, Submission
@@ -17,6 +18,8 @@ from request_fields import Request
 
 # Two sequencers' clocks count as agreeing within this tolerance.
 CLOCK_TOLERANCE_SECONDS = 1
+# The decisions of the current and the previous day are kept.
+DECISION_DAY_COUNT = 2
 
 
 def is_definite(answer: Answer) -> bool:
@@ -66,6 +69,7 @@ class AnswerChecker:
         # By request and gateway.
         self._unmatched: dict[tuple[Request, int], list[Entry]] = collections.defaultdict(list)
         model = PartitionModel(timeline.partition)
+        self._originals = model.originals
         for row in timeline.rows:
             entry = model.apply_row(row)
             if entry and not record.is_restored(row):
@@ -81,6 +85,8 @@ class AnswerChecker:
             attempts[key].append(submission)
             if is_definite(submission.answer):
                 yield from self._match_answer(submission, self._unmatched[key])
+            elif submission.answer.reason == "day_unproven":
+                yield from self._check_unproven_day(submission)
             elif submission.message.day <= 0 < (submission.answer.trading_day or 0):
                 yield f"assumed day: a retry with the day of {submission} could be executed twice"
         for key, entries in self._unmatched.items():
@@ -111,6 +117,23 @@ class AnswerChecker:
             if is_executed(entry.row) and day > self._find_day(creation_time + tolerance) + 1:
                 yield f"FIX day: {submission} was executed after its day had expired"
 
+    def _check_unproven_day(self, submission: Submission) -> Iterator[str]:
+        """The gateway states that an expired day may have the decision, and no kept day has it."""
+        latest_day = self._find_day(submission.end_time + CLOCK_TOLERANCE_SECONDS)
+        if latest_day <= DECISION_DAY_COUNT:
+            yield f"FIX day: no day had expired at {submission}"
+        request = submission.message.request
+        lower_bound, _ = self._timeline.get_bounds(submission)
+        for day in range(latest_day, latest_day - DECISION_DAY_COUNT, -1):
+            original = self._originals.get((day, request.account, request.id))
+            if (
+                original
+                and original.answer.reason != "day_closed"
+                and (original.answer.sequence or 0) <= lower_bound
+                and is_retry(original.request, request, day)
+            ):
+                yield f"FIX day: {submission} must have the decision {original.answer}"
+
     def _find_day(self, time: float) -> int:
         return 1 + bisect.bisect(self._close_times, time)
 
@@ -121,6 +144,8 @@ class AnswerChecker:
             return False
         if submission.interface in ("fix", "http") and not is_executed(entry.row):
             return True
+        if submission.answer.reason == "day_unproven":
+            return False
         is_unknown = submission.answer.outcome == "unknown" and not is_definite(submission.answer)
         return is_unknown and bool(get_expected_answers(submission, entry))
 

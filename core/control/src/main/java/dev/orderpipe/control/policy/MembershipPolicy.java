@@ -85,14 +85,17 @@ public final class MembershipPolicy implements Policy {
     return fault == NONE && nowNs - probationStartNs[node.index()] >= probationNs ? NONE : cause;
   }
 
-  /** A lossy node is ejected even beside one ejected peer, unless that peer has failed. */
+  /** A lossy node is ejected even beside one ejected peer, if that runs and the other is active. */
   private static boolean mustBeAdmitted(
       NodeId node, EjectionCause cause, Membership membership, ClusterHealth health) {
-    boolean firstEjected = membership.isEjected(node.getPeer(0));
-    boolean secondEjected = membership.isEjected(node.getPeer(1));
+    boolean hasEjectedPeer =
+        membership.isEjected(node.getPeer(0)) || membership.isEjected(node.getPeer(1));
+    boolean hasActivePeer =
+        isActive(node.getPeer(0), membership, health)
+            || isActive(node.getPeer(1), membership, health);
     return hasFailed(node.getPeer(0), health)
         || hasFailed(node.getPeer(1), health)
-        || (isLoss(cause) ? firstEjected && secondEjected : firstEjected || secondEjected);
+        || (hasEjectedPeer && !(isLoss(cause) && hasActivePeer));
   }
 
   private static boolean hasFailed(NodeId node, ClusterHealth health) {

@@ -40,6 +40,16 @@ class MembershipPolicyTest {
   }
 
   @Test
+  void recallsOneOfTwoLossyNodesIfTheThirdIsCatchingUp() {
+    ejectNode(FIRST, INBOUND_LOSS);
+    ejectNode(FIRST.getPeer(0), OUTBOUND_LOSS);
+
+    health.conditions.put(FIRST.getPeer(1), NodeCondition.CATCHING_UP);
+
+    assertThat(runner.runForMillis(1000)).containsExactly(new MembershipChanged(FIRST, NONE));
+  }
+
+  @Test
   void countsProbationFromTheLastLossButWaitsForTheEndOfTheFault() {
     ejectNode(FIRST, INBOUND_LOSS);
     health.lossFreeNs = TimeUnit.SECONDS.toNanos(3);
@@ -137,8 +147,14 @@ class MembershipPolicyTest {
                       random.health.getCondition(node).isProgressing()
                           && !List.of(SILENCE, DIGEST_MISMATCH)
                               .contains(random.health.getFault(node)));
+      boolean hasActiveNode =
+          NodeId.getGroup(Role.RISK).stream()
+              .anyMatch(
+                  node ->
+                      !ejected.contains(node)
+                          && random.health.getCondition(node) == NodeCondition.LIVE);
       List<EjectionCause> permittedCauses =
-          ejected.size() == 2 && noneHasFailed ? List.of(INBOUND_LOSS, OUTBOUND_LOSS) : List.of();
+          hasActiveNode && noneHasFailed ? List.of(INBOUND_LOSS, OUTBOUND_LOSS) : List.of();
       if (ejected.size() > 1) {
         assertThat(ejected)
             .filteredOn(node -> !permittedCauses.contains(membership.getCause(node)))

@@ -125,6 +125,7 @@ def inject_faults(rows, machines_by_name):
             lag_seconds = max(lag_seconds, time.time() - end_time)
             print(f"{row['name']} {row['host']}: {lag_seconds:.2f} s late", flush=True)
             max_lag_seconds = max(max_lag_seconds, lag_seconds)
+    wait_for_success(injector.close_processes)
     return max_lag_seconds
 
 

@@ -8,8 +8,15 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from emulation.machine import send_signal
-from emulation.network import GATEWAYS, NAMES, list_partition_rules, list_rules, set_rules
+from emulation.machine import Machine, send_signal
+from emulation.network import (
+    GATEWAYS,
+    NAMES,
+    list_isolation_rules,
+    list_partition_rules,
+    list_rules,
+    set_rules,
+)
 from emulation.processes import run_command
 
 STAGES = ("order", "risk", "reply")
@@ -60,9 +67,12 @@ def kill_machines(servers, change_data=lambda: None):
 
 
 def cut_power(servers, change_data=lambda: None):
-    set_rules(list_partition_rules([server.name for server in servers], NAMES))
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda server: server.cut_power(), servers))
+    """The disks stop before the network, so that no pending sync can finish unobserved."""
+    pid_lists = [server.list_pids() for server in servers]
+    with ThreadPoolExecutor(len(servers)) as executor:
+        list(executor.map(Machine.halt_execution, servers, pid_lists))
+        set_rules(list_isolation_rules([server.name for server in servers]))
+        list(executor.map(Machine.clear_volatile_state, servers))
     change_data()
     yield
     set_rules([])
@@ -109,6 +119,7 @@ class FaultInjector:
         self.servers = list(self.servers_by_name.values())
         self.executor = executor
         self.vacated_servers = []
+        self.close_processes = []
 
     def create_fault(self, name, host, duration_seconds):
         server, servers = self.servers_by_name.get(host), self.servers
@@ -147,7 +158,7 @@ class FaultInjector:
             case "full-disk-all":
                 return self._fill_disks(servers)
             case "isolate" | "refill-after-isolation":
-                return filter_packets(list_partition_rules([host], NAMES))
+                return filter_packets(list_isolation_rules([host]))
             case "isolate-all":
                 return filter_packets(list_rules(names, names))
             case "cut-from-gateways":
@@ -191,7 +202,11 @@ class FaultInjector:
         list(results)
 
     def _close_day(self, kill_count, duration_seconds):
-        self.gateway.start_command("end-of-day")
+        """The kills can make the cluster refuse the command, so it is repeated."""
+        gateway = self.gateway
+        command = [gateway.launcher, "end-of-day", gateway.cluster_directory, "--trading-day", "1"]
+        retry_script = 'for attempt in $(seq 20); do "$@" && break; done'
+        self.close_processes.append(gateway.start_process("sh", "-c", retry_script, "sh", *command))
         for _ in range(kill_count):
             for server in self.servers:
                 if pids := server.list_node_pids(ROLES):

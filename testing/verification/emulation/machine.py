@@ -93,9 +93,11 @@ class Machine:
             for pid in pids:
                 wait_for_exit(pid)
 
-    def cut_power(self):
-        send_signal(self.list_pids(), signal.SIGSTOP)
+    def halt_execution(self, pids):
+        send_signal(pids, signal.SIGSTOP)
         self.disk.discard_unsynced_writes()
+
+    def clear_volatile_state(self):
         self.kill_processes()
         self.disk.remount()
         run_command("find", self.shared_memory, "-mindepth", "1", "-delete")

@@ -45,6 +45,11 @@ def list_partition_rules(first_names, second_names):
     return list_rules(first_names, second_names) + list_rules(second_names, first_names)
 
 
+def list_isolation_rules(names):
+    """An isolated machine does not answer ARP either."""
+    return list_rules(NAMES, names) + [f"add rule netdev faults from_{name} drop" for name in names]
+
+
 def set_rules(rules):
     """Replaces all rules atomically."""
     run_command("nft", "-f", "-", input="\n".join(["flush table netdev faults", *rules, ""]))

@@ -69,10 +69,11 @@ final class RawFixClient implements AutoCloseable {
 
   /** Answers TestRequests. Returns the next other message, or "" at the end of the stream. */
   String readMessage() throws IOException {
-    String message;
-    while ((message = readAnyMessage()).contains("|35=1|")) {
+    String message = readAnyMessage();
+    while (message.contains("|35=1|")) {
       testRequestCount++;
       sendText(formatMessage('0', message.replaceAll(".*\\|(112=[^|]*).*", "$1")));
+      message = readAnyMessage();
     }
     return message;
   }

@@ -159,6 +159,29 @@ abstract class GatewayResendCases extends GatewayCases {
     assertThat(treasury.getAccountField(13, "exposure")).isEqualTo("1.0000");
   }
 
+  /** Whether the gateway can tell that the order follows the close depends on timing. */
+  @Test
+  void anIdReusedJustAfterACloseIsExecutedAtMostOnce() throws Exception {
+    treasury.postDeposit(47, "D", 100);
+    Credentials daily = fixture.addClient("daily-at-close", "--accounts=47", "--reuses-ids");
+    try (FixTestClient client = new FixTestClient(gateway, daily)) {
+      assertFields(client.requestReport(createOrder(47, "A", 1)), "150=0");
+      closeTradingDayWithoutDelay();
+
+      Message order = createOrder(47, "A", 2);
+      Message report = client.requestReport(order);
+      boolean isAccepted = assertAcceptedOnceOrPending(report, 47, "2.0000");
+      Message resendReport = client.requestReport(markAsResend(order));
+      assertAcceptedOnceOrPending(resendReport, 47, "2.0000");
+      if (isAccepted) {
+        assertSameDecision(resendReport, report);
+      }
+    } finally {
+      // The other cases share the cluster, and must not start just after a close.
+      Polling.sleep(MAX_CREATION_TIME_ERROR);
+    }
+  }
+
   @Test
   void anUndatedHttpRetryOfThePreviousDayIsAmbiguous() throws Exception {
     ObjectNode expected = ((ObjectNode) treasury.postDeposit(14, "D", 100)).put("duplicate", true);
@@ -294,6 +317,19 @@ abstract class GatewayResendCases extends GatewayCases {
     assertSameDecision(resendUntilDecided(order), original);
   }
 
+  /** Returns whether the order was accepted. {@code account} must have no other open order. */
+  private boolean assertAcceptedOnceOrPending(Message report, int account, String orderValue)
+      throws Exception {
+    boolean isAccepted = report.getChar(ExecType.FIELD) == ExecType.NEW;
+    if (!isAccepted) {
+      assertFields(report, "150=A", "39=A");
+      assertThat(report.getString(Text.FIELD)).matches("unknown: (ambiguous_day: .*|day_changed)");
+    }
+    assertThat(treasury.getAccountField(account, "exposure"))
+        .isEqualTo(isAccepted ? orderValue : "0.0000");
+    return isAccepted;
+  }
+
   /** Returns the reports that arrived, which are at least {@code minReportCount}. */
   private List<Message> sendAndKillGateway(List<Message> orders, int minReportCount)
       throws Exception {
@@ -354,11 +390,15 @@ abstract class GatewayResendCases extends GatewayCases {
 
   /** Returns when the gateway can tell that a new request follows the close. */
   private void closeTradingDay() throws Exception {
+    closeTradingDayWithoutDelay();
+    Polling.sleep(MAX_CREATION_TIME_ERROR);
+  }
+
+  private void closeTradingDayWithoutDelay() throws Exception {
     String closedDay = treasury.getAccountField(11, "trading_day");
     fixture.getCluster().runCommand("end-of-day", "--trading-day", closedDay).assertExitCode(0);
     while (treasury.getAccountField(11, "trading_day").equals(closedDay)) {
       Polling.sleep(POLL_INTERVAL);
     }
-    Polling.sleep(MAX_CREATION_TIME_ERROR);
   }
 }

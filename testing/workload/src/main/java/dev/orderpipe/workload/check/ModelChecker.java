@@ -45,6 +45,10 @@ final class ModelChecker {
     partitions[partition].setMemoryLimit(maxOpenOrders);
   }
 
+  void allowEarlierUpgrade() {
+    Arrays.stream(partitions).forEach(PartitionModel::allowEarlierUpgrade);
+  }
+
   void observeOpenOrderLimit(int partition, long limit) {
     partitions[partition].observeOpenOrderLimit(limit);
   }
@@ -108,7 +112,8 @@ final class ModelChecker {
   }
 
   long getUncheckedCount() {
-    return uncheckedCount;
+    return uncheckedCount
+        + Arrays.stream(partitions).mapToLong(PartitionModel::getUncheckedFillCount).sum();
   }
 
   private ModelAccount getAccount(long account) {

@@ -34,7 +34,14 @@ final class PartitionModel {
   private boolean isOpenOrderCountExact = true;
   private int tradingDay;
   private int initialDay;
+
+  /** The archive has all requests of the days before this one. */
+  private int earliestUnarchivedDay = 1;
+
+  private boolean allowsEarlierUpgrade;
+  private boolean hasUnambiguousFill;
   private boolean hasForgottenDay;
+  private long uncheckedFillCount;
 
   PartitionModel(long maxOpenOrders) {
     configuredLimit = maxOpenOrders;
@@ -88,6 +95,15 @@ final class PartitionModel {
     isOpenOrderCountExact = false;
   }
 
+  void allowEarlierUpgrade() {
+    allowsEarlierUpgrade = true;
+  }
+
+  /** Counts the fills of open orders whose LATE_FILL only a forgotten day can justify. */
+  long getUncheckedFillCount() {
+    return uncheckedFillCount;
+  }
+
   int getTradingDay() {
     return tradingDay;
   }
@@ -118,6 +134,9 @@ final class PartitionModel {
       return requestDay + 1 == tradingDay ? Reason.AMBIGUOUS_DAY : Reason.DAY_EXPIRED;
     }
     advanceTradingDay(answer.getReason() == Reason.DAY_CLOSED ? requestDay + 1 : requestDay);
+    if (answer.getSequence() <= MAX_ARCHIVED_ORDERS) {
+      earliestUnarchivedDay = tradingDay;
+    }
     if (requestDay < tradingDay) {
       return Reason.DAY_CLOSED;
     }
@@ -201,18 +220,26 @@ final class PartitionModel {
     return Reason.OK;
   }
 
-  /**
-   * When a day is forgotten depends on requests that a history lacks. It cannot precede the limit
-   * of the archive, unless an older release dropped a day before the run, and it is never undone.
-   */
+  /** When a day is forgotten depends on requests that a history lacks, but it is never undone. */
   private boolean isAmbiguous(GeneratedRequest fill, Answer answer) {
     if (openOrders.getEarlierDayOfId(fill.getOrderKey()) != 0) {
       return true;
     }
-    boolean mayHaveForgottenDay =
-        initialDay > 2 || (tradingDay > 2 && answer.getSequence() > MAX_ARCHIVED_ORDERS);
-    hasForgottenDay |= mayHaveForgottenDay && answer.getReason() == Reason.LATE_FILL;
+    hasForgottenDay |= answer.getReason() == Reason.LATE_FILL && mayHaveForgottenDay(answer);
+    if (hasForgottenDay) {
+      uncheckedFillCount++;
+    } else {
+      hasUnambiguousFill = true;
+    }
     return hasForgottenDay;
+  }
+
+  /** An upgrade precedes the run, so it makes either all fills ambiguous or none. */
+  private boolean mayHaveForgottenDay(Answer answer) {
+    boolean mayFollowUpgrade = allowsEarlierUpgrade && initialDay > 2 && !hasUnambiguousFill;
+    boolean mayLackArchivedOrders =
+        answer.getSequence() > MAX_ARCHIVED_ORDERS && earliestUnarchivedDay < tradingDay - 1;
+    return mayFollowUpgrade || mayLackArchivedOrders;
   }
 
   private Reason applyMassCancel(ModelAccount account) {

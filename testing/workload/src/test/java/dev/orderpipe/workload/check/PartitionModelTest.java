@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestType;
@@ -11,6 +12,7 @@ import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.history.Answer;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +23,13 @@ class PartitionModelTest {
 
   private final PartitionModel model = new PartitionModel(Long.MAX_VALUE);
   private final ModelAccount account = new ModelAccount();
+  private final RecordedRun run = new RecordedRun(1, 1, Long.MAX_VALUE, TRAFFIC);
+  private final List<GeneratedRequest> orderAndFill =
+      findOrderAndFill(run, /* isRepeatable= */ true);
+  private final List<GeneratedRequest> uniqueOrderAndFill =
+      findOrderAndFill(run, /* isRepeatable= */ false);
+  private final ModelChecker checker =
+      new ModelChecker(run.workload, new ClusterRules(1, 30, Long.MAX_VALUE));
 
   @ParameterizedTest
   @CsvSource({
@@ -33,21 +42,6 @@ class PartitionModelTest {
   })
   void fillIsLateIfAnEarlierDayHasItsOrderId(
       int firstDay, int lastDay, Reason answered, Reason expected) {
-    RecordedRun run = new RecordedRun(1, 1, Long.MAX_VALUE, TRAFFIC);
-    List<GeneratedRequest> requests =
-        IntStream.range(0, RecordedRun.REQUEST_COUNT).mapToObj(run::getRequest).toList();
-    List<GeneratedRequest> orderAndFill =
-        requests.stream()
-            .filter(order -> order.getType() == RequestType.ORDER)
-            .filter(order -> order.isUndated() && order.getRepeatableIndex() >= 0)
-            .flatMap(
-                order ->
-                    requests.stream()
-                        .filter(fill -> fill.getType() == RequestType.FILL)
-                        .filter(fill -> fill.getOrderKey() == order.getKey())
-                        .map(fill -> List.of(order, fill)))
-            .findFirst()
-            .orElseThrow();
     model.addAccount(account, new AccountSnapshot(Long.MAX_VALUE, 0, 0, 0));
     IntStream.of(firstDay, lastDay)
         .distinct()
@@ -56,8 +50,85 @@ class PartitionModelTest {
     assertThat(applyRequest(orderAndFill.getLast(), lastDay, answered)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, 30, 1, 30, 1",
+    "true, 2, 1, 30, 1",
+    "false, 30, 1, 32, 4194304",
+    "false, 30, 1, 31, 4194305",
+    "false, 2, 4194305, 2, 4194305"
+  })
+  void rejectsLateFillIfNoDayCanBeForgotten(
+      boolean allowsUpgrade, int initialDay, long initialSequence, int day, long sequence) {
+    startRun(allowsUpgrade, initialDay, initialSequence);
+
+    assertFillIsViolation(day, sequence, Reason.LATE_FILL, Reason.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3, 1, 3, 1", "false, 30, 1, 32, 4194305", "false, 3, 4194305, 3, 4194305"})
+  void countsLateFillsAsUncheckedIfADayCanBeForgotten(
+      boolean allowsUpgrade, int initialDay, long initialSequence, int day, long sequence) {
+    startRun(allowsUpgrade, initialDay, initialSequence);
+    checkOrderAndFill(day, sequence, Reason.LATE_FILL);
+    checkOrderAndFill(day + 1, sequence, Reason.LATE_FILL);
+
+    assertThat(checker.getUncheckedCount()).isEqualTo(2);
+    assertFillIsViolation(day + 2, sequence, Reason.OK, Reason.LATE_FILL);
+  }
+
+  @Test
+  void rejectsLateFillAfterAFillHasRuledOutAnUpgrade() {
+    startRun(/* allowsUpgrade= */ true, 30, 1);
+    checkOrderAndFill(30, 2, Reason.OK);
+
+    assertThat(checker.getUncheckedCount()).isZero();
+    assertFillIsViolation(31, 3, Reason.LATE_FILL, Reason.OK);
+  }
+
+  /** The first decision, at {@code sequence}, is a fill whose order is not open. */
+  private void startRun(boolean allowsUpgrade, int day, long sequence) {
+    if (allowsUpgrade) {
+      checker.allowEarlierUpgrade();
+    }
+    GeneratedRequest fill = uniqueOrderAndFill.getLast();
+    checker.setInitialState(
+        (int) fill.getAccount(), day, new AccountSnapshot(Long.MAX_VALUE, 0, 0, 0));
+    checker.checkDecision(fill, createAnswer(day, sequence, Reason.LATE_FILL));
+  }
+
+  private void checkOrderAndFill(int day, long sequence, Reason fillReason) {
+    checker.checkDecision(uniqueOrderAndFill.getFirst(), createAnswer(day, sequence, Reason.OK));
+    checker.checkDecision(uniqueOrderAndFill.getLast(), createAnswer(day, sequence, fillReason));
+  }
+
+  private void assertFillIsViolation(int day, long sequence, Reason answered, Reason expected) {
+    assertThatThrownBy(() -> checkOrderAndFill(day, sequence, answered))
+        .isInstanceOf(PromiseViolationException.class)
+        .hasMessageContaining("expected " + expected);
+  }
+
+  private static List<GeneratedRequest> findOrderAndFill(RecordedRun run, boolean isRepeatable) {
+    List<GeneratedRequest> requests =
+        IntStream.range(0, RecordedRun.REQUEST_COUNT).mapToObj(run::getRequest).toList();
+    return requests.stream()
+        .filter(order -> order.getType() == RequestType.ORDER)
+        .filter(order -> (order.isUndated() && order.getRepeatableIndex() >= 0) == isRepeatable)
+        .flatMap(
+            order ->
+                requests.stream()
+                    .filter(fill -> fill.getType() == RequestType.FILL)
+                    .filter(fill -> fill.getOrderKey() == order.getKey())
+                    .map(fill -> List.of(order, fill)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Answer createAnswer(int day, long sequence, Reason reason) {
+    return new Answer().setTimes(day, 0).setResult(reason, sequence, false, false);
+  }
+
   private Reason applyRequest(GeneratedRequest request, int day, Reason answered) {
-    return model.applyRequest(
-        request, account, new Answer().setTimes(day, 0).setResult(answered, 1, false, false));
+    return model.applyRequest(request, account, createAnswer(day, 1, answered));
   }
 }

@@ -23,3 +23,8 @@ No detector avoids that entirely. General loss produces, with a small probabilit
 second, and that node must be ejected. Better rules could only lower the rate. `toleratesEveryPeriodOfGeneralLoss` is expected to fail.
 
 Two of three machines that lose in both directions leave no clean link, and count as general loss.
+
+**A regression of the fix.** An independent review (a model) found that two lossy nodes stayed ejected when the third
+began to catch up, which left no active node. One is now recalled:
+`MembershipPolicyTest.recallsOneOfTwoLossyNodesIfTheThirdIsCatchingUp`. A lossy leader is also ejected if its only active
+peer is lossy, which costs a change of view.

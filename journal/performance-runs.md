@@ -169,3 +169,10 @@ answers and refused none. The columns are in ms.
 | `9908e95c` | 1.58, 1.64, 1.35 | 3.81, 3.08, 2.25 | 17.4, 10.0, 3.4 | 20.7, 11.2, 3.2 |
 
 Both builds became faster from run to run, so three runs do not settle the difference.
+
+A second series, on another VM, was as free of wrong answers and refusals:
+
+| Build | p50 | p99 | p99.9 | Worst second's p99 |
+|---|---|---|---|---|
+| `5851d0f4` | 1.37, 1.37, 1.43 | 2.10, 2.09, 2.22 | 3.2, 3.0, 3.9 | 3.4, 2.8, 3.6 |
+| `e5fbeddf` | 1.42, 1.48, 1.34 | 2.56, 3.06, 2.10 | 7.5, 6.7, 3.6 | 8.6, 6.5, 2.6 |

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster was restored at sequence number 15, and continues its predecessor's archive. */
 class ArchivedHistoryTest {
@@ -68,6 +69,18 @@ class ArchivedHistoryTest {
     writeOwnFile(31, 40);
 
     assertRows(IntStream.concat(IntStream.rangeClosed(1, 10), IntStream.rangeClosed(31, 40)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no hash chain crosses the gap, and no file names the origin",
+      withExceptions = AssertionError.class)
+  void omitsLostRowsOfAnEarlierReleaseOnAMachineWithoutTheOrigin() throws IOException {
+    Path file = writeArchivedFile(OLD_ID, 16, 25);
+    Files.move(file, Path.of(file.toString().replace("-0000000000000001.", ".")));
+    writeFile(directory.resolve("data/sequencer-1"), NEW_ID, 31, 40);
+
+    assertRows(IntStream.rangeClosed(31, 40));
   }
 
   private void assertRows(IntStream expectedSequences) throws IOException {

@@ -11,4 +11,5 @@ lists the violations, keeps the logs, and exits with 1.
 **Cost.** It also fails on a machine that is too small for `--rate`, which it cannot tell from a slow failover. For that
 reason `FaultScenarioTest`, which must pass on two busy cores, still checks only the answers and the recovery.
 
-**Test.** `ChaosCommandTest` pauses all risk replicas for 200 ms in the scenario without a fault.
+**Test.** `ChaosCommandTest` pauses all risk replicas for 200 ms in the scenario without a fault. Its first version selected no
+process, and passed only because a busy machine delayed the requests.

@@ -24,7 +24,8 @@ one, but has seen no step, discards the steps: the clock was set, or the machine
 
 Another tester (a model) then stepped the clock while no view could start, and the next leader took that step for a
 logged one. Steps are now computed from the logged boot time. One that the next leader's process did not see, because
-it started later, still counts as a downtime.
+it started later, still counts as a downtime. A third tester (a model) showed the reverse, which is open: after a reboot,
+a small step before the first view makes the whole change of the boot time count.
 
 **Tests.** In `TradingDayPolicyTest`: the `sharedClock` tests, `closesOnTimeAfterASharedClockWasCorrectedDuringARestart`,
 `laterLeaderRestoresTheDayAfterAllClocksWereBehind`

@@ -15,3 +15,6 @@ Rejecting every surplus field would have missed the row that omits its empty not
 **Cost.** A file with tabs needs four decimals for a price such as 412.125, and numeric notes need `--ignore-columns`.
 
 **Test.** `RequestFileTest.rejectsUnusableFile`.
+
+**Open.** An independent tester (a model) showed that a split price still passes if the row ends in two empty columns
+(`rejectsASplitPriceBeforeTwoEmptyColumns`), and that a valid `10,412.50,` with a surplus field is rejected.

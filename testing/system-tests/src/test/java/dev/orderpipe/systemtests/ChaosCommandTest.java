@@ -23,9 +23,13 @@ class ChaosCommandTest {
     try (CommandProcess chaos = new CommandProcess(outputDirectory, arguments)) {
       long[] pids =
           chaos.awaitNodes().stream()
-              .filter(node -> CommandProcess.getArguments(node).getLast().startsWith("risk"))
+              .filter(
+                  node ->
+                      CommandProcess.getArguments(node).stream()
+                          .anyMatch(argument -> argument.matches("risk-[1-3]")))
               .mapToLong(ProcessHandle::pid)
               .toArray();
+      assertThat(pids).hasSize(3);
       Polling.waitUntil(CommandProcess.TIMEOUT, () -> !pauseBriefly(pids));
 
       String message = chaos.awaitResult().assertExitCode(1).errorOutput();
@@ -37,7 +41,8 @@ class ChaosCommandTest {
 
   /** Returns false once the processes have exited. */
   private static boolean pauseBriefly(long[] pids) throws IOException {
-    if (!Arrays.stream(pids).allMatch(pid -> ProcessHandle.of(pid).isPresent())) {
+    if (!Arrays.stream(pids)
+        .allMatch(pid -> ProcessHandle.of(pid).filter(CommandProcess::isNode).isPresent())) {
       return false;
     }
     String pidList = Arrays.stream(pids).mapToObj(Long::toString).collect(Collectors.joining(" "));

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the policy on a {@link ClusterClock} with three wall clocks. Slot 0 is the leader. */
 class TradingDayPolicyTest implements Clock {
@@ -296,6 +297,26 @@ class TradingDayPolicyTest implements Clock {
     runner.startView((_, _, _) -> null);
     Arrays.fill(errorsMicros, TimeUnit.HOURS.toMicros(9));
     runForSeconds(leaderlessSeconds);
+
+    startView(SCHEDULE, /* sharedClock= */ true);
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the whole change of the boot time counts as a step",
+      withExceptions = AssertionError.class)
+  void closesOnTimeIfASharedClockIsCorrectedBetweenARebootAndTheFirstView() {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    waitUntil(Instant.parse("2027-03-13T12:00:00-05:00"));
+    monotonicMicros = 0;
+    clock = new ClusterClock(0, this);
+    runner.startView((_, _, _) -> null);
+    Arrays.fill(errorsMicros, TimeUnit.SECONDS.toMicros(2));
+    runForSeconds(1);
+    Arrays.fill(errorsMicros, 0);
+    runForSeconds(5);
 
     startView(SCHEDULE, /* sharedClock= */ true);
 

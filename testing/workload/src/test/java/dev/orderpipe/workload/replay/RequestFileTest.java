@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestFileTest {
   private static final String HEADER =
@@ -236,6 +237,17 @@ class RequestFileTest {
     assertThatExceptionOfType(MalformedFileException.class)
         .isThrownBy(() -> readRows(text))
         .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the shifted cells form a valid row",
+      withExceptions = AssertionError.class)
+  void rejectsASplitPriceBeforeTwoEmptyColumns() {
+    rejectsUnusableFile(
+        "time_us,gateway,type,account,id,quantity,price,order_id,note,trading_day\n"
+            + "0,1,fill,1,a,5,1,250.75,A-1,,",
+        "one number");
   }
 
   private static List<RequestRow> readRows(String text) throws IOException {

@@ -205,7 +205,8 @@ class FaultInjector:
         """The kills can make the cluster refuse the command, so it is repeated."""
         gateway = self.gateway
         command = [gateway.launcher, "end-of-day", gateway.cluster_directory, "--trading-day", "1"]
-        retry_script = 'for attempt in $(seq 20); do "$@" && break; done'
+        attempt_count = 20 if kill_count else 1
+        retry_script = f'for attempt in $(seq {attempt_count}); do "$@" && break; done'
         self.close_processes.append(gateway.start_process("sh", "-c", retry_script, "sh", *command))
         for _ in range(kill_count):
             for server in self.servers:

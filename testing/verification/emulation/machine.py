@@ -65,8 +65,9 @@ class Machine:
     def start_nodes(self):
         """Also starts the memory recorder, which ends with the machine's other processes."""
         with self.memory_path.open("a") as file:
-            command = [*self.prefix, sys.executable, MEMORY_RECORDER, self.cluster_directory]
-            subprocess.Popen(command, stdout=file)
+            # Without -E, PYTHONUNBUFFERED would interleave the machines' lines.
+            command = [sys.executable, "-E", MEMORY_RECORDER, self.cluster_directory]
+            subprocess.Popen([*self.prefix, *command], stdout=file)
         return self.start_command("up", "--host", self.address)
 
     def install_configuration(self, source_directory):

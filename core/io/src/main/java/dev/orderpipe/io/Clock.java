@@ -5,7 +5,10 @@ public interface Clock {
   /** Returns non-negative monotonic time, comparable only within this process. */
   long getMonotonicNs();
 
-  /** Returns the time from the machine's boot to the zero of {@link #getMonotonicNs}. */
+  /**
+   * Returns the time since the machine's boot minus {@link #getMonotonicNs}. A suspension of the
+   * machine adds to it.
+   */
   default long getMonotonicOriginNs() {
     return 0;
   }

@@ -2,6 +2,7 @@ package dev.orderpipe.control.health;
 
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.NodeId;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -24,17 +25,24 @@ public final class ClusterClock implements Clock {
    */
   private static final long STEP_DELAY_MICROS = TimeUnit.SECONDS.toMicros(3);
 
+  private static final int MAX_EARLIER_BOOT_COUNT = 64;
+
   /** By slot: that member's wall clock minus the local monotonic clock. */
   private final long[] offsetsMicros = {NO_TIME, NO_TIME, NO_TIME};
 
   private final long[] sampleTimesMicros = new long[NodeId.GROUP_SIZE];
+
+  /** The values that {@link #getBootMicros} had before the latest steps. */
+  private final ArrayDeque<Long> earlierBootsMicros = new ArrayDeque<>();
+
   private final int ownSlot;
   private final Clock localClock;
 
   private long offsetMicros = NO_TIME;
   private long stepOffsetMicros = NO_TIME;
   private long stepStartMicros;
-  private boolean hasStepped;
+  private long bootMicros = NO_TIME;
+  private long totalStepMicros;
   private boolean agreed;
 
   public ClusterClock(int ownSlot, Clock localClock) {
@@ -59,9 +67,20 @@ public final class ClusterClock implements Clock {
     long expected = offsetMicros == NO_TIME ? offsetsMicros[ownSlot] : offsetMicros;
     agreed = isClose(candidate, expected) || nowMicros - stepStartMicros >= STEP_DELAY_MICROS;
     if (agreed) {
-      hasStepped |= offsetMicros != NO_TIME && !isClose(candidate, offsetMicros);
       offsetMicros = candidate;
+      updateBootTime(candidate - TimeUnit.NANOSECONDS.toMicros(getMonotonicOriginNs()));
     }
+  }
+
+  private void updateBootTime(long newBootMicros) {
+    if (bootMicros != NO_TIME && !isClose(newBootMicros, bootMicros)) {
+      totalStepMicros += newBootMicros - bootMicros;
+      earlierBootsMicros.addLast(bootMicros);
+      if (earlierBootsMicros.size() > MAX_EARLIER_BOOT_COUNT) {
+        earlierBootsMicros.removeFirst();
+      }
+    }
+    bootMicros = newBootMicros;
   }
 
   /** Returns the offset of the latest time that two agreeing clocks have both reached. */
@@ -87,14 +106,19 @@ public final class ClusterClock implements Clock {
     return agreed ? getEpochMicros() : NO_TIME;
   }
 
-  /** Returns whether the agreed time has made a step during the life of this process. */
-  public boolean hasStepped() {
-    return hasStepped;
+  /** Returns the sum of the steps of the agreed time during the life of this process. */
+  public long getTotalStepMicros() {
+    return totalStepMicros;
+  }
+
+  /** Returns whether this process has seen a step from the boot time {@code bootMicros}. */
+  public boolean hasSteppedFrom(long bootMicros) {
+    return earlierBootsMicros.stream().anyMatch(earlier -> isClose(earlier, bootMicros));
   }
 
   /** Returns when this machine booted, by the agreed time. Only a step changes the result. */
   public long getBootMicros() {
-    return offsetMicros - TimeUnit.NANOSECONDS.toMicros(getMonotonicOriginNs());
+    return bootMicros;
   }
 
   /** Returns whether the other two members' clocks outvote that of {@code slot}. */

@@ -91,14 +91,17 @@ public final class TradingDayPolicy implements Policy {
     return isDue(day, nowMicros) ? new EndOfDay(day.number()) : null;
   }
 
-  /** A change of the boot time is a step if this process has seen one, and may else be a reboot. */
+  /** A change of the boot time is a step if this process has seen it, and may else be a reboot. */
   private ClockSteps updateSteps(ClockSteps logged) {
     long changeMicros = clock.getBootMicros() - logged.bootMicros();
     if (Math.abs(changeMicros) <= ClusterClock.TOLERANCE_MICROS) {
       return logged;
     }
-    boolean isStep = clock.hasStepped() && !logged.equals(ClockSteps.NONE);
-    return new ClockSteps(isStep ? logged.totalMicros() + changeMicros : 0, clock.getBootMicros());
+    long totalMicros =
+        clock.hasSteppedFrom(logged.bootMicros())
+            ? logged.totalMicros() + changeMicros
+            : clock.getTotalStepMicros();
+    return new ClockSteps(logged.equals(ClockSteps.NONE) ? 0 : totalMicros, clock.getBootMicros());
   }
 
   /** Keeps the timestamp of the close if the time at which this leader saw the day confirms it. */

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the policy on a {@link ClusterClock} with three wall clocks. Slot 0 is the leader. */
 class TradingDayPolicyTest implements Clock {
@@ -42,6 +41,7 @@ class TradingDayPolicyTest implements Clock {
   private final long[] errorsMicros = new long[3];
   private int runningMemberCount = 3;
   private long monotonicMicros;
+  private long suspendedMicros;
   private long trueMicros = parseMicros("2027-03-13T09:00:00-05:00");
 
   @BeforeEach
@@ -304,9 +304,6 @@ class TradingDayPolicyTest implements Clock {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the whole change of the boot time counts as a step",
-      withExceptions = AssertionError.class)
   void closesOnTimeIfASharedClockIsCorrectedBetweenARebootAndTheFirstView() {
     startView(SCHEDULE, /* sharedClock= */ true);
     waitUntil(Instant.parse("2027-03-13T12:00:00-05:00"));
@@ -319,6 +316,32 @@ class TradingDayPolicyTest implements Clock {
     runForSeconds(5);
 
     startView(SCHEDULE, /* sharedClock= */ true);
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @Test
+  void sharedClockThatStepsForwardBetweenARebootAndTheFirstViewClosesNoDayEarly() {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    waitUntil(Instant.parse("2027-03-13T12:00:00-05:00"));
+    monotonicMicros = 0;
+    clock = new ClusterClock(0, this);
+    runner.startView((_, _, _) -> null);
+    runForSeconds(1);
+    Arrays.fill(errorsMicros, TimeUnit.HOURS.toMicros(9));
+    runForSeconds(5);
+
+    startView(SCHEDULE, /* sharedClock= */ true);
+
+    expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
+  }
+
+  @Test
+  void closesOnTimeAfterASingleMachineWasSuspended() {
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(1);
+    suspendedMicros = TimeUnit.HOURS.toMicros(3);
+    trueMicros += suspendedMicros;
 
     expectCloseAt(Instant.parse("2027-03-13T17:00:00-05:00"), 1);
   }
@@ -392,6 +415,11 @@ class TradingDayPolicyTest implements Clock {
   @Override
   public long getMonotonicNs() {
     return monotonicMicros * 1000;
+  }
+
+  @Override
+  public long getMonotonicOriginNs() {
+    return suspendedMicros * 1000;
   }
 
   @Override

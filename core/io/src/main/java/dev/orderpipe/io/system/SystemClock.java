@@ -14,7 +14,7 @@ public final class SystemClock implements Clock {
 
   @Override
   public long getMonotonicOriginNs() {
-    return ORIGIN_NS;
+    return Linux.isAvailable() ? UptimeClock.readUptimeNs() - getMonotonicNs() : ORIGIN_NS;
   }
 
   @Override

@@ -28,17 +28,7 @@ import java.util.function.BooleanSupplier;
 /** Three production sequencers on simulated I/O, in front of three {@link FakeChain}s. */
 final class TestCluster {
   static final LinkSettings LINK = LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 32);
-  static final SequencerSettings SETTINGS =
-      SequencerSettings.createDefault(
-          new PartitionSettings(0, 1, 10, 10),
-          Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
-          new BatchController.Intervals(Duration.ZERO, Duration.ZERO, Duration.ofMillis(10)),
-          /* heartbeatsPerLossProbe= */ 1,
-          LINK,
-          1_000_000,
-          1 << 30,
-          null,
-          /* sharedClock= */ false);
+  static final SequencerSettings SETTINGS = createSettings(LINK);
 
   record Member(
       NodeId id,
@@ -50,8 +40,14 @@ final class TestCluster {
   final Simulation simulation = new Simulation(1);
   final List<FakeChain> chains = new ArrayList<>();
   private final Member[] members = new Member[NodeId.GROUP_SIZE];
+  private final SequencerSettings settings;
 
   TestCluster() throws IOException {
+    this(LINK);
+  }
+
+  TestCluster(LinkSettings sequencerLink) throws IOException {
+    settings = createSettings(sequencerLink);
     for (NodeId id : NodeId.getGroup(Role.SEQUENCER)) {
       SimulatedDisk data = simulation.createDisk();
       LogDisks.format(data);
@@ -85,6 +81,19 @@ final class TestCluster {
         .isTrue();
   }
 
+  private static SequencerSettings createSettings(LinkSettings link) {
+    return SequencerSettings.createDefault(
+        new PartitionSettings(0, 1, 10, 10),
+        Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
+        new BatchController.Intervals(Duration.ZERO, Duration.ZERO, Duration.ofMillis(10)),
+        /* heartbeatsPerLossProbe= */ 1,
+        link,
+        1_000_000,
+        1 << 30,
+        null,
+        /* sharedClock= */ false);
+  }
+
   private Optional<NodeId> findLeader() {
     for (Member member : members) {
       NodeStatus status = member.service().getStatus();
@@ -104,7 +113,7 @@ final class TestCluster {
     SequencerService service =
         new SequencerService(
             id,
-            SETTINGS,
+            settings,
             RefillConfig.createDefault(List.of()),
             endpoint.process(),
             endpoint.transport(),

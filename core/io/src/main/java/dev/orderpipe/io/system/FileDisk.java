@@ -153,9 +153,10 @@ public final class FileDisk implements Disk, Closeable {
     return fileStore.getTotalSpace();
   }
 
+  /** Free blocks are of no use without inodes, so such a disk counts as full, not as failed. */
   @Override
   public long getFreeBytes() throws IOException {
-    return fileStore.getUsableSpace();
+    return InodeCounts.readCounts(directory).areExhausted() ? 0 : fileStore.getUsableSpace();
   }
 
   @Override

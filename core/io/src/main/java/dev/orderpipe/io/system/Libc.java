@@ -31,6 +31,7 @@ final class Libc {
   static final NativeFunction SENDMSG = new NativeFunction("sendmsg");
   static final NativeFunction SETSOCKOPT = new NativeFunction("setsockopt");
   static final NativeFunction SOCKET = new NativeFunction("socket");
+  static final NativeFunction STATVFS = new NativeFunction("statvfs");
   static final NativeFunction PREADV2 = new NativeFunction("preadv2");
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;

@@ -78,12 +78,14 @@
   </sbe:message>
 
   <!-- Subscriber to sequencer, over TCP. subscriberId is random. A sequencer accepts each ticket
-       once, and then the next higher one. With ticket 0, the answer's body is only a new ticket. -->
+       once, and then the next higher one. With ticket 0, the answer's body is only a new ticket.
+       redundant is 1 if the subscriber also asks another sequencer for the same entries. -->
   <sbe:message name="FetchRequest" id="203">
     <field name="subscriberId" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="maxWaitMs" id="3" type="uint16"/>
     <field name="ticket" id="4" type="int64"/>
+    <field name="redundant" id="5" type="int8"/>
   </sbe:message>
 
   <!-- With FOUND and without a wait, nextSequence is the start of the record's next gap, or 0.

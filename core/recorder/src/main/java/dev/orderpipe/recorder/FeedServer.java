@@ -98,6 +98,7 @@ final class FeedServer implements Network.BulkHandler {
         subscribers.admitSubscriber(
             request.subscriberId(),
             request.maxWaitMs() > 0,
+            request.redundant() != 0,
             environment.getClock().getMonotonicNs());
     long sequence = request.sequence();
     int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);

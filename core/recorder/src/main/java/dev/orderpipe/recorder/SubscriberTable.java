@@ -30,24 +30,41 @@ final class SubscriberTable {
     volatile ReadPosition readPosition = new ReadPosition("", 0, 0);
     private long requestNs;
     private boolean waitsForDecisions;
+    private boolean isRedundant;
   }
 
   private final Map<Long, Subscriber> subscribersById = new HashMap<>();
 
-  synchronized Subscriber admitSubscriber(long id, boolean waitsForDecisions, long nowNs)
-      throws IOException {
+  /** Unless {@code isRedundant}, the subscriber may displace one that another sequencer serves. */
+  synchronized Subscriber admitSubscriber(
+      long id, boolean waitsForDecisions, boolean isRedundant, long nowNs) throws IOException {
     Subscriber subscriber =
         Objects.requireNonNullElseGet(subscribersById.remove(id), Subscriber::new);
     subscribersById.values().removeIf(other -> nowNs - other.requestNs > IDLE_TIMEOUT_NS);
-    if (subscribersById.size() >= MAX_SUBSCRIBERS
-        || (waitsForDecisions && countWaitingSubscribers() >= MAX_WAITING_SUBSCRIBERS)) {
+    if (!isRedundant && isFull(waitsForDecisions)) {
+      evictRedundantSubscriber();
+    }
+    if (isFull(waitsForDecisions)) {
       throw new IOException(
           "this sequencer already serves " + subscribersById.size() + " subscribers");
     }
     subscriber.requestNs = nowNs;
     subscriber.waitsForDecisions = waitsForDecisions;
+    subscriber.isRedundant = isRedundant;
     subscribersById.put(id, subscriber);
     return subscriber;
+  }
+
+  private boolean isFull(boolean waitsForDecisions) {
+    return subscribersById.size() >= MAX_SUBSCRIBERS
+        || (waitsForDecisions && countWaitingSubscribers() >= MAX_WAITING_SUBSCRIBERS);
+  }
+
+  private void evictRedundantSubscriber() {
+    subscribersById.values().stream()
+        .filter(other -> other.isRedundant)
+        .findFirst()
+        .ifPresent(subscribersById.values()::remove);
   }
 
   private long countWaitingSubscribers() {

@@ -16,6 +16,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +73,42 @@ class LiveFeedTest {
         followDeposits(client, feed);
         startNodes();
       }
+    }
+  }
+
+  /** Each starts once the previous ones are up to date, and so use all sequencers. */
+  @Test
+  void eachSequencerServesEightSubscribersOfItsOwn(@TempDir Path directory) throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    startNodes();
+    Path clusterPath = fixture.openCluster().directory().path();
+    FeedAccess access = FeedAccess.read(clusterPath);
+    int subscriberCount = 8 * NodeId.GROUP_SIZE;
+    Semaphore events = new Semaphore(0);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1)) {
+      submitDeposits(client, 1);
+      for (int number = 1; number <= subscriberCount; number++) {
+        threads.execute(() -> followUntilInterrupted(access, events));
+        assertThat(events.tryAcquire(60, TimeUnit.SECONDS)).as("subscriber %d", number).isTrue();
+      }
+
+      submitDeposits(client, 1);
+
+      assertThat(events.tryAcquire(subscriberCount, 60, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static void followUntilInterrupted(FeedAccess access, Semaphore events) {
+    try (FeedSubscriber feed = FeedSubscriber.openAfter(access, access.getPosition(0, 0))) {
+      while (!Thread.currentThread().isInterrupted()) {
+        feed.poll(_ -> events.release());
+      }
+    } catch (IOException e) {
+      assertThat(Thread.interrupted()).as("the subscriber ended with %s", e).isTrue();
     }
   }
 

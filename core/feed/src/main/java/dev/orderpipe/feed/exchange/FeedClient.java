@@ -10,6 +10,7 @@ import dev.orderpipe.io.MessageSource;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.TransportSettings;
@@ -50,6 +51,7 @@ public final class FeedClient {
   private final AtomicReference<SequencerAddresses> addresses;
   private final long subscriberId;
   private int timeoutMs = Network.BULK_TIMEOUT_MS;
+  private boolean isRedundant;
   private @Nullable MessageSource stream;
   private long nextNonce;
 
@@ -132,7 +134,8 @@ public final class FeedClient {
         .subscriberId(subscriberId)
         .sequence(sequence)
         .maxWaitMs(maxWaitMs)
-        .ticket(ticket);
+        .ticket(ticket)
+        .redundant(Flags.encode(isRedundant));
     requests.signMessage(request);
     stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
   }
@@ -185,6 +188,11 @@ public final class FeedClient {
     response.trim(FetchResponseDecoder.BLOCK_LENGTH, 0);
     return new Answer(
         header.status(), header.nextSequence(), header.lastSequence(), entries.wrap(response));
+  }
+
+  /** A full sequencer drops a redundant client in favor of one that has no other sequencer. */
+  void setRedundant(boolean isRedundant) {
+    this.isRedundant = isRedundant;
   }
 
   void setTimeoutMs(int timeoutMs) {

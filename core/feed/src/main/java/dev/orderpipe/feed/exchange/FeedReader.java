@@ -103,7 +103,7 @@ public final class FeedReader implements Closeable {
         && outageCause == null
         && lastKnownSequence < nextSequence + MAX_LIVE_BACKLOG) {
       client.closeStream();
-      receivers = new LiveReceivers(client, nextSequence, maxWaitMs);
+      receivers = new LiveReceivers(client, slot, nextSequence, maxWaitMs);
     }
   }
 

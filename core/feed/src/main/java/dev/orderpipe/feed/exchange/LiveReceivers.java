@@ -20,12 +20,17 @@ final class LiveReceivers {
   private final FirstCopyQueue queue;
   private final int maxWaitMs;
 
-  /** Starts the threads, each with its own copy of {@code client}. */
-  LiveReceivers(FeedClient client, long firstSequence, int maxWaitMs) {
+  /**
+   * Starts the threads, each with its own copy of {@code client}. All are redundant but that of
+   * {@code primarySlot}, whose sequencer has admitted {@code client}.
+   */
+  LiveReceivers(FeedClient client, int primarySlot, long firstSequence, int maxWaitMs) {
     this.maxWaitMs = maxWaitMs;
     queue = new FirstCopyQueue(firstSequence);
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      startThread(client.createCopy(), slot);
+      FeedClient copy = client.createCopy();
+      copy.setRedundant(slot != primarySlot);
+      startThread(copy, slot);
     }
   }
 

@@ -55,7 +55,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private boolean isFailing;
   private boolean refusesOrders;
 
-  // A job publishes these before a copy to the archive can block it.
+  // A job publishes these before its deletion, which can block.
   private volatile Assessment assessment =
       new Assessment(NO_VERSION, NO_VERSION, /* isVerified= */ false);
   private volatile boolean isFull;

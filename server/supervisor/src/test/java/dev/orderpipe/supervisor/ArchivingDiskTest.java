@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.recorder.store.CopyInProgressException;
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +34,8 @@ class ArchivingDiskTest {
 
   @Test
   void copiesOnlyAuditFilesBeforeTheyAreDeleted() throws IOException {
-    disk.delete(writeFile("audit-1.record", "x".repeat(600_000)));
-    disk.delete(writeFile("log-1.segment", "log"));
+    deleteFile(writeFile("audit-1.record", "x".repeat(600_000)));
+    deleteFile(writeFile("log-1.segment", "log"));
 
     assertThat(listArchive()).map(Files::readString).containsExactly("x".repeat(600_000));
     assertThat(disk.listFiles()).isEmpty();
@@ -41,8 +43,8 @@ class ArchivingDiskTest {
 
   @Test
   void keepsBothFilesThatStartAtOneSequenceNumber() throws IOException {
-    disk.delete(writeFile("audit-1.record", "old disk"));
-    disk.delete(writeFile("audit-1.record", "refilled disk"));
+    deleteFile(writeFile("audit-1.record", "old disk"));
+    deleteFile(writeFile("audit-1.record", "refilled disk"));
 
     assertThat(listArchive()).map(Files::readString).contains("old disk", "refilled disk");
   }
@@ -51,28 +53,91 @@ class ArchivingDiskTest {
   void keepsAFileUntilItsCopySucceeds() throws IOException {
     Path obstacle = Files.createFile(archive.getDirectory());
     String name = writeFile("audit-1.record", "first");
-    assertThatIOException().isThrownBy(() -> disk.delete(name));
+    assertThatIOException().isThrownBy(() -> deleteFile(name));
     assertThat(disk.listFiles()).containsExactly(name);
 
     Files.delete(obstacle);
-    disk.delete(writeFile("audit-2.record", "second"));
-    disk.delete(name);
+    deleteFile(writeFile("audit-2.record", "second"));
+    deleteFile(name);
 
     assertThat(listArchive()).map(Files::readString).containsExactly("first", "second");
   }
 
   @Test
   void failsWhileTheArchiveBlocks() throws Exception {
-    Path pipe = Files.createDirectory(archive.getDirectory()).resolve("copy.partial");
-    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Path pipe = blockArchive();
     disk =
         new ArchivingDisk(files, dataDirectory, archive, /* clusterId= */ 1, Duration.ofMillis(10));
     String name = writeFile("audit-1.record", "first");
 
-    assertThatIOException().isThrownBy(() -> disk.delete(name)).withMessageContaining("Timeout");
-    assertThatIOException().isThrownBy(() -> disk.delete(name)).withMessageContaining("blocked");
+    assertThatIOException().isThrownBy(() -> deleteFile(name)).withMessageContaining("Timeout");
+    assertThatIOException().isThrownBy(() -> deleteFile(name)).withMessageContaining("blocked");
     assertThat(disk.listFiles()).containsExactly(name);
     Files.newInputStream(pipe).close(); // Ends the copying thread.
+  }
+
+  /** The deleting thread also refills the record. */
+  @Test
+  void doesNotWaitForABlockedArchive() throws Exception {
+    Path pipe = blockArchive();
+    String name = writeFile("audit-1.record", "first");
+
+    assertThatIOException()
+        .isThrownBy(() -> disk.delete(name))
+        .isInstanceOf(CopyInProgressException.class);
+
+    assertThat(disk.listFiles()).containsExactly(name);
+    Files.newInputStream(pipe).close();
+  }
+
+  /** The pauses of this copy alone take 128 ms. */
+  @Test
+  void usesACopyThatEndsAfterItsTimeout() throws IOException {
+    disk =
+        new ArchivingDisk(files, dataDirectory, archive, /* clusterId= */ 1, Duration.ofMillis(10));
+    String name = writeFile("audit-1.record", "x".repeat(8 << 20));
+
+    assertThat(Polling.waitUntil(Duration.ofSeconds(60), () -> tryDeleteFile(name))).isTrue();
+    assertThat(listArchive()).map(Files::size).containsExactly(8L << 20);
+  }
+
+  @Test
+  void copiesAFileAgainIfItHasChangedSinceItsCopy() throws IOException {
+    String name = writeFile("audit-1.record", "x".repeat(8 << 20));
+    tryDeleteFile(name);
+    Polling.waitUntil(
+        Duration.ofSeconds(60),
+        () -> !FileTrees.listFiles(archive.getDirectory(), "*.record").isEmpty());
+
+    deleteFile(writeFile(name, "repaired"));
+
+    assertThat(listArchive()).map(Files::size).containsExactlyInAnyOrder(8L, 8L << 20);
+  }
+
+  private Path blockArchive() throws Exception {
+    Path pipe = Files.createDirectory(archive.getDirectory()).resolve("copy.partial");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    return pipe;
+  }
+
+  /** Repeats the deletion while its copy runs, as the retention does. */
+  private void deleteFile(String name) throws IOException {
+    while (disk.listFiles().contains(name)) {
+      try {
+        disk.delete(name);
+      } catch (CopyInProgressException _) {
+        assertThat(disk.listFiles()).contains(name);
+      }
+    }
+  }
+
+  private boolean tryDeleteFile(String name) {
+    try {
+      disk.delete(name);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private List<Path> listArchive() throws IOException {

@@ -43,6 +43,8 @@ public final class RecordRetention {
     }
     try {
       store.deleteFile(files.getFirst());
+    } catch (CopyInProgressException _) {
+      return false;
     } catch (IOException e) {
       archiveFailing.set(1);
       throw e;

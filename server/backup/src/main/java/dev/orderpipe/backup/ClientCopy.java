@@ -20,13 +20,17 @@ import java.util.regex.Pattern;
  */
 final class ClientCopy {
   private static final String DIRECTORY_NAME = "clients";
-  private static final String ACTIVE_GLOB = "*.json";
+  private static final String ACTIVE_SUFFIX = ".json";
+  private static final String ACTIVE_GLOB = "*" + ACTIVE_SUFFIX;
 
   /** Marks the concatenation of a client's revoked files. */
   private static final String REVOKED_SUFFIX = ".revoked";
 
   /** Marks a client that may have been revoked, because the last backup saw no running gateway. */
   private static final String UNCONFIRMED_SUFFIX = ".unconfirmed";
+
+  /** Marks the last confirmed content of such a client, which an outdated file must not replace. */
+  private static final String LAST_CONFIRMED_SUFFIX = ".last-confirmed";
 
   private static final Pattern PASSWORD_HASH =
       Pattern.compile("\"password_sha256\"\\s*:\\s*\"([^\"]*)\"");
@@ -44,6 +48,8 @@ final class ClientCopy {
       revokeReplacedClients(source, target, report);
     } else {
       for (Path file : FileTrees.listFiles(target, ACTIVE_GLOB)) {
+        ConfigurationCopy.writeFile(
+            appendSuffix(file, LAST_CONFIRMED_SUFFIX), Files.readAllBytes(file));
         Files.move(file, appendSuffix(file, UNCONFIRMED_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
       }
     }
@@ -74,13 +80,20 @@ final class ClientCopy {
       report.accept(
           "Omitted %s, because no running gateway confirmed it at the last backup. Unless that client was revoked, copy it to %s/%s."
               .formatted(file, DIRECTORY_NAME, getActiveName(file)));
+      Path lastConfirmed = source.resolve(getActiveName(file) + LAST_CONFIRMED_SUFFIX);
+      if (Files.exists(lastConfirmed) && Files.mismatch(file, lastConfirmed) != -1) {
+        report.accept(
+            "That file may be outdated: it differs from %s, which a gateway used at an earlier backup."
+                .formatted(lastConfirmed));
+      }
     }
   }
 
   /** Revokes the saved clients whose files are deleted, or have another password. */
   private static void revokeReplacedClients(Path source, Path target, Consumer<String> report)
       throws IOException {
-    for (Path file : FileTrees.listFiles(target, ACTIVE_GLOB + "{," + UNCONFIRMED_SUFFIX + "}")) {
+    String glob = ACTIVE_GLOB + "{," + UNCONFIRMED_SUFFIX + "," + LAST_CONFIRMED_SUFFIX + "}";
+    for (Path file : FileTrees.listFiles(target, glob)) {
       String name = getActiveName(file);
       Path current = source.resolve(name);
       boolean isDeleted = Files.notExists(current);
@@ -90,7 +103,7 @@ final class ClientCopy {
             revoked, (readContent(revoked) + readContent(file)).getBytes(ISO_8859_1));
         Files.delete(file);
       }
-      if (isDeleted) {
+      if (isDeleted && !file.toString().endsWith(LAST_CONFIRMED_SUFFIX)) {
         report.accept(source + " lacks " + name + ", so a restore omits that client.");
       }
     }
@@ -112,6 +125,7 @@ final class ClientCopy {
     ConfigurationCopy.writeFile(isConfirmed ? active : unconfirmed, Files.readAllBytes(file));
     if (isConfirmed) {
       Files.deleteIfExists(unconfirmed);
+      Files.deleteIfExists(appendSuffix(active, LAST_CONFIRMED_SUFFIX));
     }
   }
 
@@ -128,7 +142,8 @@ final class ClientCopy {
   }
 
   private static String getActiveName(Path file) {
-    return file.getFileName().toString().replaceFirst(Pattern.quote(UNCONFIRMED_SUFFIX) + "$", "");
+    String name = file.getFileName().toString();
+    return name.substring(0, name.lastIndexOf(ACTIVE_SUFFIX)) + ACTIVE_SUFFIX;
   }
 
   private static Path appendSuffix(Path file, String suffix) {

@@ -94,6 +94,26 @@ class ConfigurationCopyTest {
   }
 
   @Test
+  void outdatedMachineDoesNotEraseTheLastConfirmedClient() throws IOException {
+    saveConfirmedAndOutdatedClient();
+
+    assertThat(backUpAndRestoreClients()).isEmpty();
+    assertThat(backup.resolve("clients/a.json.last-confirmed")).content().contains("current");
+    assertThat(messages).filteredOn(message -> message.contains("may be outdated")).hasSize(1);
+  }
+
+  @Test
+  void revokesAConfirmedPasswordAfterABackupFromAnOutdatedMachine() throws IOException {
+    saveConfirmedAndOutdatedClient();
+    hasRunningGateway = true;
+    Files.delete(cluster.resolve("clients/a.json"));
+    saveConfiguration();
+    writeClient("current", "1");
+
+    assertThat(backUpAndRestoreClients()).map(Files::readString).containsExactly("second");
+  }
+
+  @Test
   void remembersEveryRevokedPassword() throws IOException {
     revokeClientWithPassword("oldest");
     revokeClientWithPassword("old");
@@ -142,6 +162,14 @@ class ConfigurationCopyTest {
     Files.createFile(target.resolve("notes.txt"));
     assertThatThrownBy(() -> ConfigurationCopy.checkOwner(target, 1))
         .hasMessageContaining("neither empty nor a backup");
+  }
+
+  private void saveConfirmedAndOutdatedClient() throws IOException {
+    writeClient("current", "1");
+    saveConfiguration();
+    hasRunningGateway = false;
+    writeClient("outdated", "1-9");
+    saveConfiguration();
   }
 
   private void revokeClientWithPassword(String passwordHash) throws IOException {

@@ -6,4 +6,6 @@
 
 **Fix.** A new listing follows each file that is missing or damaged. A file is removed only after its copy exists, so that finds it.
 
+**Cost.** One more listing of the data and archive directories for each missing or damaged file.
+
 **Tests.** `RecordCursorTest.followsFilesThatMoveToTheArchive`.

@@ -9,4 +9,6 @@ repeat it during an outage.
 **Fix.** An answer names the record's next gap. The reader follows those gaps through the three records, and starts after the last one
 that all share. Until it has passed a record, it moves on if its position is discarded. `follow` waits.
 
+**Cost.** `openAtOldest` needs the answers of two sequencers, and asks all three once per gap.
+
 **Tests.** Three in `LiveReceiversTest`, and `AuditRecordTest.followWaitsForTheClusterToStart`.

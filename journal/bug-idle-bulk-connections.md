@@ -9,4 +9,7 @@ a frame with an invalid length, which an existing test found.
 
 A [captured request](bug-replayed-bulk-request.md) could keep a connection too.
 
+**Cost.** Each node holds up to 512 more descriptors, each with the buffer for its first request. A flood of new connections
+can still close one whose first request is incomplete.
+
 **Test.** `BulkServerTest`.

@@ -6,4 +6,6 @@ signal an unrelated process that had a node's ID.
 **Fix.** The file names the owner's PID namespace, and `down` fails in another one. Files of earlier releases name
 none, and are trusted.
 
+**Cost.** `down` must run in the PID namespace of the nodes.
+
 **Test.** `LifecycleTest.downSignalsNoProcessIdOfAnotherPidNamespace`.

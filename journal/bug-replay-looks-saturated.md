@@ -10,3 +10,5 @@ looked like a stall of the source on a saturated machine.
 
 **Wrong guess.** The wait was first taken for the design, and the test's deadline was raised. An independent reviewer
 (a model) rejected that, and the test is unchanged again.
+
+**Cost.** After each change of position, the monitor needs a new sample before it can detect saturation.

@@ -9,4 +9,7 @@ nothing. Two replicas worked, yet every request was refused.
 each sequencer report its own set of working replicas was rejected: a peer's set is one report old, so the leader would
 give up its view at every rewind.
 
+**Cost.** Requests can be refused for the 500 ms that it takes to see the stall, and the change of leader then delays them as
+a failover does.
+
 **Test.** `ClusterMonitorTest.countsNoStalledReplicaAsReached`.

@@ -12,4 +12,6 @@ disk would let a single further fault reopen a cancelled order.
 
 New orders are refused from `min_free_disk_mib` on, so only cancels, fills, queries, commands or another program can fill the rest.
 
+**Cost.** Nothing changed in the product. The partition refuses every request until one of the two disks has space again.
+
 **Tests.** `FullDiskTest`, whose case for the sequencers is expected to fail.

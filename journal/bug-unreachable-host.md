@@ -7,4 +7,7 @@ listened on loopback, and `replace` failed with wrong advice. A review (a model)
 
 **Fix.** `PlacementRules.checkReachable` checks both, for `init` and for every unlisted `--host`.
 
+**Cost.** `init` and `up --host` reject a mix of IPv4 and IPv6 hosts, or of loopback and other addresses. Where a machine's
+own name resolves to loopback, the operator must pass its address.
+
 **Test.** `AdminCommandsTest.rejectsUnknownNodesAndHosts`.

@@ -11,8 +11,7 @@ file before a gap counts if this cluster archived it, or the original did and it
 
 A directory per cluster ID was rejected: it hides the shared history, and an accepted data loss keeps the ID.
 
-**Limits.** Before a gap, lost rows cannot be recognized if the same cluster archived them before an accepted data loss, or if an earlier release did and the
-origin is not on this machine. Without that origin, the original's newer files before a gap are reported as missing.
+**That was not enough.** Names prove nothing after a data loss, so a [later fix](bug-audit-unproved-history.md) removed the rule for files before a gap.
 
 **Cost.** Each `audit` reads one or two blocks of every archived file. Archived rows beyond the end of the sequencers' own files are no longer exported.
 

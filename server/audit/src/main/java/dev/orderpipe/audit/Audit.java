@@ -57,7 +57,7 @@ public final class Audit {
       Optional<String> shortfall =
           files.isEmpty()
               ? Optional.of("this machine has no sequencer of it")
-              : new PartitionAudit(files, query.range(), report)
+              : new PartitionAudit(files, query, report)
                   .exportEvents(
                       LiveEnd.awaitRecorded(files, nodes), query.createRecordFilter(), filter);
       shortfall.ifPresent(text -> shortfalls.add("partition " + files.partition() + ": " + text));

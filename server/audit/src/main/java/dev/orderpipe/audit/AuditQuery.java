@@ -1,5 +1,6 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id also selects the cancels and fills that name it
  * @param sequencerName the only sequencer whose files are read
+ * @param includesUnproved whether rows before a gap are exported even from the archive
  */
 public record AuditQuery(
     AuditRange range,
     @Nullable Integer partition,
     @Nullable Long account,
     @Nullable String id,
-    @Nullable String sequencerName) {
+    @Nullable String sequencerName,
+    boolean includesUnproved) {
   boolean includesPartition(int candidate, int partitionCount) {
     return (partition == null || partition == candidate)
         && (account == null || Partitions.getPartition(account, partitionCount) == candidate);
@@ -29,6 +32,13 @@ public record AuditQuery(
     return sequencerName == null
         || sequencerName.equals(node.name())
         || sequencerName.equals(node.getFileName());
+  }
+
+  UnprovedFiles selectUnprovedFiles() {
+    if (includesUnproved) {
+      return UnprovedFiles.ALL;
+    }
+    return range.equals(AuditRange.DEFAULT) ? UnprovedFiles.REQUIRED : UnprovedFiles.OWN;
   }
 
   /** Returns a test that spares most requests of other accounts from being decoded. */

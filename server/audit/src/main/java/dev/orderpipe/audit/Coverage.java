@@ -27,6 +27,7 @@ final class Coverage {
   }
 
   private final List<Gap> gaps = new ArrayList<>();
+  private final List<UnprovedRows> unprovedRows = new ArrayList<>();
   private final AuditRange range;
   private long nextSequence;
   private int tradingDay;
@@ -59,10 +60,18 @@ final class Coverage {
     if (sequence < nextSequence || isFinished()) {
       return false;
     }
+    boolean closesDay = event != null && event.closesTradingDay();
+    boolean continuesKnownDay = sequence == nextSequence && tradingDay != UNKNOWN_DAY;
+    if (range.tradingDay().isPresent()
+        && entryDay == UNKNOWN_DAY
+        && !closesDay
+        && !continuesKnownDay) {
+      // It may belong to the requested day, so it counts as missing.
+      return false;
+    }
     skipThrough(sequence - 1);
     nextSequence = sequence + 1;
     tradingDay = Math.max(tradingDay, entryDay);
-    boolean closesDay = event != null && event.closesTradingDay();
     if (event != null && closesDay) {
       tradingDay = event.getTradingDay();
     }
@@ -90,6 +99,10 @@ final class Coverage {
     }
   }
 
+  void addUnprovedRows(UnprovedRows rows) {
+    unprovedRows.add(rows);
+  }
+
   String describeSelection() {
     String missing = gaps.isEmpty() ? "" : "; missing: " + formatGaps(gaps);
     return firstSelected == 0
@@ -110,7 +123,8 @@ final class Coverage {
             ? null
             : "requests from sequence number %d on may be missing, because %s"
                 .formatted(nextSequence, end.uncertainty());
-    return Stream.concat(findMissingRecords().stream(), Stream.ofNullable(openEnd))
+    return Stream.of(findMissingRecords(), findUnprovedRecords(), Optional.ofNullable(openEnd))
+        .flatMap(Optional::stream)
         .reduce((first, second) -> first + ", and " + second);
   }
 
@@ -126,6 +140,25 @@ final class Coverage {
       return Optional.of("the record ends before the requested start");
     }
     return Optional.empty();
+  }
+
+  private Optional<String> findUnprovedRecords() {
+    return unprovedRows.stream()
+        .filter(
+            rows -> rows.firstSequence() <= lastSelected && firstSelected <= rows.lastSequence())
+        .reduce(
+            (first, second) ->
+                new UnprovedRows(
+                    Math.min(first.firstSequence(), second.firstSequence()),
+                    Math.max(first.lastSequence(), second.lastSequence()),
+                    first.cause()))
+        .map(
+            rows ->
+                "the rows of sequence numbers %d to %d may be of a lost history, because %s"
+                    .formatted(
+                        Math.max(rows.firstSequence(), firstSelected),
+                        Math.min(rows.lastSequence(), lastSelected),
+                        rows.cause()));
   }
 
   private void extendSelection(BatchReader record) {

@@ -2,6 +2,7 @@ package dev.orderpipe.audit;
 
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedHandler;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the audit record with a replay of the log, and exports each selected event once. Where
- * both have a record, their decisions must be equal.
+ * both have a record, its time and its decision must be equal.
  */
 final class EventMerger implements LogReplay.RecordHandler {
   private final RecordCursor cursor;
@@ -21,6 +22,8 @@ final class EventMerger implements LogReplay.RecordHandler {
   private final FeedHandler handler;
   private @Nullable DecidedEntry recorded;
   private long comparedCount;
+  private long replayedSequence;
+  private int replayedDay = 1;
 
   EventMerger(
       RecordCursor cursor,
@@ -45,9 +48,14 @@ final class EventMerger implements LogReplay.RecordHandler {
   @Override
   public void onRecord(BatchReader record, byte reasonCode, long originalSequence)
       throws IOException {
+    int tradingDay = advanceReplayedDay(record, reasonCode, originalSequence);
     exportRecordedBefore(record.getSequence());
     if (recorded == null || recorded.getRecord().getSequence() != record.getSequence()) {
-      exportRecord(record, Coverage.UNKNOWN_DAY, reasonCode, originalSequence);
+      exportRecord(record, tradingDay, reasonCode, originalSequence);
+    } else if (recorded.getRecord().getTimestampMicros() != record.getTimestampMicros()) {
+      throw new IOException(
+          "the log and the audit record have different histories at sequence number "
+              + record.getSequence());
     } else if (recorded.getReasonCode() == reasonCode
         && recorded.getOriginalSequence() == originalSequence) {
       comparedCount++;
@@ -70,6 +78,20 @@ final class EventMerger implements LogReplay.RecordHandler {
           entry.getOriginalSequence());
       recorded = cursor.nextRecord();
     }
+  }
+
+  /**
+   * Returns the day that was open before {@code record}. It also follows those before the range.
+   */
+  private int advanceReplayedDay(BatchReader record, byte reasonCode, long originalSequence) {
+    int openDay = record.getSequence() == replayedSequence + 1 ? replayedDay : Coverage.UNKNOWN_DAY;
+    FeedEvent close =
+        record.getRecordType() == RecordType.END_OF_DAY
+            ? decoder.decodeEvent(record, reasonCode, originalSequence)
+            : null;
+    replayedDay = close != null && close.closesTradingDay() ? close.getTradingDay() + 1 : openDay;
+    replayedSequence = record.getSequence();
+    return openDay;
   }
 
   private void exportRecord(

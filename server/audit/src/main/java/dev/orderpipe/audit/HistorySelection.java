@@ -6,10 +6,10 @@ import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
-import dev.orderpipe.supervisor.AuditArchive;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,95 +17,192 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the parts of archived files that belong to the history of the sequencers' own files.
- * After a restore or an accepted data loss, an archive also has lost rows, even in a file that
- * starts with valid ones.
+ * Selects the parts of record files whose hash chain leads to the sequencers' newest file or into
+ * their logs. Nothing else proves that a row is of this history: after a restore or an accepted
+ * data loss, lost rows remain under the same names, even in a file that starts with valid ones.
  */
 final class HistorySelection {
   /** A file, or its leading entries. */
-  record Part(Disk disk, RecordFile file) {}
+  record Part(Disk disk, RecordFile file, boolean isArchived) {}
 
-  /** By the whole file. */
+  /** Which files before a gap are selected, although no hash chain crosses it. */
+  enum UnprovedFiles {
+    /** The sequencers' own, unless the current and the previous day follow the gap. */
+    REQUIRED,
+    OWN,
+    ALL
+  }
+
+  /** The longest usable part, by the whole file. */
   private final Map<Part, Part> selected = new LinkedHashMap<>();
 
   /** The selected parts whose predecessors have not been searched yet, newest first. */
   private final PriorityQueue<Part> pending =
-      new PriorityQueue<>(Comparator.comparingLong(part -> -part.file().firstSequence()));
+      new PriorityQueue<>(Comparator.comparingLong(part -> -part.file().lastSequence()));
 
+  /** The files that are not selected as a whole, newest first. */
   private final Set<Part> candidates = new LinkedHashSet<>();
-  private final Set<Part> contradicted = new HashSet<>();
 
-  private HistorySelection() {}
+  private final Set<Part> contradicted = new LinkedHashSet<>();
+  private final List<UnprovedRows> unprovedRows = new ArrayList<>();
+  private int omittedFileCount;
 
-  /** Returns the usable part of each of {@code files} that has one. */
-  static Map<Part, Part> selectParts(List<Part> files, Predicate<RecordFile> originFilter)
+  HistorySelection(List<Part> files, LoggedDigests logs, UnprovedFiles unprovedFiles)
       throws IOException {
-    HistorySelection selection = new HistorySelection();
+    files.stream().sorted(pending.comparator()).forEach(candidates::add);
+    Optional<Part> newest = candidates.stream().filter(file -> !file.isArchived()).findFirst();
+    boolean selectsOwnFiles = true;
+    if (newest.isPresent()) {
+      selectChain(newest.get());
+      selectsOwnFiles = unprovedFiles != UnprovedFiles.REQUIRED || !hasRequiredDays(newest.get());
+    }
+    selectLoggedFiles(logs);
+    Set<Part> provedFiles = Set.copyOf(selected.keySet());
+    selectUnprovedFiles(selectsOwnFiles, unprovedFiles == UnprovedFiles.ALL);
+    collectUnprovedRows(provedFiles);
+  }
+
+  Collection<Part> getParts() {
+    return selected.values();
+  }
+
+  List<UnprovedRows> getUnprovedRows() {
+    return unprovedRows;
+  }
+
+  /**
+   * Returns how many files before a gap are neither selected nor known to be of another history.
+   */
+  int getOmittedFileCount() {
+    return omittedFileCount;
+  }
+
+  private boolean hasRequiredDays(Part newest) throws IOException {
+    DecidedEntry last = readEntry(newest, newest.file().lastSequence());
+    int currentDay = last == null ? newest.file().tradingDay() : last.getTradingDay();
+    return getParts().stream().anyMatch(part -> part.file().tradingDay() < currentDay - 1);
+  }
+
+  private void selectLoggedFiles(LoggedDigests logs) throws IOException {
+    List<Part> files = candidates.stream().filter(this::startsInGap).toList();
+    Set<Long> loggedDigests =
+        logs.findLogged(files.stream().map(part -> part.file().lastDigest()).toList());
     for (Part file : files) {
-      if (AuditArchive.isCopy(file.file().name())) {
-        selection.candidates.add(file);
-      } else {
-        selection.selectPart(file, file);
+      if (loggedDigests.contains(file.file().lastDigest())) {
+        selectChain(file);
       }
     }
-    do {
-      while (!selection.pending.isEmpty()) {
-        selection.selectLinkedParts(selection.pending.remove());
+  }
+
+  private void selectUnprovedFiles(boolean selectsOwnFiles, boolean selectsArchivedFiles)
+      throws IOException {
+    for (Part file : List.copyOf(candidates)) {
+      if (!startsInGap(file) || followsAllParts(file)) {
+        continue;
       }
-    } while (selection.trySelectBeforeGap(originFilter));
-    return selection.selected;
+      if (file.isArchived() ? selectsArchivedFiles : selectsOwnFiles) {
+        selectChain(file);
+      } else {
+        omittedFileCount++;
+      }
+    }
   }
 
-  private void selectPart(Part file, Part part) {
-    candidates.remove(file);
-    selected.put(file, part);
-    pending.add(part);
+  private void collectUnprovedRows(Set<Part> provedFiles) {
+    for (Part file : contradicted) {
+      if (!file.isArchived()) {
+        // The newest file may be the one with the lost rows.
+        unprovedRows.add(
+            new UnprovedRows(
+                file.file().firstSequence(),
+                Long.MAX_VALUE,
+                "a sequencer's " + file.file().name() + " contradicts a newer file"));
+      }
+    }
+    selected.forEach(
+        (file, part) -> {
+          if (!provedFiles.contains(file)) {
+            unprovedRows.add(
+                UnprovedRows.createBeforeGap(
+                    part.file().firstSequence(), part.file().lastSequence()));
+          }
+        });
   }
 
-  /** Selects the files that end like {@code known}, and the parts whose hash chain leads to it. */
-  private void selectLinkedParts(Part known) throws IOException {
-    long endSequence = known.file().firstSequence() - 1;
-    for (Part candidate : List.copyOf(candidates)) {
-      RecordFile file = candidate.file();
-      if (file.lastSequence() == known.file().lastSequence()
-          && file.lastDigest() == known.file().lastDigest()) {
-        selectPart(candidate, candidate);
-      } else if (file.firstSequence() <= endSequence && endSequence <= file.lastSequence()) {
-        RecordFile prefix = describePrefix(candidate, endSequence);
-        DecidedEntry successor = readEntry(known, endSequence + 1);
-        if (prefix != null && successor != null && successor.isSuccessorOf(prefix.lastDigest())) {
-          selectPart(candidate, new Part(candidate.disk(), prefix));
-        } else if (prefix != null && successor != null) {
-          contradicted.add(candidate);
+  private boolean startsInGap(Part file) {
+    long sequence = file.file().firstSequence();
+    return !contradicted.contains(file)
+        && getParts().stream()
+            .map(Part::file)
+            .noneMatch(part -> part.firstSequence() <= sequence && sequence <= part.lastSequence());
+  }
+
+  private boolean followsAllParts(Part file) {
+    return !selected.isEmpty()
+        && getParts().stream()
+            .allMatch(part -> part.file().lastSequence() < file.file().firstSequence());
+  }
+
+  /** Selects {@code file}, and every part whose hash chain leads to it. */
+  private void selectChain(Part file) throws IOException {
+    selectPart(file, file.file());
+    while (!pending.isEmpty()) {
+      Part known = pending.remove();
+      for (Part candidate : List.copyOf(candidates)) {
+        long commonEnd = Math.min(candidate.file().lastSequence(), known.file().lastSequence());
+        long precedingSequence = known.file().firstSequence() - 1;
+        if (commonEnd > precedingSequence) {
+          selectIfLinked(candidate, commonEnd, known);
+        }
+        if (commonEnd >= precedingSequence) {
+          selectIfLinked(candidate, precedingSequence, known);
         }
       }
     }
   }
 
-  /** No hash chain crosses a gap, so only its origin identifies the newest file before one. */
-  private boolean trySelectBeforeGap(Predicate<RecordFile> originFilter) {
-    Optional<Part> newest =
-        candidates.stream()
-            .filter(part -> !contradicted.contains(part))
-            .filter(part -> originFilter.test(part.file()))
-            .filter(part -> selected.isEmpty() || isInGap(part.file()))
-            .max(Comparator.comparingLong(part -> part.file().lastSequence()));
-    newest.ifPresent(part -> selectPart(part, part));
-    return newest.isPresent();
+  /**
+   * Selects {@code candidate} through {@code endSequence}, which is in or just before {@code
+   * known}.
+   */
+  private void selectIfLinked(Part candidate, long endSequence, Part known) throws IOException {
+    Part previous = selected.get(candidate);
+    if (endSequence < candidate.file().firstSequence()
+        || (previous != null && endSequence <= previous.file().lastSequence())) {
+      return;
+    }
+    RecordFile prefix = describePrefix(candidate, endSequence);
+    LongPredicate isKnownDigest = createDigestTest(known, endSequence);
+    if (prefix == null || isKnownDigest == null) {
+      return;
+    }
+    if (isKnownDigest.test(prefix.lastDigest())) {
+      selectPart(candidate, prefix);
+    } else {
+      contradicted.add(candidate);
+    }
   }
 
-  private boolean isInGap(RecordFile file) {
-    return selected.values().stream()
-            .map(Part::file)
-            .filter(other -> other.lastSequence() >= file.firstSequence())
-            .mapToLong(RecordFile::firstSequence)
-            .min()
-            .orElse(0)
-        > file.lastSequence();
+  private void selectPart(Part file, RecordFile prefix) {
+    Part part = new Part(file.disk(), prefix, file.isArchived());
+    candidates.remove(part);
+    selected.put(file, part);
+    pending.add(part);
+  }
+
+  /** Tests the digest of the entry with {@code sequence}. Returns null for a damaged block. */
+  private static @Nullable LongPredicate createDigestTest(Part known, long sequence)
+      throws IOException {
+    if (sequence < known.file().firstSequence()) {
+      DecidedEntry successor = readEntry(known, sequence + 1);
+      return successor == null ? null : successor::isSuccessorOf;
+    }
+    RecordFile prefix = describePrefix(known, sequence);
+    return prefix == null ? null : digest -> digest == prefix.lastDigest();
   }
 
   private static @Nullable RecordFile describePrefix(Part part, long endSequence)

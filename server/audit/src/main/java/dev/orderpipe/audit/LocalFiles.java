@@ -1,5 +1,7 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -11,7 +13,9 @@ import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The files of one partition on this machine, with those of {@code sequencers} only. */
@@ -29,10 +33,11 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
   }
 
   boolean isEmpty() throws IOException {
-    return listRecordFiles().isEmpty()
+    return listRecordFiles(/* isArchived= */ false).isEmpty()
+        && listRecordFiles(/* isArchived= */ true).isEmpty()
+        && listArchivedSegments().isEmpty()
         && listPreUpgradeSegments().isEmpty()
-        && listByDirectory(sequencers.stream().map(this::getDataDirectory).toList(), SEGMENT_GLOB)
-            .isEmpty()
+        && listByDirectory(listDataDirectories(), SEGMENT_GLOB).isEmpty()
         && listRunningSequencers().isEmpty();
   }
 
@@ -47,36 +52,27 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
   }
 
   /** Returns the files of the audit record, grouped by directory. */
-  List<List<Path>> listRecordFiles() throws IOException {
-    List<Path> directories = new ArrayList<>();
-    for (NodeConfig node : sequencers) {
-      directories.add(getDataDirectory(node));
-      directories.add(AuditArchive.of(cluster.directory(), node).getDirectory());
-    }
-    return listByDirectory(directories, RECORD_GLOB);
+  List<List<Path>> listRecordFiles(boolean isArchived) throws IOException {
+    return listByDirectory(
+        isArchived ? listArchiveDirectories() : listDataDirectories(), RECORD_GLOB);
   }
 
-  /** Returns a filter for the archived files whose writer and range place them in this history. */
-  Predicate<RecordFile> createOriginFilter() throws IOException {
-    List<RestoreOrigin> origins = new ArrayList<>();
-    for (NodeConfig node : listNodes(Role.SEQUENCER)) {
-      RestoreOrigin.readFile(getDataDirectory(node)).ifPresent(origins::add);
+  /** Returns the segments that no process changes, of all current sequencers, grouped by log. */
+  List<List<Path>> listClosedLogs() throws IOException {
+    List<Path> directories = new ArrayList<>();
+    for (NodeConfig node : omitForeignData(listNodes(Role.SEQUENCER))) {
+      directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
+      if (isCurrentOccupant(node) && !isRunning(node)) {
+        directories.add(getDataDirectory(node));
+      }
     }
-    long clusterId = cluster.config().clusterId();
-    RestoreOrigin origin =
-        origins.isEmpty() ? new RestoreOrigin(clusterId, Long.MAX_VALUE) : origins.getFirst();
-    return file -> {
-      // A file without an ID is older than any restore that has recorded its origin.
-      long writerId = AuditArchive.findClusterId(file.name()).orElse(origin.clusterId());
-      return writerId == clusterId
-          || (writerId == origin.clusterId() && file.lastSequence() <= origin.lastSequence());
-    };
+    return listByDirectory(directories, SEGMENT_GLOB);
   }
 
   /** Returns the sequencers, selected or not, that have a log here and do not run. */
   List<NodeConfig> listStoppedSequencers() throws IOException {
     List<NodeConfig> stopped = new ArrayList<>();
-    for (NodeConfig node : listNodes(Role.SEQUENCER)) {
+    for (NodeConfig node : omitForeignData(listNodes(Role.SEQUENCER))) {
       if (!isRunning(node) && !FileTrees.listFiles(getDataDirectory(node), LOG_GLOB).isEmpty()) {
         stopped.add(node);
       }
@@ -107,12 +103,17 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
 
   /** Returns the set-aside log segments of earlier releases, grouped by directory. */
   List<List<Path>> listPreUpgradeSegments() throws IOException {
+    return listByDirectory(
+        listDataDirectories().stream().map(PreUpgradeFiles::getDirectory).toList(), SEGMENT_GLOB);
+  }
+
+  /** Returns the log segments that earlier releases have archived, grouped by directory. */
+  List<List<Path>> listArchivedSegments() throws IOException {
     List<Path> directories = new ArrayList<>();
     for (NodeConfig node : sequencers) {
       Path archive = AuditArchive.of(cluster.directory(), node).root();
       // Earlier releases renamed a node's archive after a failed copy, or the loss of its disk.
       directories.addAll(FileTrees.listFiles(archive, node.getFileName() + "{,-until-*}"));
-      directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
     }
     return listByDirectory(directories, SEGMENT_GLOB);
   }
@@ -144,6 +145,34 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
       }
     }
     return nodes;
+  }
+
+  /** Includes the generations of a restored cluster's original. */
+  private List<Path> listArchiveDirectories() throws IOException {
+    Set<Path> directories = new LinkedHashSet<>();
+    for (NodeConfig node : sequencers) {
+      Path archive = AuditArchive.of(cluster.directory(), node).root();
+      directories.addAll(FileTrees.listFiles(archive, node.name() + "{,.g*}"));
+    }
+    return List.copyOf(directories);
+  }
+
+  private List<Path> listDataDirectories() throws IOException {
+    return omitForeignData(sequencers).stream().map(this::getDataDirectory).toList();
+  }
+
+  /** A machine keeps the directories of the cluster before a restore, under names that recur. */
+  private List<NodeConfig> omitForeignData(List<NodeConfig> nodes) throws IOException {
+    List<NodeConfig> ownNodes = new ArrayList<>();
+    try (WorkDirectory work = new WorkDirectory()) {
+      for (NodeConfig node : nodes) {
+        Disk disk = work.createDisk(FileTrees.listFiles(getDataDirectory(node), OwnerFile.NAME));
+        if (new OwnerFile(disk, cluster.config(), node).findOtherClusterId().isEmpty()) {
+          ownNodes.add(node);
+        }
+      }
+    }
+    return ownNodes;
   }
 
   private boolean isRunning(NodeConfig node) throws IOException {

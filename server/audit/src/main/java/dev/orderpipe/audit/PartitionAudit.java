@@ -26,47 +26,88 @@ import java.util.stream.Stream;
 final class PartitionAudit {
   private static final long PROGRESS_INTERVAL_NS = 5_000_000_000L;
 
+  /** The segments of earlier releases and of this one, and the first sequence number to replay. */
+  private record ReplayedLog(List<Disk> olderDisks, List<Disk> currentDisks, long firstSequence) {
+    List<Disk> listDisks() {
+      return Stream.concat(olderDisks.stream(), currentDisks.stream()).toList();
+    }
+  }
+
   private final Set<Path> linkedFiles = new HashSet<>();
   private final LocalFiles files;
-  private final AuditRange range;
+  private final AuditQuery query;
   private final Coverage coverage;
   private final PrintWriter report;
   private long lastProgressNs = System.nanoTime();
 
-  PartitionAudit(LocalFiles files, AuditRange range, PrintWriter report) {
+  PartitionAudit(LocalFiles files, AuditQuery query, PrintWriter report) {
     this.files = files;
-    this.range = range;
+    this.query = query;
     this.report = report;
-    coverage = new Coverage(range);
+    coverage = new Coverage(query.range());
   }
 
   /** Returns in which way less was covered than was asked for, if that is so. */
   Optional<String> exportEvents(
       PartitionEnd liveEnd, Predicate<BatchReader> filter, FeedHandler handler) throws IOException {
-    try (WorkDirectory work = new WorkDirectory();
-        RecordCursor cursor =
-            new RecordCursor(
-                () -> linkNewRecordFiles(work), files.createOriginFilter(), this::printLine)) {
-      cursor.seek(range);
-      boolean replaysLog = files.listRunningSequencers().isEmpty();
-      StoppedLogs logs = new StoppedLogs(files, work, this::printLine);
-      PartitionEnd end = selectEnd(liveEnd, logs.findEnd(cursor.getLastIndex()));
-      EventDecoder decoder =
-          new EventDecoder(files.cluster().config().clusterId(), files.partition());
-      EventMerger merger = new EventMerger(cursor, filter, decoder, coverage, handler);
-      List<List<Path>> olderSegments = new ArrayList<>(files.listPreUpgradeSegments());
-      List<List<Path>> currentSegments = new ArrayList<>();
-      if (replaysLog) {
-        addLongestLog(logs, /* isUpgraded= */ false, olderSegments);
-        addLongestLog(logs, /* isUpgraded= */ true, currentSegments);
+    try (WorkDirectory work = new WorkDirectory()) {
+      LoggedDigests digests =
+          new LoggedDigests(work.createDisks(files.listClosedLogs()), this::printLine);
+      try (RecordCursor cursor =
+          new RecordCursor(
+              isArchived -> linkNewRecordFiles(work, isArchived),
+              digests,
+              query.selectUnprovedFiles(),
+              this::printLine)) {
+        cursor.seek(query.range());
+        StoppedLogs logs = new StoppedLogs(files, work, this::printLine);
+        PartitionEnd end = selectEnd(liveEnd, logs.findEnd(cursor.getLastIndex()));
+        EventDecoder decoder =
+            new EventDecoder(files.cluster().config().clusterId(), files.partition());
+        EventMerger merger = new EventMerger(cursor, filter, decoder, coverage, handler);
+        long replayedSequence = replayLog(work, selectLog(work, logs, digests), merger);
+        merger.exportRecordedBefore(Long.MAX_VALUE);
+        coverage.skipThrough(Math.max(end.sequence(), replayedSequence));
+        cursor.getUnprovedRows().forEach(coverage::addUnprovedRows);
+        return reportCoverage(end, merger.getComparedCount());
       }
-      long replayedSequence =
-          replayLog(
-              work, work.createDisks(olderSegments), work.createDisks(currentSegments), merger);
-      merger.exportRecordedBefore(Long.MAX_VALUE);
-      coverage.skipThrough(Math.max(end.sequence(), replayedSequence));
-      return reportCoverage(end, merger.getComparedCount());
     }
+  }
+
+  private ReplayedLog selectLog(WorkDirectory work, StoppedLogs logs, LoggedDigests digests)
+      throws IOException {
+    List<List<Path>> olderSegments = new ArrayList<>(files.listPreUpgradeSegments());
+    List<List<Path>> currentSegments = new ArrayList<>();
+    if (files.listRunningSequencers().isEmpty()) {
+      addLongestLog(logs, /* isUpgraded= */ false, olderSegments);
+      addLongestLog(logs, /* isUpgraded= */ true, currentSegments);
+    }
+    return addArchivedSegments(
+        new ReplayedLog(work.createDisks(olderSegments), work.createDisks(currentSegments), 1),
+        work.createDisks(files.listArchivedSegments()),
+        digests);
+  }
+
+  private ReplayedLog addArchivedSegments(
+      ReplayedLog own, List<Disk> archivedDisks, LoggedDigests digests) throws IOException {
+    ArchivedLog archive = new ArchivedLog(archivedDisks, own.listDisks(), digests);
+    Optional<UnprovedRows> unproved = archive.findUnprovedRows();
+    long firstSequence = 1;
+    if (query.includesUnproved()) {
+      unproved.ifPresent(coverage::addUnprovedRows);
+    } else if (unproved.isPresent()) {
+      firstSequence = unproved.get().lastSequence() + 1;
+      printLine(
+          UnprovedRows.describeOmission(
+              "the archived log before sequence number " + firstSequence));
+      if (!archive.isEndProved()) {
+        return own;
+      }
+    }
+    return new ReplayedLog(
+        Stream.concat(archivedDisks.stream(), own.olderDisks().stream()).toList(),
+        own.currentDisks(),
+        firstSequence);
   }
 
   private static PartitionEnd selectEnd(PartitionEnd liveEnd, PartitionEnd loggedEnd) {
@@ -94,9 +135,9 @@ final class PartitionAudit {
   }
 
   /** Returns the record files that no earlier call has returned. */
-  private List<Disk> linkNewRecordFiles(WorkDirectory work) throws IOException {
+  private List<Disk> linkNewRecordFiles(WorkDirectory work, boolean isArchived) throws IOException {
     return work.createDisks(
-        files.listRecordFiles().stream()
+        files.listRecordFiles(isArchived).stream()
             .map(group -> group.stream().filter(linkedFiles::add).toList())
             .filter(group -> !group.isEmpty())
             .toList());
@@ -111,23 +152,31 @@ final class PartitionAudit {
   }
 
   /** Returns the sequence number of the last committed request. */
-  private long replayLog(
-      WorkDirectory work, List<Disk> olderDisks, List<Disk> currentDisks, EventMerger merger)
+  private long replayLog(WorkDirectory work, ReplayedLog log, EventMerger merger)
       throws IOException {
-    List<Disk> disks = Stream.concat(olderDisks.stream(), currentDisks.stream()).toList();
+    List<Disk> disks = log.listDisks();
     if (disks.isEmpty()) {
       return 0;
     }
     LoggedCheckpoints checkpoints = new LoggedCheckpoints();
-    LogAudit.Summary olderLog = LogAudit.readEntries(olderDisks, checkpoints::addEntry);
-    LogAudit.Summary currentLog = LogAudit.readEntries(currentDisks, checkpoints::addEntry);
+    LogAudit.Summary olderLog = LogAudit.readEntries(log.olderDisks(), checkpoints::addEntry);
+    LogAudit.Summary currentLog = LogAudit.readEntries(log.currentDisks(), checkpoints::addEntry);
     long missingCount = olderLog.missingCount() + currentLog.missingCount();
     if (missingCount > 0) {
       printLine(missingCount + " entries of the log are corrupt or missing");
     }
     try (OfflinePipeline stages = new OfflinePipeline(files.cluster().config())) {
       stages.addInitialStages(files, work);
-      LogReplay replay = new LogReplay(stages, checkpoints, olderLog.lastIndex(), merger);
+      LogReplay replay =
+          new LogReplay(
+              stages,
+              checkpoints,
+              olderLog.lastIndex(),
+              (record, reasonCode, originalSequence) -> {
+                if (record.getSequence() >= log.firstSequence()) {
+                  merger.onRecord(record, reasonCode, originalSequence);
+                }
+              });
       LogAudit.readEntries(disks, entry -> replayEntry(replay, entry));
       replay.findOmissionCause().ifPresent(this::printLine);
       return replay.getLastRequestSequence();

@@ -1,6 +1,7 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.audit.HistorySelection.Part;
+import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
 import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.BulkMessage;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordCursor implements Closeable {
   /** Returns disks with the record files that have appeared since the last call. */
   interface FileLister {
-    List<Disk> listNewFiles() throws IOException;
+    List<Disk> listNewFiles(boolean isArchived) throws IOException;
   }
 
   /** A file, of which only the part from {@code firstSequence} on is still of use. */
@@ -40,7 +40,9 @@ final class RecordCursor implements Closeable {
   private final List<Part> listedFiles = new ArrayList<>();
   private final Set<Part> selectedFiles = new HashSet<>();
   private final FileLister lister;
-  private final Predicate<RecordFile> originFilter;
+  private final LoggedDigests logs;
+  private final UnprovedFiles unprovedFiles;
+  private final List<UnprovedRows> unprovedRows = new ArrayList<>();
   private final Consumer<String> warnings;
   private @Nullable Source source;
   private @Nullable RecordFileReader reader;
@@ -52,12 +54,22 @@ final class RecordCursor implements Closeable {
   private long previousIndex;
   private long previousDigest;
 
-  RecordCursor(FileLister lister, Predicate<RecordFile> originFilter, Consumer<String> warnings)
+  RecordCursor(
+      FileLister lister, LoggedDigests logs, UnprovedFiles unprovedFiles, Consumer<String> warnings)
       throws IOException {
-    this.originFilter = originFilter;
+    this.logs = logs;
+    this.unprovedFiles = unprovedFiles;
     this.lister = lister;
     this.warnings = warnings;
-    addNewSources();
+    int omittedFileCount = addNewSources();
+    if (omittedFileCount > 0) {
+      warnings.accept(UnprovedRows.describeOmission(omittedFileCount + " files before a gap"));
+    }
+  }
+
+  /** Returns which of the records that this cursor can return may be those of a lost history. */
+  List<UnprovedRows> getUnprovedRows() {
+    return unprovedRows;
   }
 
   /** Returns the index of the last entry. Must precede the first {@link #nextRecord}. */
@@ -103,30 +115,57 @@ final class RecordCursor implements Closeable {
   /**
    * A running sequencer removes a file only after it has copied it to the archive, and a damaged
    * part only after it has refilled it. So a new listing follows each failure.
+   *
+   * @return the number of files that are omitted for lack of a proof, or 0 if none is new
    */
-  private void addNewSources() throws IOException {
-    boolean hasFailed;
-    do {
-      hasFailed = false;
-      for (Disk disk : lister.listNewFiles()) {
-        for (String name : disk.listFiles()) {
-          hasFailed |= !tryAddSource(disk, name);
-        }
-      }
-    } while (hasFailed);
-    for (var selection : HistorySelection.selectParts(listedFiles, originFilter).entrySet()) {
-      if (selectedFiles.add(selection.getKey())) {
-        Part part = selection.getValue();
+  private int addNewSources() throws IOException {
+    if (!tryListNewFiles()) {
+      return 0;
+    }
+    HistorySelection selection = selectHistory();
+    for (Part part : selection.getParts()) {
+      if (selectedFiles.add(part)) {
         sources.add(new Source(part.disk(), part.file(), part.file().firstSequence()));
       }
     }
+    unprovedRows.addAll(selection.getUnprovedRows());
+    return selection.getOmittedFileCount();
   }
 
-  private boolean tryAddSource(Disk disk, String name) throws IOException {
+  /** A file that has moved to the archive since the listing interrupts the hash chain. */
+  private HistorySelection selectHistory() throws IOException {
+    int previousCount = Integer.MAX_VALUE;
+    while (true) {
+      HistorySelection selection = new HistorySelection(listedFiles, logs, unprovedFiles);
+      int omittedCount = selection.getOmittedFileCount();
+      if (omittedCount == 0 || omittedCount == previousCount || !tryListNewFiles()) {
+        return selection;
+      }
+      previousCount = omittedCount;
+    }
+  }
+
+  private boolean tryListNewFiles() throws IOException {
+    int previousCount = listedFiles.size();
+    boolean hasFailed;
+    do {
+      hasFailed = false;
+      for (boolean isArchived : List.of(false, true)) {
+        for (Disk disk : lister.listNewFiles(isArchived)) {
+          for (String name : disk.listFiles()) {
+            hasFailed |= !tryAddSource(disk, name, isArchived);
+          }
+        }
+      }
+    } while (hasFailed);
+    return listedFiles.size() > previousCount;
+  }
+
+  private boolean tryAddSource(Disk disk, String name, boolean isArchived) throws IOException {
     try (RecordFileReader candidate = new RecordFileReader(disk, name)) {
       RecordFile file = candidate.describeFile();
       if (file != null) {
-        listedFiles.add(new Part(disk, file));
+        listedFiles.add(new Part(disk, file, isArchived));
       } else {
         warnings.accept(name + " starts with no intact block");
       }

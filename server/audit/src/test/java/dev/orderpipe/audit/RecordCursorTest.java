@@ -2,10 +2,12 @@ package dev.orderpipe.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CancelEncoder;
@@ -71,14 +73,15 @@ class RecordCursorTest {
 
   private RecordCursor openCursor(WorkDirectory work) throws IOException {
     return new RecordCursor(
-        () ->
+        _ ->
             work.createDisks(
                 FileTrees.listTree(directory).stream()
                     .filter(file -> file.toString().endsWith(RecordFile.SUFFIX))
                     .filter(listedFiles::add)
                     .map(List::of)
                     .toList()),
-        _ -> true,
+        new LoggedDigests(List.of(), warnings::add),
+        UnprovedFiles.OWN,
         warnings::add);
   }
 
@@ -105,16 +108,20 @@ class RecordCursorTest {
     return FileTrees.listFiles(path, "*" + RecordFile.SUFFIX);
   }
 
-  /** The indexes are not consecutive, so the entries need no hash chain. */
   private static BulkMessage encodeEntry(long sequence) {
     BatchWriter batch = new BatchWriter(1000);
-    batch.beginBatch(sequence, 0);
-    batch.beginRun(/* sessionId= */ 1, 0, 0);
-    batch.endRecord(CancelEncoder.TEMPLATE_ID, 0);
+    long digest = 0;
+    for (long index = 1; index <= sequence; index++) {
+      batch.beginBatch(index, 0);
+      batch.beginRun(/* sessionId= */ 1, 0, 0);
+      batch.endRecord(CancelEncoder.TEMPLATE_ID, 0);
+      digest = BatchDigest.chain(digest, index, 0, 0, batch.getBuffer(), 0, batch.getLength());
+    }
     Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + batch.getLength() + 1);
     new DecidedEntryHeaderEncoder()
         .wrap(entry, 0)
-        .index(2 * sequence)
+        .index(sequence)
+        .digest(digest)
         .recordCount(1)
         .payloadBytes(batch.getLength())
         .decisionBytes(1);

@@ -26,14 +26,16 @@ final class ChainVerifier {
 
   /**
    * Returns the chain that ends at {@code lastSequence} with {@code lastDigest}. It starts after a
-   * gap or a defect, or with the file in which {@code firstDay} starts.
+   * gap or a defect, or once it has the start of {@code firstDay} and over {@code minBytes}.
    *
    * @param files sorted by their first sequence numbers
    */
-  RecordChain verifyChain(List<RecordFile> files, long lastSequence, long lastDigest, int firstDay)
+  RecordChain verifyChain(
+      List<RecordFile> files, long lastSequence, long lastDigest, int firstDay, long minBytes)
       throws IOException {
     List<RecordPart> parts = new ArrayList<>();
     long endSequence = lastSequence;
+    long chainBytes = 0;
     for (RecordFile file : files.reversed()) {
       if (file.firstSequence() > endSequence) {
         continue;
@@ -54,7 +56,8 @@ final class ChainVerifier {
             parts, lastSequence, new RecordChain.Defect(file, /* isCorrupt= */ false));
       }
       parts.addFirst(part);
-      if (file.tradingDay() < firstDay) {
+      chainBytes += part.file().length();
+      if (file.tradingDay() < firstDay && chainBytes > minBytes) {
         break;
       }
       endSequence = file.firstSequence() - 1;

@@ -105,7 +105,11 @@ final class RecordUpdater {
 
   private RecordChain verifyChain(long lastSequence, long lastDigest) throws IOException {
     return verifier.verifyChain(
-        record.listFiles(), lastSequence, lastDigest, /* firstDay= */ Integer.MIN_VALUE);
+        record.listFiles(),
+        lastSequence,
+        lastDigest,
+        /* firstDay= */ Integer.MIN_VALUE,
+        /* minBytes= */ 0);
   }
 
   private void excludeDefect(RecordChain.Defect defect) throws IOException {

@@ -1,6 +1,5 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.audit.RestoreOrigin;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.consensus.store.Snapshot;
@@ -36,6 +35,8 @@ import org.slf4j.LoggerFactory;
 /** Builds a new cluster, with a new ID and new keys, from a backup, which stays unchanged. */
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+  private static final String STAGING_SUFFIX = ".incomplete-restore";
+  private static final String STAGED_PREFIX = "cluster-";
   private static final Pattern CLUSTER_ID = Pattern.compile("(?m)^\\h*cluster_id\\h*=.*");
 
   private final ClusterSizes sizes = new ClusterSizes();
@@ -61,27 +62,39 @@ public final class Restore {
       throws IOException {
     Restore restore = new Restore(new ClusterDirectory(backup), acceptsAuditGap);
     ClusterConfig original = restore.backup.readConfig();
+    // An existing directory may be a link or a mount point, which a rename cannot replace.
+    Path parent =
+        Files.isDirectory(directory) ? directory : Objects.requireNonNull(directory.getParent());
+    Path staging = parent.resolve(directory.getFileName() + STAGING_SUFFIX);
     if (!FileTrees.listFiles(directory, "*").stream()
-        .allMatch(file -> file.endsWith("lost+found"))) {
+        .allMatch(file -> file.endsWith("lost+found") || file.equals(staging))) {
       throw CommandException.forBadInput(directory + " is not empty");
     }
-    // An existing directory may be a link or a mount point, which a rename cannot replace.
-    boolean exists = Files.isDirectory(directory);
-    Path parent = exists ? directory : Objects.requireNonNull(directory.getParent());
-    Directories.createDurably(parent);
-    Path staging = Files.createTempDirectory(parent, directory.getFileName() + ".incomplete-");
-    try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null) {
-      restore.createCluster(original, new ClusterDirectory(staging));
-      if (exists) {
-        moveEntries(staging, directory);
-      } else {
-        Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
+    try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null;
+        Closeable _ = new FileDisk(staging)) {
+      try {
+        restore.installCluster(original, staging, directory);
+      } finally {
+        FileTrees.deleteTree(staging);
       }
-      Directories.syncPath(parent);
-    } finally {
-      FileTrees.deleteTree(staging);
     }
+    Directories.syncPath(parent);
     return restore.messages;
+  }
+
+  /** The caller has locked {@code staging}, so any cluster in it is that of a killed restore. */
+  private void installCluster(ClusterConfig original, Path staging, Path directory)
+      throws IOException {
+    for (Path incomplete : FileTrees.listFiles(staging, STAGED_PREFIX + "*")) {
+      FileTrees.deleteTree(incomplete);
+    }
+    Path staged = Files.createTempDirectory(staging, STAGED_PREFIX);
+    createCluster(original, new ClusterDirectory(staged));
+    if (staging.startsWith(directory)) {
+      moveEntries(staged, directory);
+    } else {
+      Files.move(staged, directory, StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
   /** Moves {@code cluster.toml} last, because no command accepts a directory without it. */
@@ -151,7 +164,12 @@ public final class Restore {
     int firstDay = RequiredDays.getFirstDay(point);
     RecordChain chain =
         new ChainVerifier(record)
-            .verifyChain(files, point.getSequence(), point.getCheckpoint().logDigest(), firstDay);
+            .verifyChain(
+                files,
+                point.getSequence(),
+                point.getCheckpoint().logDigest(),
+                firstDay,
+                getRetainedBytes(config));
     Optional<String> gap =
         RequiredDays.describeGap(point, chain, record, new Cluster(backup, config), partition);
     if (gap.isPresent() && !acceptsAuditGap) {
@@ -160,6 +178,16 @@ public final class Restore {
               .formatted(partition, gap.get()));
     }
     return chain;
+  }
+
+  /**
+   * Returns how much of earlier days the original's sequencers may not have archived yet. Without
+   * those rows, no hash chain would lead from its archive to the restored record.
+   */
+  private static long getRetainedBytes(ClusterConfig config) {
+    long retentionMib = config.limits().logRetentionMib();
+    long maxMib = config.limits().auditRecordMib();
+    return (maxMib == 0 ? retentionMib : Math.min(retentionMib, maxMib)) << 20;
   }
 
   /** An unreadable file is a gap, which matters only within the required days. */
@@ -179,8 +207,6 @@ public final class Restore {
       RestorePoint point, Disk record, RecordChain chain, Path dataDirectory) throws IOException {
     StableCheckpoint checkpoint = point.getCheckpoint();
     try (FileDisk disk = new FileDisk(dataDirectory)) {
-      new RestoreOrigin(backup.readConfig().clusterId(), point.getSequence())
-          .writeFile(dataDirectory);
       PreUpgradeFiles.markUpgraded(dataDirectory);
       LogDisks.formatAfter(
           disk, new Snapshot(checkpoint.index(), checkpoint.logDigest(), point.getEncodedState()));

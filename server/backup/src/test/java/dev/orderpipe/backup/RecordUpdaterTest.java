@@ -97,6 +97,22 @@ class RecordUpdaterTest {
     assertThat(RequiredDays.describeGap(0, result.chain())).isPresent();
   }
 
+  /** A restore needs them to continue the archive. */
+  @Test
+  void extendsAChainByTheRetainedEarlierDays() throws IOException {
+    for (int sequence = 10; sequence <= 60; sequence += 10) {
+      updateRecord(source, sequence);
+    }
+    List<RecordFile> files = listFiles();
+    long retainedBytes = files.subList(2, 6).stream().mapToLong(RecordFile::length).sum();
+
+    RecordChain chain =
+        new ChainVerifier(disk)
+            .verifyChain(files, 60, source.getDigest(60), /* firstDay= */ 5, retainedBytes);
+
+    assertThat(chain.getFirstSequence()).isEqualTo(11);
+  }
+
   private RecordUpdater.Result updateRecord(FakeRecordSource history, int lastSequence)
       throws IOException {
     return new RecordUpdater(disk, history)

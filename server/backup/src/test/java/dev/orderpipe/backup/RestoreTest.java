@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.audit.WorkDirectory;
+import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -22,6 +23,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Reads two backups that commit 5851d0f4 wrote, on a machine that had missed a resize to 200
@@ -73,6 +76,31 @@ class RestoreTest {
     assertThat(FileTrees.listFiles(target, "*"))
         .map(file -> file.getFileName().toString())
         .containsExactly("clients", "cluster.toml", "data", "keys");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "restored"})
+  void deletesWhatAKilledRestoreLeft(String parent) throws IOException {
+    Path staging = directory.resolve(parent).resolve("restored.incomplete-restore");
+    Files.createFile(
+        Files.createDirectories(staging.resolve("cluster-1/keys")).resolve("node.key"));
+
+    Restore.restoreCluster(whole, restored);
+
+    assertThat(staging).doesNotExist();
+    assertThat(listRestoredRecord()).hasSize(1);
+  }
+
+  @Test
+  void keepsTheFilesOfARunningRestore() throws IOException {
+    Path staged =
+        Files.createDirectories(directory.resolve("restored.incomplete-restore/cluster-1"));
+
+    try (Closeable _ = new FileDisk(staged.getParent())) {
+      assertThatThrownBy(() -> Restore.restoreCluster(whole, restored))
+          .hasMessageContaining("in use");
+    }
+    assertThat(staged).exists();
   }
 
   @Test

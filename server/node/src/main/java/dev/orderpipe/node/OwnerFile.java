@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * against operator errors only, so a missing, unreadable or corrupt file is replaced.
  */
 public final class OwnerFile {
-  static final String NAME = "owner-info";
+  public static final String NAME = "owner-info";
   private static final int MAX_LENGTH = 4096;
 
   /** The log holds these settings, and {@code resize} changes them. */

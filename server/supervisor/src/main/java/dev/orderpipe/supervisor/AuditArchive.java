@@ -13,16 +13,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The permanent copies of one sequencer's audit files, in a subdirectory of {@code root}. */
 public record AuditArchive(Path root, String nodeName) {
-  /** The first sequence number, the length and, except in earlier releases, the cluster ID. */
-  private static final Pattern COPY_NAME =
-      Pattern.compile("audit-\\d+-\\d+(?:-(\\p{XDigit}{16}))?\\.record");
-
   /** At most 64 MB/s, which is five times what the record grows by at 400,000 requests/s. */
   private static final int STEP_BYTES = 256 << 10;
 
@@ -30,18 +23,6 @@ public record AuditArchive(Path root, String nodeName) {
 
   public static AuditArchive of(ClusterDirectory directory, NodeConfig node) {
     return new AuditArchive(directory.path().resolve("archive"), node.getFileName());
-  }
-
-  public static boolean isCopy(String fileName) {
-    return COPY_NAME.matcher(fileName).matches();
-  }
-
-  /** A restored cluster has another ID than its predecessor, whose archive it may continue. */
-  public static OptionalLong findClusterId(String fileName) {
-    Matcher name = COPY_NAME.matcher(fileName);
-    return name.matches() && name.group(1) != null
-        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(name.group(1)))
-        : OptionalLong.empty();
   }
 
   public Path getDirectory() {
@@ -57,7 +38,8 @@ public record AuditArchive(Path root, String nodeName) {
 
   /**
    * Returns when a copy of {@code file} is durable. The copy's name includes its length, because a
-   * refilled record can have another file that starts at the same sequence number.
+   * refilled record can have another file that starts at the same sequence number, and {@code
+   * clusterId}, because so can a restored cluster.
    */
   void addFile(Path file, long clusterId) throws IOException {
     Path partialCopy = getDirectory().resolve("copy.partial");

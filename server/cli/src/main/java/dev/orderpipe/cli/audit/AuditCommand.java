@@ -72,6 +72,13 @@ public final class AuditCommand implements Callable<Integer> {
       description = "Read only this node's files. By default those of all local sequencers.")
   private @Nullable String sequencerName;
 
+  @Option(
+      names = "--include-unproved",
+      description =
+          "Also export the rows before a gap, which may be of a lost history. Fails if there are"
+              + " any.")
+  private boolean includeUnproved;
+
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.open(directory.getDirectory());
@@ -79,7 +86,12 @@ public final class AuditCommand implements Callable<Integer> {
         new Audit(
             cluster,
             new AuditQuery(
-                createRange(), range.getPartition(cluster.config()), account, id, sequencerName));
+                createRange(),
+                range.getPartition(cluster.config()),
+                account,
+                id,
+                sequencerName,
+                includeUnproved));
     try (RowWriter rows = format.createWriter(Exports.openOutput(outputFile))) {
       audit.writeRows(rows, spec.commandLine().getErr());
     }

@@ -144,6 +144,34 @@ class AuditRecordSimulationTest {
     assertThat(refusesOrders(cluster)).isFalse();
   }
 
+  @Test
+  void restartedSequencerWithAFullRecordVotesAndIsActiveOnceItHasRoom() throws IOException {
+    SimulatedCluster cluster = startCluster(/* rate= */ 2000, /* auditRecordMib= */ 0);
+    ProgressChecker progress = new ProgressChecker(cluster);
+    SimulatedNode limited = listSequencers(cluster).getLast();
+    SimulatedNode peer = listSequencers(cluster).getFirst();
+    long totalBytes = limited.getDataDisk().getTotalBytes();
+    limited.crash();
+    limited.getDataDisk().setTotalBytes(1 << 20);
+    limited.startIfDown();
+    progress.awaitCondition(
+        "the record is full", () -> getMetric(limited, "audit_at_limit") == 1, TIMEOUT);
+    simulation.runFor(THREE_CHECKPOINTS);
+
+    limited.crash();
+    limited.startIfDown();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(isActive(limited)).as("its record lacks rows").isFalse();
+    peer.crash();
+    assertDecidesRequests(cluster);
+
+    peer.startIfDown();
+    limited.crash();
+    limited.getDataDisk().setTotalBytes(totalBytes);
+    startAndAwaitActive(cluster, limited);
+    assertRecordsAreComplete(cluster);
+  }
+
   /** After an accepted data loss, a sequencer's record can end with entries that the log lacks. */
   @Test
   void removesRowsOfAnotherHistoryAlthoughTheLogIsTrimmedPastThem() throws IOException {

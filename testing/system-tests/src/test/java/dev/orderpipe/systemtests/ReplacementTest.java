@@ -9,10 +9,12 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +46,13 @@ class ReplacementTest {
     fixture.runCommand("submit", "deposit", "--account", "17", "--amount", "100").assertExitCode(0);
     Cluster cluster = fixture.openCluster();
 
-    NodeConfig leader = cluster.queryStatus().findLeader(0).orElseThrow();
+    NodeConfig leader =
+        Polling.waitForValue(
+                CommandProcess.TIMEOUT,
+                () -> cluster.queryStatus().findLeader(0),
+                Optional::isPresent)
+            .orElseThrow()
+            .orElseThrow();
     fixture.runCommand("up", "--host", UNLISTED_HOST).assertExitCode(0);
     fixture.runCommand("replace", leader.name(), "--host", UNLISTED_HOST).assertExitCode(0);
     assertThat(Files.readString(cluster.getLogFile(leader.name()))).contains("is fenced");

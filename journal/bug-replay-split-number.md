@@ -16,5 +16,4 @@ Rejecting every surplus field would have missed the row that omits its empty not
 
 **Test.** `RequestFileTest.rejectsUnusableFile`.
 
-**Open.** An independent tester (a model) showed that a split price still passes if the row ends in two empty columns
-(`rejectsASplitPriceBeforeTwoEmptyColumns`), and that a valid `10,412.50,` with a surplus field is rejected.
+The rule for commas was wrong in both directions, and [was replaced](bug-replay-guessed-split.md).

@@ -3,6 +3,7 @@ package dev.orderpipe.workload.replay;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -16,6 +17,7 @@ final class CsvReader {
   private static final char QUOTE = '"';
 
   private final List<String> cells = new ArrayList<>();
+  private final BitSet quotedIndexes = new BitSet();
   private final StringBuilder quotedText = new StringBuilder();
   private final BufferedReader input;
   private final char delimiter;
@@ -40,6 +42,7 @@ final class CsvReader {
     }
     rowLineNumber = lineNumber;
     cells.clear();
+    quotedIndexes.clear();
     for (; position <= line.length(); position++) {
       if (stripsPadding) {
         skipWhitespace();
@@ -52,6 +55,10 @@ final class CsvReader {
   /** Returns the cells of the current row, in a reused list. */
   List<String> getCells() {
     return cells;
+  }
+
+  boolean isQuoted(int cellIndex) {
+    return quotedIndexes.get(cellIndex);
   }
 
   /** Returns the line on which the current row starts. */
@@ -68,6 +75,7 @@ final class CsvReader {
   }
 
   private String readQuotedCell() throws IOException {
+    quotedIndexes.set(cells.size());
     quotedText.setLength(0);
     readBetweenQuotes();
     while (isAt(QUOTE)) {

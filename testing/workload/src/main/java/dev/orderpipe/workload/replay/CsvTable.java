@@ -7,13 +7,14 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,9 +28,6 @@ final class CsvTable {
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
 
-  private static final Pattern DIGIT_GROUP = Pattern.compile("[0-9]{3}(\\.[0-9]+)?");
-  private static final Pattern NUMBER = Pattern.compile("[0-9]+(\\.[0-9]+)?");
-
   /** A title may name a column or two, as in "Account,17". */
   private static final int MIN_HEADER_NAMES = 3;
 
@@ -37,9 +35,6 @@ final class CsvTable {
 
   /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
   private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
-
-  /** The columns that are ignored only because of their name, such as {@code note}. */
-  private final BitSet informationalIndexes = new BitSet();
 
   private final CsvReader rows;
   private final char delimiter;
@@ -82,7 +77,6 @@ final class CsvTable {
           lineNumber, "the row has " + cells.size() + " fields, but the header has " + columnCount);
     }
     checkUnknownColumnsAreEmpty();
-    checkNoNumberIsSplit();
     return true;
   }
 
@@ -94,6 +88,36 @@ final class CsvTable {
 
   boolean hasColumn(Column column) {
     return indexesByColumn.containsKey(column);
+  }
+
+  /** Returns how many more cells the row has than the header; negative if it has fewer. */
+  int getSurplusCellCount() {
+    return cells.size() - columnCount;
+  }
+
+  /**
+   * Returns the cell {@code offset} cells after that of {@code column} if it can be a part of a
+   * value with commas, and otherwise an empty string.
+   */
+  String getUnquotedPart(Column column, int offset) {
+    int index = indexesByColumn.getOrDefault(column, cells.size()) + offset;
+    return delimiter != ',' || index >= cells.size() || rows.isQuoted(index)
+        ? ""
+        : cells.get(index);
+  }
+
+  /**
+   * Runs {@code test} while {@code text} replaces {@code cellCount} cells from {@code column} on.
+   */
+  boolean testJoinedRow(Column column, int cellCount, String text, BooleanSupplier test) {
+    int index = Objects.requireNonNull(indexesByColumn.get(column));
+    List<String> originalCells = List.copyOf(cells);
+    cells.subList(index + 1, index + cellCount).clear();
+    cells.set(index, text);
+    boolean result = test.getAsBoolean();
+    cells.clear();
+    cells.addAll(originalCells);
+    return result;
   }
 
   /** Spreadsheets separate fields by semicolons in the locales that write a decimal comma. */
@@ -182,12 +206,10 @@ final class CsvTable {
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index).strip();
       Optional<Column> column = Column.findByHeader(name);
-      if (column.isEmpty() && !containsName(ignoredColumns, name)) {
-        if (containsName(INFORMATIONAL_COLUMNS, name)) {
-          informationalIndexes.set(index);
-        } else {
-          unknownNamesByIndex.put(index, name);
-        }
+      if (column.isEmpty()
+          && !containsName(ignoredColumns, name)
+          && !containsName(INFORMATIONAL_COLUMNS, name)) {
+        unknownNamesByIndex.put(index, name);
       }
       if (column.isPresent() && indexesByColumn.put(column.get(), index) != null) {
         throw createError(column.get(), "the header has this column twice");
@@ -216,38 +238,6 @@ final class CsvTable {
 
   private static boolean containsName(List<String> names, String name) {
     return names.stream().anyMatch(candidate -> Column.isSameName(candidate, name));
-  }
-
-  /** An unquoted comma, as in 1,250.00, shifts a number into a cell where it causes no error. */
-  private void checkNoNumberIsSplit() throws MalformedFileException {
-    boolean hasSurplusField = cells.size() > columnCount;
-    for (int index = 1; delimiter == ',' && index < cells.size(); index++) {
-      if ((informationalIndexes.get(index)
-              || (hasSurplusField && (isOptionalColumn(index) || mayBeDigitGroup(index))))
-          && NUMBER.matcher(cells.get(index)).matches()
-          && NUMBER.matcher(cells.get(index - 1).strip()).matches()) {
-        throw new MalformedFileException(
-            lineNumber,
-            "'%s,%s' may be one number. Write it without the comma, or else %s"
-                .formatted(
-                    cells.get(index - 1),
-                    cells.get(index),
-                    hasSurplusField
-                        ? "remove the row's surplus fields"
-                        : "name column " + (index + 1) + " in --ignore-columns"));
-      }
-    }
-  }
-
-  /** A split number has shifted the following cells, so the last column has a value. */
-  private boolean mayBeDigitGroup(int index) {
-    return !cells.get(columnCount - 1).isBlank() && DIGIT_GROUP.matcher(cells.get(index)).matches();
-  }
-
-  private boolean isOptionalColumn(int index) {
-    return !indexesByColumn.containsValue(index)
-        || indexesByColumn.getOrDefault(Column.TRADING_DAY, -1) == index
-        || indexesByColumn.getOrDefault(Column.ORDER_DAY, -1) == index;
   }
 
   private boolean isBlankFrom(int firstIndex) {

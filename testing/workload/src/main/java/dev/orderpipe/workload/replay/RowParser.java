@@ -18,12 +18,15 @@ final class RowParser {
   private final CsvTable table;
   private final CellParser cells;
   private final int gatewayCount;
+  private final SplitNumberCheck splitNumberCheck;
+  private final RequestRow scratchRow = new RequestRow();
   private long rowCount;
 
   RowParser(CsvTable table, int gatewayCount, boolean hasExactIds) {
     this.table = table;
     cells = new CellParser(table, hasExactIds);
     this.gatewayCount = gatewayCount;
+    splitNumberCheck = new SplitNumberCheck(table, this::isValidRow);
   }
 
   /** Returns false at the end of the file. */
@@ -32,6 +35,31 @@ final class RowParser {
       return false;
     }
     row.rowNumber = ++rowCount;
+    parseCells(row);
+    scratchRow.type = row.type;
+    splitNumberCheck.checkRow();
+    return true;
+  }
+
+  /** Tests another reading of the row that was parsed last. */
+  private boolean isValidRow() {
+    // Most orders have a quantity and a price that can be joined, and an exception is slow.
+    if (Column.PRICE.isRequiredFor(scratchRow.type) && cells.isBlank(Column.PRICE)) {
+      return false;
+    }
+    try {
+      parseCells(scratchRow);
+      if (!cells.isBlank(Column.PRICE)) {
+        // That of a cancel is otherwise not parsed.
+        cells.parseMoney(Column.PRICE);
+      }
+      return true;
+    } catch (MalformedFileException _) {
+      return false;
+    }
+  }
+
+  private void parseCells(RequestRow row) throws MalformedFileException {
     row.timeMicros = cells.parseInteger(Column.TIME_US, 0, MAX_TIME_MICROS);
     row.gatewayId = (int) cells.parseInteger(Column.GATEWAY, 1, gatewayCount);
     row.type = cells.parseKeyword(Column.TYPE, TYPES, TYPE_RULE);
@@ -40,7 +68,6 @@ final class RowParser {
     row.tradingDay =
         cells.isBlank(Column.TRADING_DAY) ? Request.CURRENT_TRADING_DAY : parseTradingDay();
     parseTypeSpecificCells(row, row.type);
-    return true;
   }
 
   private void parseTypeSpecificCells(RequestRow row, RequestType type)

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestFileTest {
   private static final String HEADER =
@@ -192,7 +191,7 @@ class RequestFileTest {
           0,1,cancel,1,a,,,,,,1e+15                     | order_id: '1e+15' may be a number
           0,1,fill,1,a,,,1,1,,1234.0                    | order_id: '1234.0' may be a number
           0,1,deposit,1,"123,456",,,,,1,                | id: '123,456' may be a number
-          0,1,deposit,1,a,,,,,5,000.00,                 | may be one number
+          0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
           0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
           0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
           0,1,order,1,a,abc,buy,1,1,,                   | symbol: must be 1 to 8
@@ -223,7 +222,6 @@ class RequestFileTest {
         "'Title\ntime,gateway,type,account,id' | line 2, column time_us: missing",
         "'Title\ntype,account,id,amount\ndeposit,1,a,1' | line 2, column time_us: missing",
         "'time_us,gateway,type,account,id,amount,note\n0,1,deposit,1,a,1,250.00,' | one number",
-        "'time_us,gateway,type,account,id,amount,note\n0,1,deposit,1,a,12,50' | one number",
         "'time_us,gateway,type,account,id,amount,trading_day\n0,1,deposit,1,a,2,5,' | one number",
         "'time_us\tgateway\ttype\taccount\tid\tamount\n0\t1\tdeposit\t1\ta\t5.000' | is ambiguous",
         "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,''123' | starts with an apostrophe",
@@ -239,15 +237,54 @@ class RequestFileTest {
         .withMessageContaining(expectedMessage);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the shifted cells form a valid row",
-      withExceptions = AssertionError.class)
-  void rejectsASplitPriceBeforeTwoEmptyColumns() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          fill    | quantity,price,order_id,note,trading_day | 5,1,250.75,A-1,, | 1,250.75
+          fill    | quantity,price,order_id,note,trading_day | 5,1,250.75,A-1   | 1,250.75
+          fill    | quantity,price,order_id,note             | 1,500,2.5,A-1,   | 1,500
+          fill    | quantity,price,order_id,note             | 5,1.412,50,A-1,  | 1.412,50
+          deposit | amount,note,memo,comment                 | 1,250,000.00     | 1,250
+          deposit | amount,trading_desk                      | 1,250.00,        | 1,250.00
+          """)
+  void rejectsARowWithTwoReadings(String type, String columns, String cells, String number) {
+    rejectsUnusableFile(formatFile(type, columns, cells), "'" + number + "' may be one number");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          order   | symbol,side,quantity,price       | IBM,buy,10,412.50,   | 4125000
+          order   | symbol,side,quantity,price,note  | IBM,buy,10,412.50,7, | 4125000
+          order   | symbol,side,quantity,price,note  | IBM,buy,10,412.50    | 4125000
+          fill    | quantity,price,order_id          | 10,412,500,          | 4120000
+          fill    | quantity,price,order_id,note     | 5,1,250.75,A-1       | 10000
+          fill    | quantity,price,order_id,note     | 5,1,"250.75",A-1,    | 10000
+          cancel  | quantity,price,order_id,note     | 10,412.50,A-1,late,  | 0
+          deposit | amount,note                      | 12,50                | 120000
+          deposit | amount,trading_day,note          | 12,2                 | 120000
+          """)
+  void readsARowWithOneReadingOrTheCellCountOfItsHeader(
+      String type, String columns, String cells, long expectedMoney) throws IOException {
+    assertThat(readRows(formatFile(type, columns, cells)).getFirst().money)
+        .isEqualTo(expectedMoney);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, '1,250.00', 3", "'1,250.00', 5, 2"})
+  void trustsNoCellCountInAFileThatOmitsTrailingCells(
+      String firstAmount, String secondAmount, int expectedLine) {
     rejectsUnusableFile(
-        "time_us,gateway,type,account,id,quantity,price,order_id,note,trading_day\n"
-            + "0,1,fill,1,a,5,1,250.75,A-1,,",
-        "one number");
+        formatFile("deposit", "amount,note", firstAmount) + "0,1,deposit,1,b," + secondAmount,
+        "line " + expectedLine + ", column amount: '1,250.00' may be one number");
+  }
+
+  private static String formatFile(String type, String columns, String cells) {
+    return "time_us,gateway,type,account,id,%s\n0,1,%s,1,a,%s\n".formatted(columns, type, cells);
   }
 
   private static List<RequestRow> readRows(String text) throws IOException {

@@ -160,6 +160,7 @@ final class OpenGuard {
     if (takeOver) {
       // A silent successor serves nobody, and may have exited.
       vacantSessionNumber = sessionNumber;
+      predecessorNonces.add(status.nonce());
       return;
     }
     int hostOffset = status.offset() + SessionStatusDecoder.holderHostEncodingOffset();

@@ -240,6 +240,34 @@ class OpenGuardTest {
   }
 
   @Test
+  void aProcessDoesNotYieldToASuccessorThatItHasFencedForSilence() throws IOException {
+    ClusterAccess twoPartitions =
+        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+    SimulatedProcess olderProcess = simulation.createProcess("older");
+    Gateway older = new Gateway(olderProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    olderProcess.start(older);
+    olderProcess.pause();
+    simulation.runFor(ofSeconds(3));
+    SimulatedProcess newerProcess = simulation.createProcess("newer");
+    Gateway newer = new Gateway(newerProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    newerProcess.start(newer);
+    simulation.runFor(ofSeconds(1));
+
+    disconnectFromPartition("newer", 0);
+    disconnectFromPartition("older", 1);
+    olderProcess.resume();
+    simulation.runFor(ofSeconds(5));
+    simulation.getNetwork().heal();
+    disconnectFromPartition("newer", 0);
+    simulation.runFor(ofSeconds(5));
+    simulation.getNetwork().heal();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(newer.isFenced()).isTrue();
+    assertThat(older.isAvailable()).isTrue();
+  }
+
+  @Test
   void doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder() throws IOException {
     simulation.getNetwork().isolate("p0-sequencer-1");
     partition.relaysProbes = false;
@@ -250,6 +278,12 @@ class OpenGuardTest {
 
     simulation.runFor(ofSeconds(3));
     assertThatThrownBy(tool::finishConnect).hasMessageContaining("no leader");
+  }
+
+  private void disconnectFromPartition(String processName, int partitionIndex) {
+    for (int number = 1; number <= 3; number++) {
+      simulation.getNetwork().partition(processName, "p" + partitionIndex + "-sequencer-" + number);
+    }
   }
 
   private Gateway startPausedTool(SimulatedProcess process) throws IOException {

@@ -39,6 +39,13 @@ public interface Protocol {
    */
   boolean isDraining();
 
+  /**
+   * Returns whether the connection stays open although its input has ended. It then reads no more.
+   */
+  default boolean tryEndInput() {
+    return false;
+  }
+
   /** Called once, when the connection ends. */
   void onDisconnect(String cause);
 

@@ -128,6 +128,9 @@ final class TcpConnection implements Protocol.Peer {
         isReadable = stream.readBytes(input);
       } catch (EOFException e) {
         // The peer may have closed only its own direction.
+        if (protocol.tryEndInput()) {
+          return;
+        }
         output.writeTo(stream);
         throw e;
       }

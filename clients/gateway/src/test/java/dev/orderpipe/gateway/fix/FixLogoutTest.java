@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,19 @@ class FixLogoutTest {
     String[] messages = readToEnd().split("8=FIX.4.4\001", -1);
     assertThat(messages.length - 1).as("Logon, reports and Logout").isEqualTo(orderCount + 2);
     assertThat(messages[messages.length - 1]).contains("\00135=5\001");
+  }
+
+  @Test
+  void aHalfCloseLosesNoReportOfAnOrderThatWaitsForAHeartbeat() throws IOException {
+    fixture.setDayAge(Duration.ofSeconds(10));
+    sendMessage('D', FixFixture.ORDER);
+    sendMessage('5', "");
+    client.shutdownOutput();
+    pollUntil(() -> protocol != null && protocol.isAuthenticated() && !protocol.isReading());
+    fixture.setDayAge(Duration.ofHours(1));
+    pollUntil(protocol::isFinished);
+
+    assertThat(readToEnd()).containsSubsequence("\00135=1\001", "\001150=0\001", "\00135=5\001");
   }
 
   private void acceptOrders() {

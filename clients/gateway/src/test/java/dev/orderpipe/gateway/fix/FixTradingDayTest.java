@@ -196,11 +196,42 @@ class FixTradingDayTest {
   }
 
   @Test
-  void aClientThatReusesIdsDatesOnlyRequestsWithoutAFlag() throws IOException {
-    Path file = directory.resolve("clients/desk-a.json");
-    Files.writeString(file, Files.readString(file).replace("{", "{\"reuses_ids\":true,"));
-    fixture.clients.reloadClients();
+  void aLogoutDoesNotHideTheHeartbeatThatDatesAReusedId() throws IOException {
+    declareReusedIds();
+    fixture.setDayAge(Duration.ofSeconds(10));
+    connection.sendMessage('D', 2, ORDER);
+    connection.sendMessage('5', 3, "");
+    connection.sendMessage('D', 4, ORDER.replace("11=A", "11=B"));
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 5, FixFixture.NOW);
+
+    assertThat(pipeline.calls).hasSize(1);
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    connection.expectMessage("11=A", "150=0");
     connection.checkTimers();
+    connection.expectLogout("logged out");
+  }
+
+  @Test
+  void noRequestOfADisconnectedSessionFollowsTheNextSessionsMassCancel() {
+    resendAfterTheClose("12:01:00", "12:00:45");
+    connection.sendMessage('F', 3, CANCEL + "|37=2-1-A");
+    FakePipeline.Call search = pipeline.calls.remove();
+    connection.protocol.onDisconnect("reset");
+    connection = fixture.logOn();
+    connection.sendMessage('q', 2, "1=1|11=M|530=7|60=" + FixFixture.NOW);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+    FakePipeline.Call massCancel = pipeline.calls.remove();
+
+    pipeline.calls.add(search);
+    pipeline.answerQuery(1, Reason.NOT_FOUND, 1, false);
+
+    assertThat(massCancel.isQuery()).isFalse();
+    assertThat(pipeline.calls).isEmpty();
+  }
+
+  @Test
+  void aClientThatReusesIdsDatesOnlyRequestsWithoutAFlag() throws IOException {
+    declareReusedIds();
     connection.sendMessage('D', 2, ORDER);
     connection.sendMessage('D', 3, "97=Y|" + ORDER);
     assertThat(pipeline.calls).map(FakePipeline.Call::tradingDay).containsExactly(2, ASSUMED);
@@ -439,6 +470,13 @@ class FixTradingDayTest {
     for (int index = 0; index < orderCount; index++) {
       connection.expectMessage("11=A" + index, "150=0");
     }
+  }
+
+  private void declareReusedIds() throws IOException {
+    Path file = directory.resolve("clients/desk-a.json");
+    Files.writeString(file, Files.readString(file).replace("{", "{\"reuses_ids\":true,"));
+    fixture.clients.reloadClients();
+    connection.checkTimers();
   }
 
   private void setUnconfirmedCalendar(Instant clusterTime) {

@@ -6,6 +6,7 @@ import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.Reason;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class DecisionSearch {
   private final FixAnswer answer;
   private final Runnable completionListener;
   private final Runnable unblockListener;
+  private final BooleanSupplier isSessionClosed;
   private int submittedDay;
   private long arrivalMillis;
   private long earliestMillis;
@@ -47,7 +49,9 @@ final class DecisionSearch {
       FixRequest request,
       FixAnswer answer,
       Runnable completionListener,
-      Runnable unblockListener) {
+      Runnable unblockListener,
+      BooleanSupplier isSessionClosed) {
+    this.isSessionClosed = isSessionClosed;
     this.pipeline = pipeline;
     this.request = request;
     this.answer = answer;
@@ -134,7 +138,10 @@ final class DecisionSearch {
   }
 
   private void submitToOpenDay(TradingCalendar calendar) {
-    if (request.isResendWithoutAccount()) {
+    if (isSessionClosed.getAsBoolean()) {
+      // The request would follow those of the client's next session, such as a mass cancel.
+      finishUndecided(Reason.CLOSED);
+    } else if (request.isResendWithoutAccount()) {
       searchBeforeAccountError();
     } else if (submittedDay < 0 && DayRules.mayPrecedeConfirmedStart(request, calendar)) {
       searchBeforePending(DAY_CHANGED);

@@ -6,6 +6,7 @@ import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Reason;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +20,18 @@ final class Exchange {
   boolean isSearchComplete;
 
   Exchange(
-      Pipeline pipeline, Consumer<Exchange> searchListener, Consumer<Exchange> unblockListener) {
+      Pipeline pipeline,
+      Consumer<Exchange> searchListener,
+      Consumer<Exchange> unblockListener,
+      BooleanSupplier isSessionClosed) {
     search =
         new DecisionSearch(
             pipeline,
             request,
             answer,
             () -> searchListener.accept(this),
-            () -> unblockListener.accept(this));
+            () -> unblockListener.accept(this),
+            isSessionClosed);
   }
 
   /** Returns whether the report states the status of an order that the decision does not imply. */

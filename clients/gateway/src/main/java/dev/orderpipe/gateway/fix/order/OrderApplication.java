@@ -85,7 +85,10 @@ public final class OrderApplication implements Application {
     Exchange exchange =
         idleExchanges.isEmpty()
             ? new Exchange(
-                pipeline, this::onSearchComplete, cause -> startDeferredExchanges(cause.partition))
+                pipeline,
+                this::onSearchComplete,
+                cause -> startDeferredExchanges(cause.partition),
+                output::isClosed)
             : idleExchanges.remove();
     exchange.answer.reset();
     exchange.request.copyFields(type, message);
@@ -125,6 +128,9 @@ public final class OrderApplication implements Application {
   /** Starts those of {@code partition}, up to the next one that must wait. */
   private void startDeferredExchanges(int partition) {
     Deque<Exchange> deferred = deferredByPartition.get(partition);
+    if (output.isClosed()) {
+      deferred.clear();
+    }
     while (!deferred.isEmpty() && !isBlocked(partition) && tryBoundAge(deferred.element())) {
       startExchange(deferred.remove());
     }

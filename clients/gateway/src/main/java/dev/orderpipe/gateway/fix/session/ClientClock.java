@@ -63,6 +63,10 @@ public final class ClientClock {
     return nowMillis >= waitDeadlineMillis;
   }
 
+  boolean awaitsHeartbeat() {
+    return unansweredProbeId != null;
+  }
+
   void recordSendingTime(long clientEpochMillis) {
     maxObservedOffsetMillis =
         Math.max(maxObservedOffsetMillis, clientEpochMillis - getMonotonicMillis());

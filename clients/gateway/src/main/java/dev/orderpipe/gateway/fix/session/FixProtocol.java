@@ -35,7 +35,9 @@ final class FixProtocol implements Protocol {
         hasInput = processMessage(queuedMessage == null ? input : queuedMessage);
       }
     } catch (FramingException | FieldException e) {
-      output.logOut(String.valueOf(e.getMessage()));
+      if (!tryEndInput()) {
+        output.logOut(String.valueOf(e.getMessage()));
+      }
     }
   }
 
@@ -71,6 +73,11 @@ final class FixProtocol implements Protocol {
   @Override
   public boolean isDraining() {
     return output.isDraining();
+  }
+
+  @Override
+  public boolean tryEndInput() {
+    return session != null && session.tryEndInput();
   }
 
   @Override

@@ -28,6 +28,7 @@ final class Session {
   private long expectedNumber = 2;
   private long resendDeadlineNs;
   private boolean isLoggingOut;
+  private boolean hasInputEnded;
   private boolean wasPaused;
 
   Session(
@@ -45,9 +46,15 @@ final class Session {
     heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
   }
 
-  /** The end of the input may follow a Logout, and must not close before the last report. */
+  /** After a Logout, only a Heartbeat for which earlier requests wait is of use. */
   boolean isReading() {
-    return !isLoggingOut && hasCapacity();
+    return isLoggingOut ? !hasInputEnded && clientClock.awaitsHeartbeat() : hasCapacity();
+  }
+
+  /** The end of the input may follow a Logout, and must not close before the last report. */
+  boolean tryEndInput() {
+    hasInputEnded = isLoggingOut;
+    return hasInputEnded;
   }
 
   private boolean hasCapacity() {
@@ -72,7 +79,7 @@ final class Session {
       wasPaused = false;
       output.resumeInput();
     }
-    if (!isReading()) {
+    if (isLoggingOut || !hasCapacity()) {
       // The client's messages are not being read, so it cannot be blamed for silence.
       heartbeats.recordActivity(nowNs);
     }
@@ -92,6 +99,13 @@ final class Session {
    */
   void onMessage(InboundMessage message, ByteBuffer input, int start) {
     heartbeats.recordActivity(context.clock.getMonotonicNs());
+    if (isLoggingOut) {
+      if (message.getType() == FIX44MsgTypes.Heartbeat) {
+        checkHeader(message);
+        handleInSequence(message);
+      }
+      return;
+    }
     long number = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     try {
       checkHeader(message);

@@ -22,38 +22,55 @@ class SmallMtuTest {
   private static final int MTU_BYTES = 1300;
   private static final int BURST_SIZE = 200;
 
-  /** With {@code inboundOnly}, the leader can still replicate, and keeps its view. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void decidesABurstAlthoughTheLeaderReceivesNoFullDatagram(boolean inboundOnly)
-      throws IOException {
-    Simulation simulation = new Simulation(1);
-    SimulatedCluster cluster =
-        new SimulatedCluster(
-            simulation,
-            ClusterSpec.createDefault(),
-            GatewaySettings.DEFAULT,
-            Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 1));
-    SimulatedProcess process = simulation.createProcess("burst");
-    AtomicInteger decisionCount = new AtomicInteger();
-    Gateway gateway =
-        new Gateway(
-            process,
-            cluster.createAccess(Principals.OPERATOR),
-            GatewaySettings.DEFAULT,
-            (_, result) -> decisionCount.addAndGet(result.getReason() == Reason.OK ? 1 : 0));
+  private final Simulation simulation = new Simulation(1);
+  private final AtomicInteger decisionCount = new AtomicInteger();
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          ClusterSpec.createDefault(),
+          GatewaySettings.DEFAULT,
+          Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 1));
+  private final SimulatedProcess process = simulation.createProcess("burst");
+  private final Gateway gateway =
+      new Gateway(
+          process,
+          cluster.createAccess(Principals.OPERATOR),
+          GatewaySettings.DEFAULT,
+          (_, result) -> decisionCount.addAndGet(result.getReason() == Reason.OK ? 1 : 0));
+
+  SmallMtuTest() throws IOException {
     process.start(gateway);
     ProgressChecker progress = new ProgressChecker(cluster);
     progress.awaitLoadStart();
     progress.awaitFullMembership();
-    String leader = cluster.findLeader(0).orElseThrow().getName();
+  }
+
+  /** With {@code inboundOnly}, the leader can still replicate, and keeps its view. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decidesABurstAlthoughTheLeaderReceivesNoFullDatagram(boolean inboundOnly) {
+    limitMtu(cluster.findLeader(0).orElseThrow().getName(), inboundOnly);
+    assertBurstIsDecided();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decidesABurstAlthoughTheGatewayReceivesNoFullDatagram(boolean inboundOnly) {
+    limitMtu("burst", inboundOnly);
+    assertBurstIsDecided();
+  }
+
+  private void limitMtu(String processName, boolean inboundOnly) {
     simulation
         .getNetwork()
         .setFilter(
             (source, target, data) ->
                 data.length <= MTU_BYTES
-                    || !(target.equals(leader) || (!inboundOnly && source.equals(leader))));
+                    || !(target.equals(processName)
+                        || (!inboundOnly && source.equals(processName))));
+  }
 
+  private void assertBurstIsDecided() {
     for (int tag = 0; tag < BURST_SIZE; tag++) {
       assertThat(gateway.submit(new Request().setAccountQuery(1), tag)).isNull();
     }

@@ -1,7 +1,9 @@
 package dev.orderpipe.stages.reply;
 
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesEncoder;
 import dev.orderpipe.protocol.control.ReplyNakDecoder;
@@ -13,6 +15,7 @@ import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Responder;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +29,14 @@ final class ReplySender implements Responder {
   /** Bounds the work that one NAK causes. The client asks again for the rest. */
   private static final int MAX_REPLIES_PER_NAK = 2048;
 
+  private static final int SMALL_PAYLOAD_BYTES =
+      Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES);
+
   private final RepliesEncoder header = new RepliesEncoder();
   private final ReplyNakDecoder nak = new ReplyNakDecoder();
 
   private final Transport transport;
+  private final Clock clock;
 
   private final SessionTable sessions;
   private final AtomicLong nakCount;
@@ -45,11 +52,15 @@ final class ReplySender implements Responder {
 
   private final @Nullable Route[] routes = new Route[Sessions.COUNT];
 
+  private final BlackHoleDetector[] blackHoleDetectors = new BlackHoleDetector[Sessions.COUNT];
+
   private int epoch;
   private long releasedSequence;
 
   ReplySender(Transport transport, Environment environment, SessionTable sessions) {
     this.transport = transport;
+    clock = environment.getClock();
+    Arrays.setAll(blackHoleDetectors, _ -> new BlackHoleDetector());
 
     this.sessions = sessions;
 
@@ -112,6 +123,8 @@ final class ReplySender implements Responder {
           ReplyRuns.getStartNumber(runs.getBuffer(), startOffset) + MAX_REPLIES_PER_NAK;
       int endOffset = Math.min(releasedOffset, runs.findRunEndingAfter(endNumber));
 
+      blackHoleDetectors[session.id()].recordResend(
+          session.number(), firstNumber, clock.getMonotonicNs());
       sendRuns(session, runs, startOffset, endOffset);
       if (endOffset == releasedOffset) {
         sentSequences[session.id()] = releasedSequence;
@@ -139,7 +152,11 @@ final class ReplySender implements Responder {
   private void sendRuns(
       ClientSession session, ReplyRunQueue queue, int startOffset, int endOffset) {
     Buffer runs = queue.getBuffer();
-    int maxLength = transport.getMaxGatewayMessageLength() - RepliesEncoder.BLOCK_LENGTH;
+    boolean needsSmallDatagrams = blackHoleDetectors[session.id()].needsSmallDatagrams(clock);
+    int maxLength =
+        needsSmallDatagrams
+            ? SMALL_PAYLOAD_BYTES
+            : transport.getMaxGatewayMessageLength() - RepliesEncoder.BLOCK_LENGTH;
     for (int offset = startOffset; offset < endOffset; ) {
       int length = 0;
       while (offset + length < endOffset
@@ -147,14 +164,21 @@ final class ReplySender implements Responder {
 
         length += ReplyRuns.getLength(runs, offset + length);
       }
-      sendMessage(session, runs, offset, length);
+      Outbox outbox =
+          transport.getClientOutbox(Sessions.getPrincipal(session.id()), getAddress(session));
+      if (needsSmallDatagrams) {
+        outbox.flush();
+      }
+      sendMessage(session, outbox, runs, offset, length);
+      if (needsSmallDatagrams) {
+        outbox.flush();
+      }
       offset += length;
     }
   }
 
-  private void sendMessage(ClientSession session, Buffer runs, int offset, int length) {
-    Outbox outbox =
-        transport.getClientOutbox(Sessions.getPrincipal(session.id()), getAddress(session));
+  private void sendMessage(
+      ClientSession session, Outbox outbox, Buffer runs, int offset, int length) {
     int headerOffset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
     header
         .wrap(outbox.getBuffer(), headerOffset)

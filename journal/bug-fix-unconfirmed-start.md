@@ -13,13 +13,10 @@ none will come, so the gateway executes those whose TransactTime follows its fir
 **Failed attempts:** The first version ignored clocks that disagree, which `FixResendHistoryTest` showed. The second
 took the cluster's time in the status for the latest possible start, but a new leader can confirm a later one.
 
-**The bug remains** if the clocks disagree at the close, the leader changes before they agree again, and an attempt is
-in flight from before then until after its resend is rejected. The start is then the new leader's first sight of the day.
-That can follow any TransactTime, so a gateway that trades without a confirmed start has no safe rule. The sequencers
-would have to publish that the start is only an upper bound. That was not tried.
+The bug remained if the clocks disagreed at the close and the leader then changed, until
+[a later fix](bug-fix-late-start.md).
 
 **Cost:** After some closes, requests wait for the gateway's next status, about 0.5 s in a small cluster. While the
 clocks disagree, a lost request from before the gateway's start stays pending.
 
 **Test:** `FixResendHistoryTest`, and `FixTradingDayTest.anOrderIsNotExecutedWhileAConfirmationIsOverdue`.
-`aLateStartDoesNotRejectAnOrderInFlight` is expected to fail.

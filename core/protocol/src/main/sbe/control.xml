@@ -107,6 +107,8 @@
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
     <field name="committedSequence" id="40" type="int64"/>
     <field name="committedRequestNumber" id="41" type="int64"/>
+    <!-- Whether gateways may trade, or have traded, on this day without dayStartMicros. -->
+    <field name="startUncertain" id="56" type="int8"/>
   </sbe:message>
 
   <!-- Reply replica to client. Reply runs follow, to the end of the message. The client releases a

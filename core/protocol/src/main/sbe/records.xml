@@ -255,6 +255,7 @@
     <field name="originalStartMicros" id="8" type="int64"/>
     <field name="originalPreviousStartMicros" id="9" type="int64"/>
     <field name="bootMicros" id="10" type="int64"/>
+    <field name="startKind" id="11" type="int8"/>
   </sbe:message>
 
   <!-- A DayPlanned without a ClosePlan, in older logs. -->

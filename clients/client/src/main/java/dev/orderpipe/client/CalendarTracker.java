@@ -22,6 +22,10 @@ final class CalendarTracker {
     return calendar;
   }
 
+  long getCommittedSequence() {
+    return committedSequence;
+  }
+
   void applyStatus(SessionStatusDecoder status) {
     TradingCalendar current = calendar;
     boolean hasDate = status.epochDay() != SessionStatusDecoder.epochDayNullValue();
@@ -31,7 +35,9 @@ final class CalendarTracker {
       return;
     }
     committedSequence = status.committedSequence();
+    boolean isStartUncertain = status.startUncertain() != 0;
     if (current == null
+        || isStartUncertain != current.isStartUncertain()
         || status.tradingDay() > current.currentDay()
         || (hasDate
             && (status.tradingDay() > confirmedDay || status.dayStartMicros() != startMicros))
@@ -48,7 +54,8 @@ final class CalendarTracker {
               toInstant(startMicros),
               toInstant(status.previousDayStartMicros()),
               hasDate ? LocalDate.ofEpochDay(status.epochDay()) : null,
-              hasTime ? toInstant(timeMicros) : null);
+              hasTime ? toInstant(timeMicros) : null,
+              isStartUncertain);
     }
   }
 

@@ -224,6 +224,11 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions[partition].getCalendar();
   }
 
+  /** Returns the sequence number through which {@link #getCalendar} is known to be current. */
+  public long getCalendarSequence(int partition) {
+    return partitions[partition].getCalendarSequence();
+  }
+
   /**
    * Returns the latest known trading day of {@code partition}, or 0 before it has responded.
    * Thread-safe.

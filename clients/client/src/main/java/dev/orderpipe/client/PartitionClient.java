@@ -181,6 +181,10 @@ final class PartitionClient {
     return calendar.getCalendar();
   }
 
+  long getCalendarSequence() {
+    return calendar.getCommittedSequence();
+  }
+
   long getOpenOrderLimit() {
     return openOrderLimit;
   }

@@ -13,13 +13,31 @@ import org.jspecify.annotations.Nullable;
  * @param currentDate the calendar date of {@code currentDay}, or null until two sequencers' clocks
  *     have agreed on its start. Until then {@code currentDayStart} is a lower bound
  * @param clusterTime when the partition sent this calendar, or null if no two clocks agreed
+ * @param isStartUncertain whether no two clocks agreed when {@code currentDay} began, or its start
+ *     was corrected. Other gateways may then have assigned a time to another day
  */
 public record TradingCalendar(
     int currentDay,
     Instant currentDayStart,
     Instant previousDayStart,
     @Nullable LocalDate currentDate,
-    @Nullable Instant clusterTime) {
+    @Nullable Instant clusterTime,
+    boolean isStartUncertain) {
+  public TradingCalendar(
+      int currentDay,
+      Instant currentDayStart,
+      Instant previousDayStart,
+      @Nullable LocalDate currentDate,
+      @Nullable Instant clusterTime) {
+    this(
+        currentDay,
+        currentDayStart,
+        previousDayStart,
+        currentDate,
+        clusterTime,
+        /* isStartUncertain= */ false);
+  }
+
   public TradingCalendar(int currentDay, Instant currentDayStart, Instant previousDayStart) {
     this(currentDay, currentDayStart, previousDayStart, null, null);
   }

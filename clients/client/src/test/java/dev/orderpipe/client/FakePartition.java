@@ -269,6 +269,7 @@ final class FakePartition {
         .available(Flags.encode(available))
         .lowDisk(Flags.encode(lowDisk))
         .gap((byte) 0)
+        .startUncertain((byte) 0)
         .tradingDay(tradingDay)
         .sessionId(toSessionId(client))
         .sessionNumber(sessionNumber)

@@ -83,6 +83,11 @@ final class ControlEventLog {
               "epoch " + rewind.epoch() + " starts at checkpoint " + rewind.checkpointIndex());
       case EndOfDay endOfDay ->
           new Event(Level.INFO, "closed_days", "trading day " + endOfDay.tradingDay() + " closed");
+      case DayStarted started when !started.confirmsStart() ->
+          new Event(
+              Level.INFO,
+              "dated_days",
+              "trading day " + started.tradingDay() + " has no start until two clocks agree");
       case DayStarted started ->
           new Event(
               Level.INFO,

@@ -119,6 +119,11 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
+  public long getCalendarSequence(int partition) {
+    return gateway.getCalendarSequence(partition);
+  }
+
+  @Override
   public long getMinDayAgeMillis(int partition) {
     return dayObserver.getMinAgeMillis(partition, environment.getClock().getMonotonicNs());
   }

@@ -24,6 +24,7 @@ final class FakePipeline implements Pipeline {
 
   TradingCalendar calendar;
   Duration minDayAge = Duration.ofHours(1);
+  long calendarSequence = Long.MAX_VALUE;
   Reason refusal;
   int partitionCount = 1;
 
@@ -99,6 +100,11 @@ final class FakePipeline implements Pipeline {
   @Override
   public TradingCalendar getCalendar(int partition) {
     return calendar;
+  }
+
+  @Override
+  public long getCalendarSequence(int partition) {
+    return calendarSequence;
   }
 
   @Override

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixTradingDayTest {
   private static final int UNDATED = Request.CURRENT_TRADING_DAY;
@@ -147,6 +146,7 @@ class FixTradingDayTest {
   void tradingContinuesWhileTheClustersClocksDisagree() {
     pipeline.calendar =
         new TradingCalendar(2, FixFixture.START.plus(Duration.ofDays(1)), Instant.EPOCH);
+    markStartUncertain();
     connection.sendMessage('D', 2, ORDER);
     pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
     connection.expectMessage("150=0");
@@ -403,18 +403,59 @@ class FixTradingDayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "trading continues while the clocks disagree, and a new leader confirms a later start",
-      withExceptions = AssertionError.class)
+  void noOrderIsExecutedWithoutAStartUntilThatIsUncertain() {
+    setUnconfirmedCalendar(null);
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    connection.expectMessage("150=A", "58=unknown: day_changed");
+  }
+
+  @Test
+  void aCorrectedStartDoesNotExecuteARejectedOrder() {
+    SingleIdCluster cluster = new SingleIdCluster();
+    cluster.currentDay = 2;
+    fixture.setDayAge(Duration.ofSeconds(-50));
+    connection.sendFields(TestConnection.addHeader('D', 2, ORDER).replace("12:00:00", "12:00:45"));
+    cluster.answerCalls(pipeline);
+    connection.expectMessage("150=8", "58=day_closed");
+
+    fixture.setDayAge(Duration.ofSeconds(10));
+    markStartUncertain();
+    connection.sendFields(
+        TestConnection.addHeader('D', 3, "97=Y|" + ORDER.replace("12:00:00", "12:00:45"))
+            .replaceFirst("12:00:00", "12:01:00"));
+    cluster.answerCalls(pipeline);
+    assertThat(cluster.executionCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 150=8", "true, 150=A"})
+  void aClosedDaysRejectionWaitsForACurrentCalendar(boolean isCorrected, String expectedType) {
+    pipeline.calendarSequence = 6;
+    connection.sendMessage('D', 2, "97=Y|" + ORDER.replace("-12:00", "-10:00"));
+    pipeline.answerCall(1, Reason.DAY_CLOSED, 1, false);
+    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    connection.expectNoMessage();
+
+    pipeline.calendarSequence = 7;
+    if (isCorrected) {
+      markStartUncertain();
+    }
+    connection.checkTimers();
+    connection.expectMessage(expectedType);
+  }
+
+  @Test
   void aLateStartDoesNotRejectAnOrderInFlight() {
     SingleIdCluster cluster = new SingleIdCluster();
     cluster.currentDay = 2;
     setUnconfirmedCalendar(null);
+    markStartUncertain();
     connection.sendMessage('D', 2, ORDER);
     FakePipeline.Call original = pipeline.calls.remove();
     fixture.restartGateway();
     fixture.setDayAge(Duration.ofSeconds(-1));
+    markStartUncertain();
     connection = fixture.logOn();
     connection.sendMessage('D', 2, "97=Y|" + ORDER);
     cluster.answerCalls(pipeline);
@@ -482,6 +523,18 @@ class FixTradingDayTest {
   private void setUnconfirmedCalendar(Instant clusterTime) {
     Instant lowerBound = pipeline.calendar.previousDayStart();
     pipeline.calendar = new TradingCalendar(2, lowerBound, lowerBound, null, clusterTime);
+  }
+
+  private void markStartUncertain() {
+    TradingCalendar old = pipeline.calendar;
+    pipeline.calendar =
+        new TradingCalendar(
+            old.currentDay(),
+            old.currentDayStart(),
+            old.previousDayStart(),
+            old.currentDate(),
+            old.clusterTime(),
+            /* isStartUncertain= */ true);
   }
 
   private void setCurrentDay(int day) {

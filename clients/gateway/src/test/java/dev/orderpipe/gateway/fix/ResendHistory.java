@@ -195,12 +195,14 @@ final class ResendHistory {
 
     private TradingCalendar createCalendar() {
       int day = cluster.currentDay;
+      boolean isUncertain = settings.fault == Fault.CLUSTER_CLOCKS_DISAGREE;
       return switch (fault) {
         case START_UNCONFIRMED ->
             new TradingCalendar(day, previousDayStart, previousDayStart, null, now);
         case CLUSTER_CLOCKS_DISAGREE ->
-            new TradingCalendar(day, previousDayStart, previousDayStart);
-        default -> new TradingCalendar(day, dayStart, previousDayStart, LocalDate.EPOCH, now);
+            new TradingCalendar(day, previousDayStart, previousDayStart, null, null, isUncertain);
+        default ->
+            new TradingCalendar(day, dayStart, previousDayStart, LocalDate.EPOCH, now, isUncertain);
       };
     }
 

@@ -5,6 +5,7 @@ import dev.orderpipe.control.health.ClusterHealth;
 import dev.orderpipe.control.state.ClosePlan;
 import dev.orderpipe.control.state.ClosePlan.ClockSteps;
 import dev.orderpipe.control.state.ClosePlan.Dating;
+import dev.orderpipe.control.state.ClosePlan.StartKind;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
@@ -67,11 +68,7 @@ public final class TradingDayPolicy implements Policy {
     }
     long nowMicros = clock.getAgreedMicros();
     if (nowMicros == ClusterClock.NO_TIME) {
-      // This record keeps a later leader from trusting the timestamp, which rests on one clock.
-      return day.epochDay() == TradingDay.NO_DATE && !hasUndatedStart
-          ? new DayStarted(
-              day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros(), day.plan())
-          : null;
+      return findRecordWithoutTime(day);
     }
     ClosePlan plan =
         sharedClock ? day.plan().withSteps(updateSteps(day.plan().steps())) : day.plan();
@@ -102,6 +99,23 @@ public final class TradingDayPolicy implements Policy {
             ? logged.totalMicros() + changeMicros
             : clock.getTotalStepMicros();
     return new ClockSteps(logged.equals(ClockSteps.NONE) ? 0 : totalMicros, clock.getBootMicros());
+  }
+
+  private @Nullable DayStarted findRecordWithoutTime(TradingDay day) {
+    if (day.epochDay() == TradingDay.NO_DATE && !hasUndatedStart) {
+      // This record keeps a later leader from trusting the timestamp, which rests on one clock.
+      return new DayStarted(
+          day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros(), day.plan());
+    }
+    // Gateways wait for this record or a confirmation. Nothing precedes the first day.
+    return day.confirmed() || day.number() == 1 || day.plan().startKind() == StartKind.UNCONFIRMED
+        ? null
+        : new DayStarted(
+            day.number(),
+            day.epochDay(),
+            day.startMicros(),
+            day.previousStartMicros(),
+            day.plan().withStartKind(StartKind.UNCONFIRMED));
   }
 
   /** Keeps the timestamp of the close if the time at which this leader saw the day confirms it. */
@@ -162,12 +176,16 @@ public final class TradingDayPolicy implements Policy {
   private DayStarted createRecord(TradingDay day, Dating dating, ClosePlan plan, long nowMicros) {
     long scheduleId = calendar.getScheduleId();
     boolean isOwed = plan.scheduleId() == scheduleId || isOwedFromOlderLog(plan, dating);
+    boolean movesStart =
+        day.number() > 1 && day.confirmed() && dating.startMicros() != day.startMicros();
+    boolean isExact = plan.startKind() == StartKind.EXACT && !movesStart;
     return new DayStarted(
         day.number(),
         (isOwed ? dating : skipPastCloses(dating, nowMicros)).epochDay(),
         dating.startMicros(),
         dating.previousStartMicros(),
-        plan.withScheduleId(scheduleId));
+        plan.withScheduleId(scheduleId)
+            .withStartKind(isExact ? StartKind.EXACT : StartKind.UNCERTAIN));
   }
 
   /** An older log names no schedule. Only a request after the close proves that it had another. */

@@ -31,7 +31,12 @@ public sealed interface ControlRecord {
 
   record DayStarted(
       int tradingDay, int epochDay, long startMicros, long previousStartMicros, ClosePlan plan)
-      implements ControlRecord {}
+      implements ControlRecord {
+    public boolean confirmsStart() {
+      return startMicros != TradingDay.UNKNOWN_START
+          && plan.startKind() != ClosePlan.StartKind.UNCONFIRMED;
+    }
+  }
 
   record Resize(long accountCount, int gatewayCount, long maxOpenOrders) implements ControlRecord {}
 

@@ -171,7 +171,8 @@ final class ControlRecordDecoder {
             new ClosePlan.Dating(
                 record.originalEpochDay(),
                 record.originalStartMicros(),
-                record.originalPreviousStartMicros())));
+                record.originalPreviousStartMicros()),
+            ClosePlan.StartKind.fromCode(record.startKind())));
   }
 
   private static DayStarted decodeDayStarted(Buffer buffer, int offset) {

@@ -36,7 +36,7 @@ public record TradingDay(
         record.startMicros(),
         record.previousStartMicros(),
         record.epochDay(),
-        record.startMicros() != UNKNOWN_START,
+        record.confirmsStart(),
         record.plan());
   }
 

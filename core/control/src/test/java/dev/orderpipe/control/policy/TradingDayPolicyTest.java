@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.state.ClosePlan;
+import dev.orderpipe.control.state.ClosePlan.StartKind;
 import dev.orderpipe.control.state.ControlRecord.Configure;
 import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
@@ -121,6 +122,36 @@ class TradingDayPolicyTest implements Clock {
     runningMemberCount = 3;
     assertThat(runForSeconds(4)).isEqualTo("2 2027-03-14");
     assertThat(getDay().startMicros()).isBetween(closeMicros, closeMicros + TICK_MICROS);
+  }
+
+  @Test
+  void aStartStaysUncertainIfNoClocksAgreedAtTheClose() {
+    runForSeconds(1);
+    runningMemberCount = 2;
+    errorsMicros[0] = TimeUnit.HOURS.toMicros(5);
+    runForSeconds(5);
+    runner.log.appendRecord(new EndOfDay(1));
+    assertThat(runForSeconds(5)).isEqualTo("2 null");
+    assertThat(getDay().plan().startKind()).isEqualTo(StartKind.UNCONFIRMED);
+
+    startView(SCHEDULE, /* sharedClock= */ false);
+    runningMemberCount = 3;
+    assertThat(runForSeconds(4)).isEqualTo("2 2027-03-14");
+    assertThat(getDay().plan().startKind()).isEqualTo(StartKind.UNCERTAIN);
+
+    runner.log.appendRecord(new EndOfDay(2));
+    runForSeconds(1);
+    assertThat(getDay().plan().startKind()).isEqualTo(StartKind.EXACT);
+  }
+
+  @Test
+  void aCorrectedStartIsUncertain() {
+    runForSeconds(1);
+    runAt("2027-03-13T17:00:00-05:00");
+    assertThat(getDay().plan().startKind()).isEqualTo(StartKind.EXACT);
+
+    runAt("2027-03-13T16:59:00-05:00");
+    assertThat(getDay().plan().startKind()).isEqualTo(StartKind.UNCERTAIN);
   }
 
   @Test

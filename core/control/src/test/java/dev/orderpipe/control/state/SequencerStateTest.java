@@ -45,7 +45,11 @@ class SequencerStateTest {
               20_000,
               7,
               5,
-              new ClosePlan(3, new ClosePlan.ClockSteps(4, 8), new ClosePlan.Dating(20_001, 9, 6))),
+              new ClosePlan(
+                  3,
+                  new ClosePlan.ClockSteps(4, 8),
+                  new ClosePlan.Dating(20_001, 9, 6),
+                  ClosePlan.StartKind.UNCERTAIN)),
           new Resize(70_000, 30, 500),
           new OpenOrderLimit(400, 300));
 

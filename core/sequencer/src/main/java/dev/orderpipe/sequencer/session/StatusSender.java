@@ -2,6 +2,7 @@ package dev.orderpipe.sequencer.session;
 
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterClock;
+import dev.orderpipe.control.state.ClosePlan.StartKind;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.Session;
@@ -83,6 +84,7 @@ final class StatusSender {
         .dayStartMicros(day.confirmed() ? day.startMicros() : day.previousStartMicros())
         .previousDayStartMicros(day.previousStartMicros())
         .epochDay(day.confirmed() ? day.epochDay() : SessionStatusEncoder.epochDayNullValue())
+        .startUncertain(Flags.encode(day.plan().startKind() != StartKind.EXACT))
         .clusterTimeMicros(clusterTimeMicros);
   }
 

@@ -128,16 +128,17 @@ final class DayRules {
   /** Returns whether the day has just begun, so that its start should soon be confirmed. */
   static boolean awaitsConfirmation(FixRequest request, TradingCalendar calendar) {
     return hasUnconfirmedClose(calendar)
+        && !calendar.isStartUncertain()
         && request.minDayAgeMillis < CONFIRMATION_TIMEOUT.toMillis();
   }
 
   /**
-   * Returns whether a gateway that knows the day's start may reject the request. A new leader can
-   * confirm a start that is still in the future, but while no clocks agree, trading must continue.
+   * Returns whether a gateway that knows the day's start may reject the request. None does once the
+   * start is uncertain, and then only a request from before this gateway saw the day is held back.
    */
   static boolean mayPrecedeConfirmedStart(FixRequest request, TradingCalendar calendar) {
     return hasUnconfirmedClose(calendar)
-        && (calendar.clusterTime() != null
+        && (!calendar.isStartUncertain()
             || request.transactMillis < request.searchMillis - request.minDayAgeMillis);
   }
 

@@ -30,6 +30,9 @@ final class DecisionSearch {
           + " other values. To execute it, ";
   private static final String POSSIBLY_EXPIRED =
       "unknown: day_expired: the client's clock does not rule out a day that is no longer kept";
+  private static final String UNCERTAIN_START =
+      "unknown: ambiguous_day: the start of the current day is uncertain, so a delayed attempt may"
+          + " still be executed. No attempt has been so far";
   private static final String OTHER_ID_ADVICE = "use another ClOrdID(11)";
 
   private final Pipeline.Listener firstResultListener = this::onFirstResult;
@@ -43,6 +46,7 @@ final class DecisionSearch {
   private long arrivalMillis;
   private long earliestMillis;
   private boolean isBlocking;
+  private boolean isOfClosedDay;
 
   DecisionSearch(
       Pipeline pipeline,
@@ -64,6 +68,30 @@ final class DecisionSearch {
     return isBlocking;
   }
 
+  /**
+   * Returns false while a completed search waits for a newer calendar. A closed day's rejection is
+   * final only if no gateway can assign the request to the current day.
+   */
+  boolean tryConfirmAnswer() {
+    boolean isUnexecuted =
+        answer.reason == Reason.DAY_CLOSED || answer.reason == Reason.ID_CONFLICT;
+    if (!isUnexecuted || !answer.isRejected() || !isOfClosedDay || request.orderDay != 0) {
+      return true;
+    }
+    TradingCalendar calendar = getCalendar();
+    if (calendar.currentDay() > answer.tradingDay + 1) {
+      answer.pendingText = DAY_CHANGED;
+    } else if (calendar.isStartUncertain()) {
+      answer.pendingText = UNCERTAIN_START;
+    } else if (pipeline.getCalendarSequence(answer.partition) < answer.sequence) {
+      if (pipeline.isAvailable(answer.partition)) {
+        return false;
+      }
+      answer.setUndecided(Reason.UNAVAILABLE);
+    }
+    return true;
+  }
+
   /** Queries before {@link #startSearch}, so that a search for an unused ID need not block. */
   void prefetchPreviousDay() {
     request.prefetchedLookup = new ClosedDayLookup();
@@ -75,6 +103,7 @@ final class DecisionSearch {
 
   /** Executes nothing if the answer already has an error. */
   void startSearch(long nowMillis) {
+    isOfClosedDay = false;
     TradingCalendar calendar = findCalendar();
     if (calendar == null) {
       finishUndecided(Reason.UNAVAILABLE);
@@ -123,6 +152,11 @@ final class DecisionSearch {
           } else if (isConflict || !isAbsent(result)) {
             submittedDay = previousDay;
             onClosedDayResult(result);
+          } else if (result.getReason() == Reason.DAY_CLOSED
+              && calendar.isStartUncertain()
+              && calendar.isStartConfirmed()) {
+            // A gateway may have reported this rejection before the start was corrected.
+            searchBeforePending(UNCERTAIN_START);
           } else {
             onAbsenceFromPreviousDay(calendar);
           }
@@ -219,6 +253,7 @@ final class DecisionSearch {
   }
 
   private void onClosedDayResult(Result result) {
+    isOfClosedDay = true;
     Reason reason = result.getReason();
     boolean isUnexecuted = reason == Reason.DAY_CLOSED || reason == Reason.ID_CONFLICT;
     answer.setResult(result);

@@ -71,6 +71,7 @@ public final class OrderApplication implements Application {
   @Override
   public void startDeferredRequests() {
     for (int partition = 0; partition < unansweredCounts.length; partition++) {
+      reportCompleteSearches(searchesByPartition.get(partition));
       startDeferredExchanges(partition);
     }
   }
@@ -182,7 +183,13 @@ public final class OrderApplication implements Application {
       searches.removeLastOccurrence(exchange);
       reportAnswer(exchange);
     }
-    while (!searches.isEmpty() && searches.element().isSearchComplete) {
+    reportCompleteSearches(searches);
+  }
+
+  private void reportCompleteSearches(Deque<Exchange> searches) {
+    while (!searches.isEmpty()
+        && searches.element().isSearchComplete
+        && searches.element().search.tryConfirmAnswer()) {
       reportAnswer(searches.remove());
     }
   }

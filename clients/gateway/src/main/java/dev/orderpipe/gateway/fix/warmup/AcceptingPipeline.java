@@ -68,6 +68,11 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
+  public long getCalendarSequence(int partition) {
+    return acceptedCount;
+  }
+
+  @Override
   public long getMinDayAgeMillis(int partition) {
     return 0;
   }

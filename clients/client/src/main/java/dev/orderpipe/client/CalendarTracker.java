@@ -1,5 +1,6 @@
 package dev.orderpipe.client;
 
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -11,11 +12,17 @@ final class CalendarTracker {
   /** Bounds the allocation rate: under load a status arrives every few milliseconds. */
   private static final long TIME_RESOLUTION_MICROS = 100_000;
 
+  private final Clock clock;
   private volatile @Nullable TradingCalendar calendar;
   private long committedSequence;
   private int confirmedDay;
   private long startMicros;
   private long timeMicros;
+  private long receivedNs;
+
+  CalendarTracker(Clock clock) {
+    this.clock = clock;
+  }
 
   /** Returns null before the first status. Thread-safe. */
   @Nullable TradingCalendar getCalendar() {
@@ -24,6 +31,10 @@ final class CalendarTracker {
 
   long getCommittedSequence() {
     return committedSequence;
+  }
+
+  long getAgeNs() {
+    return clock.getMonotonicNs() - receivedNs;
   }
 
   void applyStatus(SessionStatusDecoder status) {
@@ -48,6 +59,7 @@ final class CalendarTracker {
       confirmedDay = hasDate ? status.tradingDay() : 0;
       startMicros = status.dayStartMicros();
       timeMicros = status.clusterTimeMicros();
+      receivedNs = clock.getMonotonicNs();
       calendar =
           new TradingCalendar(
               status.tradingDay(),

@@ -229,6 +229,11 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions[partition].getCalendarSequence();
   }
 
+  /** Returns the time since the result of {@link #getCalendar} was received. */
+  public long getCalendarAgeNs(int partition) {
+    return partitions[partition].getCalendarAgeNs();
+  }
+
   /**
    * Returns the latest known trading day of {@code partition}, or 0 before it has responded.
    * Thread-safe.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionClient {
   private final SessionStatusDecoder status = new SessionStatusDecoder();
 
-  private final CalendarTracker calendar = new CalendarTracker();
+  private final CalendarTracker calendar;
   private final SequencerGroup sequencers;
   private final ProgressTimer progress;
   private final GatewayContext context;
@@ -42,6 +42,7 @@ final class PartitionClient {
     this.link = link;
     this.context = context;
     Environment environment = context.environment();
+    calendar = new CalendarTracker(environment.getClock());
     sequencers = context.createSequencerGroup();
     progress = new ProgressTimer(context.access().config());
     transport = link.getTransport();
@@ -183,6 +184,10 @@ final class PartitionClient {
 
   long getCalendarSequence() {
     return calendar.getCommittedSequence();
+  }
+
+  long getCalendarAgeNs() {
+    return calendar.getAgeNs();
   }
 
   long getOpenOrderLimit() {

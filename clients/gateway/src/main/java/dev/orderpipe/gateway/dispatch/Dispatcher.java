@@ -13,6 +13,7 @@ import java.net.ConnectException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,11 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   @Override
   public long getCalendarSequence(int partition) {
     return gateway.getCalendarSequence(partition);
+  }
+
+  @Override
+  public long getCalendarAgeMillis(int partition) {
+    return TimeUnit.NANOSECONDS.toMillis(gateway.getCalendarAgeNs(partition));
   }
 
   @Override

@@ -25,6 +25,7 @@ final class FakePipeline implements Pipeline {
   TradingCalendar calendar;
   Duration minDayAge = Duration.ofHours(1);
   long calendarSequence = Long.MAX_VALUE;
+  Duration calendarAge = Duration.ZERO;
   Reason refusal;
   int partitionCount = 1;
 
@@ -105,6 +106,11 @@ final class FakePipeline implements Pipeline {
   @Override
   public long getCalendarSequence(int partition) {
     return calendarSequence;
+  }
+
+  @Override
+  public long getCalendarAgeMillis(int partition) {
+    return calendarAge.toMillis();
   }
 
   @Override

@@ -248,6 +248,26 @@ class FixRequestTest {
     connection.expectMessage("150=A", "58=refused: unavailable");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefusalForOverloadKeepsItsOrderUntilAnOutage(boolean hasOutage) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.refusal = Reason.OVERLOADED;
+    connection.sendMessage('D', 3, ORDER.replace("11=A", "11=B"));
+    connection.checkTimers();
+    connection.expectNoMessage();
+
+    if (hasOutage) {
+      pipeline.refusal = Reason.UNAVAILABLE;
+      connection.checkTimers();
+    } else {
+      pipeline.answerCall(-2, Reason.OK, 2, false);
+      connection.expectMessage("11=A", "150=0");
+    }
+    connection.expectMessage("11=B", "58=refused: overloaded");
+  }
+
   @Test
   void aFullPartitionDoesNotDelayAnother() {
     pipeline.partitionCount = 2;

@@ -196,6 +196,31 @@ class FixTradingDayTest {
   }
 
   @Test
+  void anIdCanBeReusedBeforeTheFirstRefreshOfTheCalendar() throws IOException {
+    declareReusedIds();
+    fixture.setDayAge(Duration.ZERO);
+    pipeline.calendarAge = Duration.ofMillis(50);
+    connection.sendMessage('D', 2, ORDER);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    connection.expectMessage("150=0");
+  }
+
+  @Test
+  void aSlowMeasurementFromBeforeTheCloseIsRepeated() {
+    fixture.setDayAge(Duration.ofSeconds(10));
+    connection.sendMessage('D', 2, ORDER);
+    fixture.advanceTime(Duration.ofSeconds(2), connection);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+
+    pipeline.minDayAge = Duration.ofSeconds(1);
+    fixture.setDayAge(pipeline.minDayAge);
+    connection.sendMessage('D', 4, ORDER.replace("11=A", "11=B"));
+    connection.expectMessage("35=1");
+  }
+
+  @Test
   void aLogoutDoesNotHideTheHeartbeatThatDatesAReusedId() throws IOException {
     declareReusedIds();
     fixture.setDayAge(Duration.ofSeconds(10));

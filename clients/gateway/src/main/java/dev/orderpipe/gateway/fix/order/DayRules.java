@@ -27,7 +27,9 @@ final class DayRules {
   /** Returns a lower bound on the request's creation, on the cluster's clock if there is one. */
   static long computeEarliestMillis(FixRequest request, TradingCalendar calendar) {
     Instant clusterTime = calendar.clusterTime();
-    return (clusterTime == null ? request.searchMillis : clusterTime.toEpochMilli())
+    return (clusterTime == null
+            ? request.searchMillis
+            : clusterTime.toEpochMilli() + request.calendarAgeMillis)
         - request.maxAgeMillis;
   }
 

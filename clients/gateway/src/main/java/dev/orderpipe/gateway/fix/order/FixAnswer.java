@@ -17,6 +17,9 @@ final class FixAnswer {
   /** Whether {@link #pendingText} explains an {@link #error}, which a resend would get too. */
   boolean isInconclusive;
 
+  /** Whether {@link #pendingText} is a refusal for overload. */
+  boolean isOverloaded;
+
   Reason reason = Reason.OK;
   int partition;
   int tradingDay;
@@ -39,6 +42,7 @@ final class FixAnswer {
 
   void reset() {
     isInconclusive = false;
+    isOverloaded = false;
     isOrderExpired = false;
     error = null;
     pendingText = null;
@@ -75,6 +79,7 @@ final class FixAnswer {
   /** A refusal is pending too, because an earlier attempt may have been accepted. */
   void setUndecided(Reason cause) {
     pendingText = cause.outcome() + ": " + cause;
+    isOverloaded = cause == Reason.OVERLOADED;
   }
 
   void setExpiredOrder() {

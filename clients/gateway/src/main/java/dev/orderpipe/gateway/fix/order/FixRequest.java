@@ -43,6 +43,9 @@ final class FixRequest {
   /** A lower bound on the age of the current trading day at the start of the search. */
   long minDayAgeMillis;
 
+  /** A lower bound on the age of the calendar at the start of the search. */
+  long calendarAgeMillis;
+
   /** The start of the search, on the gateway's clock. */
   long searchMillis;
 

@@ -71,6 +71,9 @@ public final class OrderApplication implements Application {
   @Override
   public void startDeferredRequests() {
     for (int partition = 0; partition < unansweredCounts.length; partition++) {
+      if (!pipeline.isAvailable(partition)) {
+        reportOverloads(searchesByPartition.get(partition));
+      }
       reportCompleteSearches(searchesByPartition.get(partition));
       startDeferredExchanges(partition);
     }
@@ -145,17 +148,19 @@ public final class OrderApplication implements Application {
   /** Returns false while the day's exact start or a measurement of the client's clock is due. */
   private boolean tryBoundAge(Exchange exchange) {
     FixRequest request = exchange.request;
+    // The lower bounds come first, so that a pause of this thread cannot make the request younger.
+    request.calendarAgeMillis = pipeline.getCalendarAgeMillis(exchange.partition);
+    request.minDayAgeMillis = pipeline.getMinDayAgeMillis(exchange.partition);
     request.maxAgeMillis =
         clientClock.computeMaxAgeMillis(Math.min(request.transactMillis, request.sendingMillis));
     request.searchMillis = clock.getEpochMicros() / 1000;
-    request.minDayAgeMillis = pipeline.getMinDayAgeMillis(exchange.partition);
     TradingCalendar calendar = pipeline.getCalendar(exchange.partition);
     return calendar == null
         || !request.needsDecision()
         || !pipeline.isAvailable(exchange.partition)
         || (!DayRules.awaitsConfirmation(request, calendar)
             && (!DayRules.dependsOnClientClock(request, calendar, exchange.receivedMillis)
-                || clientClock.pollMeasurement()));
+                || clientClock.pollMeasurement(request.minDayAgeMillis)));
   }
 
   private boolean isBlocked(int partition) {
@@ -178,12 +183,24 @@ public final class OrderApplication implements Application {
   private void onSearchComplete(Exchange exchange) {
     exchange.isSearchComplete = true;
     Deque<Exchange> searches = searchesByPartition.get(exchange.partition);
-    // Only decisions have an order. In an outage the earlier requests wait for their timeout.
-    if (exchange.answer.pendingText != null && searches.getFirst() != exchange) {
+    // In an outage the earlier requests wait for their timeout, but in an overload they progress.
+    if (exchange.answer.pendingText != null
+        && !exchange.answer.isOverloaded
+        && searches.getFirst() != exchange) {
       searches.removeLastOccurrence(exchange);
       reportAnswer(exchange);
     }
     reportCompleteSearches(searches);
+  }
+
+  private void reportOverloads(Deque<Exchange> searches) {
+    List<Exchange> refused = searches.stream().filter(OrderApplication::isOverloaded).toList();
+    searches.removeIf(OrderApplication::isOverloaded);
+    refused.forEach(this::reportAnswer);
+  }
+
+  private static boolean isOverloaded(Exchange exchange) {
+    return exchange.answer.isOverloaded;
   }
 
   private void reportCompleteSearches(Deque<Exchange> searches) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientClock {
   private static final long PROBE_TIMEOUT_MILLIS = 5_000;
   private static final long PROBE_INTERVAL_MILLIS = 10_000;
+  private static final long ROUNDING_MILLIS = 2;
   private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
 
   private final SessionContext context;
@@ -45,10 +46,18 @@ public final class ClientClock {
     return latestMillis - clientEpochMillis;
   }
 
-  /** Starts a measurement unless one is recent. Returns true once it is complete or timed out. */
-  public boolean pollMeasurement() {
+  /**
+   * Starts a measurement unless one is recent. Returns true once it is complete or timed out.
+   *
+   * @param dayAgeMillis a measurement from before the day began is repeated, because its round trip
+   *     may exceed this
+   */
+  public boolean pollMeasurement(long dayAgeMillis) {
     long nowMillis = getMonotonicMillis();
-    if (nowMillis < measurementExpiryMillis || output.isClosed()) {
+    boolean isRecent =
+        nowMillis < measurementExpiryMillis
+            && nowMillis - probeMillis <= dayAgeMillis + ROUNDING_MILLIS;
+    if ((isRecent && unansweredProbeId == null) || output.isClosed()) {
       return true;
     }
     if (unansweredProbeId == null) {

@@ -73,6 +73,11 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
+  public long getCalendarAgeMillis(int partition) {
+    return 0;
+  }
+
+  @Override
   public long getMinDayAgeMillis(int partition) {
     return 0;
   }

@@ -153,6 +153,18 @@ class FixTradingDayTest {
   }
 
   @Test
+  void aLostOrderIsExecutedThroughANewGatewayWhileTheClustersClocksDisagree() {
+    setUnconfirmedCalendar(null);
+    markStartUncertain();
+    pipeline.minDayAge = Duration.ofSeconds(5);
+    connection.sendMessage('D', 2, "97=Y|" + ORDER.replace("-12:00", "-11:59"));
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+    pipeline.answerQuery(1, Reason.NOT_FOUND, 1, false);
+    pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
+    connection.expectMessage("150=0");
+  }
+
+  @Test
   void aCloseDuringTheAttemptIsNotARejection() {
     connection.sendMessage('D', 2, ORDER);
     pipeline.answerCall(ASSUMED, Reason.DAY_CLOSED, 2, false);

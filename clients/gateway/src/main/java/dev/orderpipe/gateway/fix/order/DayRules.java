@@ -136,12 +136,13 @@ final class DayRules {
 
   /**
    * Returns whether a gateway that knows the day's start may reject the request. None does once the
-   * start is uncertain, and then only a request from before this gateway saw the day is held back.
+   * start is uncertain, except for a request from before the previous day.
    */
   static boolean mayPrecedeConfirmedStart(FixRequest request, TradingCalendar calendar) {
     return hasUnconfirmedClose(calendar)
         && (!calendar.isStartUncertain()
-            || request.transactMillis < request.searchMillis - request.minDayAgeMillis);
+            || (isExpired(calendar, request.transactMillis)
+                && request.transactMillis < request.searchMillis - request.minDayAgeMillis));
   }
 
   /** Returns whether the request is no resend, and was created after the close of {@code day}. */

@@ -67,9 +67,6 @@ public final class GatewayServer {
         environment.runCycle(dispatcher);
       }
       ClientRegistry clients = frontEnds.clients;
-      var _ =
-          diskExecutor.scheduleWithFixedDelay(
-              clients::reloadClients, 0, CLIENT_RELOAD_MILLIS, TimeUnit.MILLISECONDS);
       Clock clock = environment.getClock();
       SessionContext sessions =
           new SessionContext(
@@ -79,6 +76,10 @@ public final class GatewayServer {
               (output, clientClock) ->
                   new OrderApplication(
                       dispatcher, frontEnds.fieldPolicy, clock, output, clientClock));
+      sessions.reloadClients();
+      var _ =
+          diskExecutor.scheduleWithFixedDelay(
+              sessions::reloadClients, 0, CLIENT_RELOAD_MILLIS, TimeUnit.MILLISECONDS);
       try (TcpServer fix =
               frontEnds.fix == null
                   ? null

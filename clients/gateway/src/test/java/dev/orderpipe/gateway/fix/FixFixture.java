@@ -53,6 +53,10 @@ final class FixFixture implements Clock {
     setDayAge(Duration.ofHours(1));
   }
 
+  void reloadClients() {
+    context.reloadClients();
+  }
+
   void setDayAge(Duration age) {
     pipeline.calendar =
         new TradingCalendar(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -266,6 +267,45 @@ class FixRequestTest {
       connection.expectMessage("11=A", "150=0");
     }
     connection.expectMessage("11=B", "58=refused: overloaded");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 35=5", "false, 380=6"})
+  void aPauseDoesNotExtendAClientsPermissions(
+      boolean isDeleted, String expectedField, @TempDir Path otherDirectory) throws IOException {
+    FixFixture gateway = new FixFixture(otherDirectory);
+    TestConnection connection = gateway.logOn();
+    gateway.reloadClients();
+    Path file = otherDirectory.resolve("clients/desk-a.json");
+    Files.writeString(file, Files.readString(file).replace("\"1-2\"", "\"2\""));
+    if (isDeleted) {
+      Files.delete(file);
+    }
+    gateway.advanceTime(Duration.ofMillis(500));
+    connection.sendMessage('D', 2, ORDER);
+    gateway.reloadClients();
+    connection.sendText("");
+
+    assertThat(gateway.pipeline.calls).isEmpty();
+    connection.expectMessage(expectedField);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogoutBehindAGapWaitsForTheResend(boolean fillsGap) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('D', 3, ORDER);
+    connection.sendMessage('5', 4, "");
+    connection.expectMessage("35=2", "7=2");
+    connection.expectNoMessage();
+
+    if (fillsGap) {
+      connection.sendMessage('4', 2, "43=Y|123=Y|36=3");
+      pipeline.answerCall(-2, Reason.OK, 2, false);
+      connection.expectMessage("11=A", "150=0");
+    }
+    fixture.advanceTime(Duration.ofSeconds(fillsGap ? 1 : 10), connection);
+    connection.expectLogout(fillsGap ? "logged out|" : "without resending MsgSeqNum(34) 2");
   }
 
   @Test

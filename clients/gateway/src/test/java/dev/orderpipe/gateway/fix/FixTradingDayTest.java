@@ -164,6 +164,30 @@ class FixTradingDayTest {
     connection.expectMessage("150=0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 150=0", "0, 150=A"})
+  void anOldClusterTimeRejectsNoOrder(int minutesSinceReceipt, String expectedType) {
+    SingleIdCluster cluster = new SingleIdCluster();
+    cluster.currentDay = 2;
+    TradingCalendar current = pipeline.calendar;
+    Instant oldTime = FixFixture.START.minus(Duration.ofMinutes(40));
+    pipeline.calendar =
+        new TradingCalendar(
+            2,
+            current.currentDayStart(),
+            current.previousDayStart(),
+            current.currentDate(),
+            oldTime);
+    pipeline.calendarAge = Duration.ofMinutes(minutesSinceReceipt);
+    pipeline.calendarSequence = 1;
+    connection.sendMessage('D', 2, ORDER);
+    cluster.answerCalls(pipeline);
+
+    pipeline.calendar = current;
+    connection.checkTimers();
+    connection.expectMessage(expectedType);
+  }
+
   @Test
   void aCloseDuringTheAttemptIsNotARejection() {
     connection.sendMessage('D', 2, ORDER);

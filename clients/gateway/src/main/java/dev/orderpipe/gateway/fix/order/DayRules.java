@@ -53,6 +53,7 @@ final class DayRules {
     if (clusterTime == null) {
       return null;
     }
+    clusterTime = clusterTime.plusMillis(request.calendarAgeMillis);
     long aheadMillis = request.transactMillis - clusterTime.toEpochMilli();
     if ((request.isMarkedAsResend ? aheadMillis : Math.abs(aheadMillis))
         <= MAX_TRANSACT_TIME_ERROR.toMillis()) {

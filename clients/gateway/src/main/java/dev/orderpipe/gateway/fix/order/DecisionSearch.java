@@ -48,6 +48,9 @@ final class DecisionSearch {
   private boolean isBlocking;
   private boolean isOfClosedDay;
 
+  /** That of the last result of the search before a clock error, or 0. */
+  private long clockErrorSequence;
+
   DecisionSearch(
       Pipeline pipeline,
       FixRequest request,
@@ -75,6 +78,9 @@ final class DecisionSearch {
   boolean tryConfirmAnswer() {
     boolean isUnexecuted =
         answer.reason == Reason.DAY_CLOSED || answer.reason == Reason.ID_CONFLICT;
+    if (answer.isRejected() && answer.error != null && clockErrorSequence != 0) {
+      return tryConfirmClockError();
+    }
     if (!isUnexecuted || !answer.isRejected() || !isOfClosedDay || request.orderDay != 0) {
       return true;
     }
@@ -83,13 +89,29 @@ final class DecisionSearch {
       answer.pendingText = DAY_CHANGED;
     } else if (calendar.isStartUncertain()) {
       answer.pendingText = UNCERTAIN_START;
-    } else if (pipeline.getCalendarSequence(answer.partition) < answer.sequence) {
-      if (pipeline.isAvailable(answer.partition)) {
-        return false;
-      }
+    }
+    return !awaitsCalendar(answer.sequence);
+  }
+
+  /** The cluster's time may be from a status that was delayed, for example by a pause. */
+  private boolean tryConfirmClockError() {
+    request.calendarAgeMillis =
+        pipeline.getCalendarAgeMillis(pipeline.getPartition(request.account));
+    if (DayRules.findClockError(request, getCalendar()) == null) {
       answer.setUndecided(Reason.UNAVAILABLE);
     }
-    return true;
+    return !awaitsCalendar(clockErrorSequence);
+  }
+
+  /** In an outage, it withdraws the rejection instead. */
+  private boolean awaitsCalendar(long sequence) {
+    int partition = pipeline.getPartition(request.account);
+    boolean isStale = answer.isRejected() && pipeline.getCalendarSequence(partition) < sequence;
+    if (isStale && !pipeline.isAvailable(partition)) {
+      answer.setUndecided(Reason.UNAVAILABLE);
+      return false;
+    }
+    return isStale;
   }
 
   /** Queries before {@link #startSearch}, so that a search for an unused ID need not block. */
@@ -104,6 +126,7 @@ final class DecisionSearch {
   /** Executes nothing if the answer already has an error. */
   void startSearch(long nowMillis) {
     isOfClosedDay = false;
+    clockErrorSequence = 0;
     TradingCalendar calendar = findCalendar();
     if (calendar == null) {
       finishUndecided(Reason.UNAVAILABLE);
@@ -336,6 +359,7 @@ final class DecisionSearch {
               && result.getTradingDay() > previousDay) {
             searchBeforeClockError(previousDay);
           } else {
+            clockErrorSequence = result.getSequence();
             finishWithError(/* isIdInUse= */ false);
           }
         });

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   private static final int MAX_SEQUENCE_GAP = 16_384;
+  private static final long NO_LOGOUT = -1;
+  private static final long LOGOUT_GAP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final GapQueue gapQueue = new GapQueue();
   private final SessionContext context;
@@ -25,8 +27,11 @@ final class Session {
   private final HeartbeatTimer heartbeats;
   private final long heartbeatSeconds;
   private Client client;
+  private long clientExpiryNs;
   private long expectedNumber = 2;
   private long resendDeadlineNs;
+  private long logoutNumber = NO_LOGOUT;
+  private long logoutDeadlineNs;
   private boolean isLoggingOut;
   private boolean hasInputEnded;
   private boolean wasPaused;
@@ -53,12 +58,17 @@ final class Session {
 
   /** The end of the input may follow a Logout, and must not close before the last report. */
   boolean tryEndInput() {
+    isLoggingOut = logoutNumber != NO_LOGOUT;
     hasInputEnded = isLoggingOut;
+    if (isLoggingOut) {
+      confirmLogoutIfAnswered();
+    }
     return hasInputEnded;
   }
 
   private boolean hasCapacity() {
-    boolean hasCapacity = application.hasCapacity();
+    boolean hasCapacity =
+        application.hasCapacity() && context.clock.getMonotonicNs() < context.getClientsExpiryNs();
     wasPaused |= !hasCapacity;
     return hasCapacity;
   }
@@ -71,6 +81,10 @@ final class Session {
   void checkTimers() {
     long nowNs = context.clock.getMonotonicNs();
     application.startDeferredRequests();
+    if (!hasCapacity()) {
+      logoutDeadlineNs = nowNs + LOGOUT_GAP_TIMEOUT_NS;
+    }
+    isLoggingOut |= logoutNumber != NO_LOGOUT && nowNs >= logoutDeadlineNs;
     if (isLoggingOut) {
       confirmLogoutIfAnswered();
     }
@@ -84,6 +98,11 @@ final class Session {
       heartbeats.recordActivity(nowNs);
     }
     heartbeats.checkDeadlines(nowNs);
+    updateClient();
+  }
+
+  private void updateClient() {
+    clientExpiryNs = context.getClientsExpiryNs();
     context
         .clients
         .findLatestVersion(client)
@@ -111,8 +130,7 @@ final class Session {
       checkHeader(message);
       char type = message.getType();
       if (type == FIX44MsgTypes.Logout) {
-        isLoggingOut = true;
-        confirmLogoutIfAnswered();
+        handleLogout(message, number, input, start);
       } else if (type == FIX44MsgTypes.Logon) {
         restartSequences(message, number);
       } else if (type == FIX44MsgTypes.SequenceReset && !message.getFlag(FIX44Tags.GapFillFlag)) {
@@ -128,12 +146,30 @@ final class Session {
     } catch (FieldException e) {
       rejectMessage(message, number, e);
     }
+    if (logoutNumber != NO_LOGOUT && expectedNumber >= logoutNumber) {
+      isLoggingOut = true;
+      confirmLogoutIfAnswered();
+    }
+  }
+
+  /** A Logout behind a gap takes effect once the messages before it have arrived. */
+  private void handleLogout(InboundMessage logout, long number, ByteBuffer input, int start) {
+    logoutNumber = number;
+    logoutDeadlineNs = context.clock.getMonotonicNs() + LOGOUT_GAP_TIMEOUT_NS;
+    if (number > expectedNumber) {
+      handleGap(logout, number, input, start);
+    }
   }
 
   /** The request timeout bounds the wait for the reports. */
   private void confirmLogoutIfAnswered() {
     if (!application.hasUnansweredRequests()) {
-      output.logOut("the client has logged out");
+      output.logOut(
+          expectedNumber >= logoutNumber
+              ? "the client has logged out"
+              : "the client has logged out without resending MsgSeqNum(34) "
+                  + expectedNumber
+                  + "; all later messages were ignored");
     }
   }
 
@@ -168,7 +204,16 @@ final class Session {
       case FIX44MsgTypes.TestRequest -> output.sendHeartbeat(message.getValue(FIX44Tags.TestReqID));
       case FIX44MsgTypes.ResendRequest -> output.sendGapFill(message);
       case FIX44MsgTypes.SequenceReset -> advanceSequence(message);
-      default -> application.onMessage(message, client);
+      default -> handleRequest(message);
+    }
+  }
+
+  private void handleRequest(InboundMessage message) {
+    if (clientExpiryNs != context.getClientsExpiryNs()) {
+      updateClient();
+    }
+    if (!output.isClosed()) {
+      application.onMessage(message, client);
     }
   }
 
@@ -203,6 +248,7 @@ final class Session {
     if (number == 1 && logon.getFlag(FIX44Tags.ResetSeqNumFlag)) {
       expectedNumber = 2;
       gapQueue.clear();
+      logoutNumber = NO_LOGOUT;
       output.sendLogon(heartbeatSeconds, /* confirmsReset= */ true);
     } else {
       output.logOut("a further Logon must have MsgSeqNum(34)=1 and ResetSeqNumFlag(141)=Y");

@@ -23,6 +23,9 @@ public final class SessionContext {
   /** A client whose SendingTime(52) is further from the gateway's clock is disconnected. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(2);
 
+  /** A change of a client's file takes effect within this time. */
+  private static final Duration MAX_CLIENT_AGE = Duration.ofMillis(500);
+
   final MessageReader reader = new MessageReader();
   final MessageWriter writer = new MessageWriter(GATEWAY_COMP_ID);
 
@@ -42,6 +45,8 @@ public final class SessionContext {
   final Executor diskExecutor;
   final BiFunction<SessionOutput, ClientClock, Application> applicationFactory;
 
+  private volatile long clientsExpiryNs = Long.MAX_VALUE;
+
   /** {@code diskExecutor} reads the clients' files, which the polling thread must not wait for. */
   public SessionContext(
       Clock clock,
@@ -58,6 +63,17 @@ public final class SessionContext {
 
   public Protocol createConnection(Protocol.Peer peer) {
     return new FixProtocol(this, peer);
+  }
+
+  /** Blocking. After the first call, sessions read no input unless the calls keep completing. */
+  public void reloadClients() {
+    long startNs = clock.getMonotonicNs();
+    clients.reloadClients();
+    clientsExpiryNs = startNs + MAX_CLIENT_AGE.toNanos();
+  }
+
+  long getClientsExpiryNs() {
+    return clientsExpiryNs;
   }
 
   long getEpochMillis() {

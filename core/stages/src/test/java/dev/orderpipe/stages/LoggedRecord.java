@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
+import dev.orderpipe.protocol.record.DayPlannedEncoder;
 import dev.orderpipe.protocol.record.DecisionQueryEncoder;
 import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
@@ -61,6 +62,11 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
           body.putByte(length, (byte) rulesVersion);
           return rulesVersion == RulesVersion.FIRST ? length : length + 1;
         });
+  }
+
+  public static LoggedRecord createDayPlanned() {
+    return encode(
+        Sessions.SEQUENCER, DayPlannedEncoder.TEMPLATE_ID, _ -> DayPlannedEncoder.BLOCK_LENGTH);
   }
 
   public static LoggedRecord createOrder(

@@ -15,6 +15,12 @@ public final class RulesVersion {
 
   public static final int CURRENT = EARLIER_DAYS;
 
+  /**
+   * The version that a {@code DayPlanned} record implies, because no earlier release wrote one. It
+   * precedes every scheduled close, which needs no session.
+   */
+  public static final int OF_DAY_PLANNED = EARLIER_DAYS;
+
   private RulesVersion() {}
 
   /** Returns the version of the {@code SessionOpened} record that {@code input} is on. */

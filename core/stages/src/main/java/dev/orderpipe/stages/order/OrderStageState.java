@@ -80,6 +80,9 @@ record OrderStageState(
     if (input.getRecordType() == RecordType.SESSION_OPENED) {
       return withRulesVersion(RulesVersion.readVersion(input));
     }
+    if (input.getRecordType() == RecordType.DAY_PLANNED) {
+      return withRulesVersion(RulesVersion.OF_DAY_PLANNED);
+    }
     if (input.getRecordType() == RecordType.END_OF_DAY && checkEndOfDay(input) == Reason.OK) {
       RetainedDays days =
           keepsEarlierDays()

@@ -281,6 +281,17 @@ class EarlierRequestsTest {
   }
 
   @Test
+  void scheduledCloseBeforeTheFirstSessionOfAnUpgradeDropsNoDay() {
+    fundAccount();
+    closeDays(1, 0);
+    assertDecision(LoggedRecord.createDayPlanned(), "ok");
+    closeDays(1, 0);
+    upgradeRules();
+
+    assertExecutedOn(1, createDeposit(day, 1, "FUNDS", 1000).withoutDate());
+  }
+
+  @Test
   void bothDaysFromBeforeAnUpgradeBecomeEarlierDays() {
     fundAccount();
     closeDays(1, 0);

@@ -69,6 +69,11 @@ final class FutureAdapter implements Agent {
             record,
             assumedDays.restoreSign(record, request.getTradingDay()),
             new CompletableFuture<>());
+    if (closed) {
+      // Refusing other submissions would run their dependent actions, which may call this method.
+      refuseSubmission(submission, Reason.CLOSED);
+      return submission.future;
+    }
     if (submissionPermits.tryAcquire()) {
       submissions.add(submission);
     } else {

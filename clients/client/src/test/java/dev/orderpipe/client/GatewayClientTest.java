@@ -9,8 +9,10 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,32 @@ class GatewayClientTest {
     }
     assertThat(client.submit(new Request().setAccountQuery(1)).join().getReason())
         .isEqualTo(Reason.CLOSED);
+  }
+
+  @Test
+  void closeCompletesEveryFutureWhoseDependentActionRetries() {
+    Request query = new Request().setAccountQuery(1);
+    List<CompletableFuture<Result>> retries = new ArrayList<>();
+    Thread testThread = Thread.currentThread();
+    // Submissions from the polling thread stay queued until it closes the client.
+    while (retries.isEmpty()) {
+      client
+          .submit(query)
+          .thenRun(
+              () -> {
+                if (!Thread.currentThread().equals(testThread)) {
+                  for (int i = 0; i < 20_000; i++) {
+                    retries.add(client.submit(query).thenCompose(_ -> client.submit(query)));
+                  }
+                  client.close();
+                }
+              })
+          .join();
+    }
+    client.close();
+
+    assertThat(retries.stream().filter(retry -> retry.state() == Future.State.SUCCESS).count())
+        .isEqualTo(retries.size());
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.operator.ClusterResize;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
@@ -64,6 +65,17 @@ class RestoreTest {
     assertThat(config.accountCount()).isEqualTo(200);
     assertThat(config.gatewayCount()).isEqualTo(30);
     assertThat(restored.resolve("keys/gateway-30.key")).exists();
+  }
+
+  /** {@link ClusterSizes} does that if the machine's cluster.toml lacks a resize. */
+  @Test
+  void raisesTheGatewayCountOfABackupWithoutKeys() throws IOException {
+    ClusterDirectory backup = new ClusterDirectory(whole);
+
+    new ClusterResize(backup, null, 90, null).writeFiles();
+
+    assertThat(backup.readConfig().gatewayCount()).isEqualTo(90);
+    assertThat(whole.resolve("keys")).doesNotExist();
   }
 
   @Test

@@ -43,6 +43,7 @@ public final class ResizeCommand implements Callable<Integer> {
     ClusterResize resize;
     try {
       resize = new ClusterResize(options.getDirectory(), accountCount, gatewayCount, maxOpenOrders);
+      resize.checkRunningNodes();
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }

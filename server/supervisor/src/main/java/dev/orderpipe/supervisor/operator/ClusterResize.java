@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 /** A change of sizes in a cluster directory. It keeps the other lines of {@code cluster.toml}. */
 public final class ClusterResize {
   private final ClusterDirectory directory;
+  private final ClusterConfig current;
   private final String text;
   private final ClusterConfig config;
 
   /**
    * Validates the change, and writes nothing. A null value stays as it is.
    *
-   * @throws IllegalArgumentException if a value is out of range, a count would fall, or a running
-   *     node could not restart
+   * @throws IllegalArgumentException if a value is out of range, or a count would fall
    */
   public ClusterResize(
       ClusterDirectory directory,
@@ -39,7 +39,7 @@ public final class ClusterResize {
       throw new IllegalArgumentException("pass --accounts, --gateways or --max-open-orders");
     }
     this.directory = directory;
-    ClusterConfig current = directory.readConfig();
+    current = directory.readConfig();
     String edited = Files.readString(directory.getConfigFile());
     edited = replaceValue(edited, "accounts", accountCount, current.accountCount());
     edited = replaceValue(edited, "gateways", gatewayCount, current.gatewayCount());
@@ -49,6 +49,10 @@ public final class ClusterResize {
     } catch (ConfigException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+  }
+
+  /** Throws an {@link IllegalArgumentException} if a running node could not restart. */
+  public void checkRunningNodes() throws IOException {
     if (config.gatewayCount() > current.gatewayCount()) {
       new Cluster(directory, current).queryStatus().nodes().forEach(this::checkHeap);
     }

@@ -20,9 +20,10 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private static final Logger LOG = LoggerFactory.getLogger(RecordMaintenance.class);
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /**
-   * Limits a refill to about 13 MB/s and the first verification to 32 MB/s, and spaces deletions.
-   */
+  /** Limits a refill to about 65 MB/s, and the first verification to 160 MB/s. */
+  private static final long MIN_REPAIR_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Spaces deletions, and the steps of a repair that a slow link or disk prolongs. */
   private static final long BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long LIMITS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
@@ -67,6 +68,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private int tradingDay;
   private boolean mayExceedLimit;
   private boolean hasProgressed;
+  private boolean hasDiscardedFile;
 
   RecordMaintenance(
       RecorderContext context, RecordStore store, GapFiller filler, TradingDayIndex days) {
@@ -129,6 +131,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
   @Override
   public void run() throws IOException {
     hasProgressed = false;
+    hasDiscardedFile = false;
     if (startNs >= nextLimitsNs) {
       nextLimitsNs = startNs + LIMITS_INTERVAL_NS;
       retention.setLimits(context.currentLimits().get());
@@ -138,7 +141,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
       repairRecord();
     } finally {
       retention.publishCoverage(tradingDay);
-      hasProgressed |= retention.discardOldestFile(tradingDay);
+      hasDiscardedFile = retention.discardOldestFile(tradingDay);
     }
   }
 
@@ -201,6 +204,17 @@ final class RecordMaintenance implements Agent, Worker.Job {
       failureCount.incrementAndGet();
     }
     isFailing = failure != null;
-    deadlineNs = startNs + (hasProgressed ? BUSY_INTERVAL_NS : INTERVAL_NS);
+    deadlineNs = startNs + computeIntervalNs();
+  }
+
+  /** A repair leaves half of the time to the stream, unless its steps are slow anyway. */
+  private long computeIntervalNs() {
+    if (hasDiscardedFile) {
+      return BUSY_INTERVAL_NS;
+    }
+    long stepNs = context.environment().getClock().getMonotonicNs() - startNs;
+    return hasProgressed
+        ? Math.clamp(2 * stepNs, MIN_REPAIR_INTERVAL_NS, BUSY_INTERVAL_NS)
+        : INTERVAL_NS;
   }
 }

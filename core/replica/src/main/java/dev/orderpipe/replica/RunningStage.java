@@ -140,14 +140,12 @@ final class RunningStage implements Agent, MessageHandler {
     return workCount
         + machine.doWork(nowNs)
         + (catchUp.isCaughtUp() ? prefetcher.doWork(nowNs) : 0)
-        + (mayScrub(nowNs) ? scrubber.doWork(nowNs) : 0);
+        + (mayScrub() ? scrubber.doWork(nowNs) : 0);
   }
 
-  /**
-   * The replacement of two dead peers waits for the verification, and the stream waits for them.
-   */
-  private boolean mayScrub(long nowNs) {
-    return catchUp.isCaughtUp() || (!view.isAvailable() && nowNs - startNs >= STALL_TIMEOUT_NS);
+  /** In an outage, the peers' files may be unverified too, or their replacement waits for this. */
+  private boolean mayScrub() {
+    return catchUp.isCaughtUp() || !view.isAvailable();
   }
 
   boolean hasVerifiedFiles() {

@@ -9,9 +9,10 @@ import java.io.IOException;
  * synchronous log may share the device, so its reads are small and spaced.
  */
 public final class FileVerifier implements Closeable {
-  public static final int CHUNK_BYTES = 64 << 10;
+  /** A larger array would take a page of 32 MiB from the collector. */
+  public static final int CHUNK_BYTES = 252 << 10;
 
-  private static final long PAUSE_NS = 2_000_000;
+  private static final long PAUSE_NS = 1_000_000;
 
   private final Disk disk;
   private final ContentDirectory directory;

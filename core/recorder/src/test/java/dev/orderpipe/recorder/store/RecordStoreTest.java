@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RecordStoreTest {
+public class RecordStoreTest {
   private static final long UNLIMITED = Long.MAX_VALUE / 2;
 
   private final SimulatedDisk disk = new Simulation(1).createDisk();
@@ -263,7 +263,7 @@ class RecordStoreTest {
   }
 
   /** Appends one block per entry, whose index is also its only sequence number. */
-  static void appendEntries(
+  public static void appendEntries(
       RecordAppender appender, long firstIndex, long lastIndex, int tradingDay) throws IOException {
     for (long index = firstIndex; index <= lastIndex; index++) {
       Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + BatchLayout.HEADER_BYTES);

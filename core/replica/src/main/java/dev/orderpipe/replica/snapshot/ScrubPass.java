@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * has its newest files: those are the ones that a lagging peer lacks. One thread at a time.
  */
 final class ScrubPass {
-  private static final int CHUNKS_PER_STEP = 16;
+  private static final int CHUNKS_PER_STEP = 4;
 
   private final byte[] buffer = new byte[FileVerifier.CHUNK_BYTES];
   private final FileStore store;

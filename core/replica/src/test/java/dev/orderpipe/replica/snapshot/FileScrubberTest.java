@@ -62,6 +62,19 @@ final class FileScrubberTest {
     assertThat(scrubber.areFilesVerified()).isFalse();
   }
 
+  /** After a restart of its whole stage, a replica is recovering until the pass ends. */
+  @Test
+  void firstPassReadsOver200KilobytesPerPause() {
+    long initialPauseCount = disk.getPauseCount();
+    FileScrubber scrubber = startScrubber();
+
+    simulation.runFor(PASS_DURATION);
+
+    assertThat(scrubber.areFilesVerified()).isTrue();
+    assertThat(disk.getPauseCount() - initialPauseCount)
+        .isLessThan(files.size() * FILE_BYTES / 200_000);
+  }
+
   @Test
   void verifiedFileIsReadAgainOnlyByThePeriodicPass() throws IOException {
     StoredFile file = files.getFirst();

@@ -30,6 +30,7 @@ public final class LossProber {
   private long tickCount;
   private long bucketFullNs;
   private long nextLossyRoundNs;
+  private int lossEjectionCount;
 
   public LossProber(
       NodeId self,
@@ -52,6 +53,7 @@ public final class LossProber {
       return;
     }
     long nowNs = monitor.getObservedNs();
+    refillAfterEjection(nowNs);
     NodeId receiver = keepIfEjectable(monitor.getLosses().findInboundSuspect());
     NodeId sender = keepIfEjectable(monitor.getLosses().findOutboundSuspect());
     if ((receiver != null || sender != null) && tryTakeToken(nowNs)) {
@@ -110,6 +112,21 @@ public final class LossProber {
     boolean lossy =
         monitor.getLosses().hasFault(node, cause) || ejectionCauses.apply(node) == cause;
     return lossy && !node.equals(self) ? keepIfEjectable(node) : null;
+  }
+
+  /** A lossy machine has four nodes, and one bucket confirms only about two. */
+  private void refillAfterEjection(long nowNs) {
+    int previousCount = lossEjectionCount;
+    lossEjectionCount = 0;
+    for (int i = 0; i < NodeId.COUNT; i++) {
+      EjectionCause cause = ejectionCauses.apply(NodeId.ALL.get(i));
+      if (cause == EjectionCause.INBOUND_LOSS || cause == EjectionCause.OUTBOUND_LOSS) {
+        lossEjectionCount++;
+      }
+    }
+    if (lossEjectionCount > previousCount) {
+      bucketFullNs = nowNs;
+    }
   }
 
   private boolean tryTakeToken(long nowNs) {

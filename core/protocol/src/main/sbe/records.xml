@@ -256,6 +256,7 @@
     <field name="originalPreviousStartMicros" id="9" type="int64"/>
     <field name="bootMicros" id="10" type="int64"/>
     <field name="startKind" id="11" type="int8"/>
+    <field name="closedEpochDay" id="12" type="int32"/>
   </sbe:message>
 
   <!-- A DayPlanned without a ClosePlan, in older logs. -->

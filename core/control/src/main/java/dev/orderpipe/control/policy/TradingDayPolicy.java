@@ -75,7 +75,7 @@ public final class TradingDayPolicy implements Policy {
     if (!day.confirmed()) {
       long observedMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(nowNs - observedSinceNs);
       Dating dating = createDating(day, selectStartMicros(day, observedMicros), day.epochDay());
-      return createRecord(day, dating, plan, nowMicros);
+      return createRecord(day, dating, plan.withClosedEpochDay(day.epochDay()), nowMicros);
     }
     if (!plan.equals(day.plan())) {
       return new DayStarted(
@@ -149,7 +149,9 @@ public final class TradingDayPolicy implements Policy {
         || (closeMicros != CloseCalendar.NEVER && closeMicros - nowMicros > MAX_REMAINING_MICROS)) {
       // Without a schedule, only a command can have closed the previous day.
       int closedEpochDay =
-          plan.scheduleId() == ClosePlan.NO_SCHEDULE ? Integer.MAX_VALUE : day.epochDay() - 1;
+          plan.scheduleId() == ClosePlan.NO_SCHEDULE
+              ? Integer.MAX_VALUE
+              : Math.max(plan.closedEpochDay(), day.epochDay() - 1);
       Dating dating = createDating(day, day.startMicros(), closedEpochDay);
       return createRecord(
           day,

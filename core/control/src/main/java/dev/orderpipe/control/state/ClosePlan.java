@@ -10,14 +10,16 @@ import java.util.Arrays;
  * @param steps the steps of a single-machine cluster's clock during the day
  * @param original the day before its first correction, which clocks that ran behind may have caused
  * @param startKind what gateways may conclude from the day's start
+ * @param closedEpochDay the previous day's date, or {@link TradingDay#NO_DATE}
  */
-public record ClosePlan(long scheduleId, ClockSteps steps, Dating original, StartKind startKind) {
+public record ClosePlan(
+    long scheduleId, ClockSteps steps, Dating original, StartKind startKind, int closedEpochDay) {
   /** The {@code scheduleId} of a day that closes by command only. */
   public static final long NO_SCHEDULE = -1;
 
   /** The plan of a day whose log names no schedule. */
   public static final ClosePlan UNKNOWN =
-      new ClosePlan(-2, ClockSteps.NONE, Dating.NONE, StartKind.EXACT);
+      new ClosePlan(-2, ClockSteps.NONE, Dating.NONE, StartKind.EXACT, TradingDay.NO_DATE);
 
   /** Whether the day's start tells which requests can be executed on that day. */
   public enum StartKind {
@@ -68,7 +70,8 @@ public record ClosePlan(long scheduleId, ClockSteps steps, Dating original, Star
         input.getLong(),
         new ClockSteps(input.getLong(), input.getLong()),
         new Dating(input.getInt(), input.getLong(), input.getLong()),
-        StartKind.fromCode(input.get()));
+        StartKind.fromCode(input.get()),
+        input.getInt());
   }
 
   public boolean isCorrected() {
@@ -76,19 +79,23 @@ public record ClosePlan(long scheduleId, ClockSteps steps, Dating original, Star
   }
 
   public ClosePlan withScheduleId(long id) {
-    return new ClosePlan(id, steps, original, startKind);
+    return new ClosePlan(id, steps, original, startKind, closedEpochDay);
   }
 
   public ClosePlan withOriginal(Dating dating) {
-    return new ClosePlan(scheduleId, steps, dating, startKind);
+    return new ClosePlan(scheduleId, steps, dating, startKind, closedEpochDay);
   }
 
   public ClosePlan withSteps(ClockSteps newSteps) {
-    return new ClosePlan(scheduleId, newSteps, original, startKind);
+    return new ClosePlan(scheduleId, newSteps, original, startKind, closedEpochDay);
   }
 
   public ClosePlan withStartKind(StartKind kind) {
-    return new ClosePlan(scheduleId, steps, original, kind);
+    return new ClosePlan(scheduleId, steps, original, kind, closedEpochDay);
+  }
+
+  public ClosePlan withClosedEpochDay(int epochDay) {
+    return new ClosePlan(scheduleId, steps, original, startKind, epochDay);
   }
 
   /** After a day without a confirmed start, no time is known to belong to the previous day. */
@@ -97,13 +104,14 @@ public record ClosePlan(long scheduleId, ClockSteps steps, Dating original, Star
         scheduleId,
         ClockSteps.NONE,
         Dating.NONE,
-        startKind == StartKind.UNCONFIRMED ? StartKind.UNCERTAIN : StartKind.EXACT);
+        startKind == StartKind.UNCONFIRMED ? StartKind.UNCERTAIN : StartKind.EXACT,
+        TradingDay.NO_DATE);
   }
 
   void writeTo(ByteBuffer output) {
     output.putLong(scheduleId).putLong(steps.totalMicros()).putLong(steps.bootMicros());
     output.putInt(original.epochDay());
     output.putLong(original.startMicros()).putLong(original.previousStartMicros());
-    output.put(startKind.getCode());
+    output.put(startKind.getCode()).putInt(closedEpochDay);
   }
 }

@@ -172,7 +172,8 @@ final class ControlRecordDecoder {
                 record.originalEpochDay(),
                 record.originalStartMicros(),
                 record.originalPreviousStartMicros()),
-            ClosePlan.StartKind.fromCode(record.startKind())));
+            ClosePlan.StartKind.fromCode(record.startKind()),
+            record.closedEpochDay()));
   }
 
   private static DayStarted decodeDayStarted(Buffer buffer, int offset) {

@@ -61,6 +61,7 @@ public final class ControlRecordEncoder {
         .epochDay(record.epochDay())
         .startMicros(record.startMicros())
         .previousStartMicros(record.previousStartMicros())
+        .closedEpochDay(record.plan().closedEpochDay())
         .startKind(record.plan().startKind().getCode())
         .scheduleId(record.plan().scheduleId())
         .clockStepMicros(record.plan().steps().totalMicros())

@@ -266,6 +266,19 @@ class TradingDayPolicyTest implements Clock {
   }
 
   @Test
+  void changedScheduleClosesNoSecondDayOfADateWithin12Hours() {
+    runForSeconds(1);
+    waitUntil(Instant.parse("2027-03-13T17:00:00-05:00"));
+    waitUntil(Instant.parse("2027-03-14T04:00:00-04:00"));
+    runner.log.appendRecord(new EndOfDay(2));
+    assertThat(runForSeconds(1)).isEqualTo("3 2027-03-14");
+
+    startView(new EndOfDaySchedule(LocalTime.of(10, 0), SCHEDULE.zone()), /* sharedClock= */ false);
+
+    expectCloseAt(Instant.parse("2027-03-15T10:00:00-04:00"), 3);
+  }
+
+  @Test
   void makesUpACloseOfALogWithoutDates() {
     runner.log.appendStableCheckpoint();
     startView(SCHEDULE, /* sharedClock= */ false);

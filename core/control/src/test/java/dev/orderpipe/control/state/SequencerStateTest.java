@@ -49,7 +49,8 @@ class SequencerStateTest {
                   3,
                   new ClosePlan.ClockSteps(4, 8),
                   new ClosePlan.Dating(20_001, 9, 6),
-                  ClosePlan.StartKind.UNCERTAIN)),
+                  ClosePlan.StartKind.UNCERTAIN,
+                  19_999)),
           new Resize(70_000, 30, 500),
           new OpenOrderLimit(400, 300));
 

@@ -45,6 +45,8 @@ public final class Gateway implements Agent, AutoCloseable {
   /** When connecting began, or last waited for an earlier holder of the gateway ID to time out. */
   private long startNs;
 
+  private boolean isConnected;
+
   /** Why every request is refused from now on. */
   private @Nullable Reason closeReason;
 
@@ -123,7 +125,9 @@ public final class Gateway implements Agent, AutoCloseable {
             "no leader showed within %d s whether another process holds gateway ID %d"
                 .formatted(CONNECT_TIMEOUT.toSeconds(), access.principal()));
       }
-      return isAvailable() || closeReason != null || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
+      isConnected |=
+          isAvailable() || closeReason != null || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
+      return isConnected;
     }
     if (elapsedNs < CONNECT_TIMEOUT.toNanos()) {
       return false;
@@ -296,7 +300,9 @@ public final class Gateway implements Agent, AutoCloseable {
     lowDiskPartitions.set(partition, partitions[partition].hasLowDisk());
     OpenGuard guard = partitions[partition].getOpenGuard();
     startNs = Math.max(startNs, guard.getLastObservationNs(startNs));
-    if (closeReason == null && guard.getRefusal() != null) {
+    // The ID was free in another partition, so a process may have left this session in an outage.
+    boolean blocksOnlyPartition = isConnected && guard.isBlockedBySilentHolder();
+    if (closeReason == null && guard.getRefusal() != null && !blocksOnlyPartition) {
       refusal = guard.getRefusal();
       closeReason =
           refusal == SessionRefusedException.Kind.GATEWAY_IN_USE ? Reason.FENCED : Reason.CLOSED;

@@ -42,6 +42,7 @@ final class OpenGuard {
   private final Set<Long> predecessorNonces;
   private @Nullable Kind refusal;
   private boolean isSuperseded;
+  private boolean hasRunningHolder;
   private long initialSessionNumber;
   private long vacantSessionNumber = NONE;
 
@@ -105,6 +106,11 @@ final class OpenGuard {
     return !takeOver && vacantSessionNumber == NONE;
   }
 
+  /** Returns whether the refusal is for a silent holder, whose process may have exited. */
+  boolean isBlockedBySilentHolder() {
+    return refusal == Kind.GATEWAY_IN_USE && !hasRunningHolder;
+  }
+
   /** Returns whether a running process has opened the session since this one started. */
   boolean isSuperseded() {
     return isSuperseded;
@@ -152,6 +158,7 @@ final class OpenGuard {
     if (takeOver) {
       isSuperseded = true;
     } else {
+      hasRunningHolder = true;
       refusal = Kind.GATEWAY_IN_USE;
     }
   }

@@ -268,6 +268,33 @@ class OpenGuardTest {
   }
 
   @Test
+  void aSessionLeftInAnUnreachablePartitionBlocksOnlyThatPartition() throws IOException {
+    ClusterAccess twoPartitions =
+        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+    SimulatedProcess firstProcess = simulation.createProcess("first");
+    Gateway first = new Gateway(firstProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    firstProcess.start(first);
+    simulation.runFor(ofSeconds(1));
+    disconnectFromPartition("first", 1);
+    first.close();
+    simulation.runFor(ofSeconds(1));
+
+    SimulatedProcess secondProcess = simulation.createProcess("second");
+    disconnectFromPartition("second", 1);
+    Gateway second = new Gateway(secondProcess, twoPartitions, NO_TAKE_OVER, (_, _) -> {});
+    secondProcess.start(second);
+    secondProcess.treatAddressesAsRemote();
+    simulation.runFor(ofSeconds(3));
+    assertThat(second.finishConnect()).isTrue();
+    simulation.getNetwork().heal();
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(second.isFenced()).isFalse();
+    assertThat(second.isAvailable(0)).isTrue();
+    assertThat(second.isAvailable(1)).isFalse();
+  }
+
+  @Test
   void doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder() throws IOException {
     simulation.getNetwork().isolate("p0-sequencer-1");
     partition.relaysProbes = false;

@@ -20,10 +20,12 @@ final class EarlierRequests {
   static final int NO_DAY = 0;
 
   private final RequestIndex index;
+  private final OrderIdRanges orderIds;
   private final RetentionLimits limits;
 
-  EarlierRequests(RequestIndex index, RetentionLimits limits) {
+  EarlierRequests(RequestIndex index, OrderIdRanges orderIds, RetentionLimits limits) {
     this.index = index;
+    this.orderIds = orderIds;
     this.limits = limits;
   }
 
@@ -64,9 +66,10 @@ final class EarlierRequests {
       }
     }
     Lookup firstOrder = lookups.get(fill.archivedOrderLookupIndex);
-    return index.find(firstOrder) && firstOrder.getFingerprint() < fill.currentDay
-        ? (int) firstOrder.getFingerprint()
-        : days.getForgottenDay();
+    if (index.find(firstOrder) && firstOrder.getFingerprint() < fill.currentDay) {
+      return (int) firstOrder.getFingerprint();
+    }
+    return orderIds.containsOrderId(fill) ? days.getForgottenDay() : NO_DAY;
   }
 
   /** Archives a request that is about to be executed. Returns false if the archive lacks room. */

@@ -29,41 +29,30 @@ record OrderStageState(
     int rulesVersion,
     RetainedDays retainedDays,
     boolean archivesAllTypes) {
-  private static final String FILE_NAME = "order";
   private static final long UNKNOWN_SEQUENCE = 0;
 
-  /** Returns the initial state if {@code snapshot} is empty. Blocking. */
-  static OrderStageState read(FileStore store, List<StoredFile> snapshot) throws IOException {
-    if (snapshot.isEmpty()) {
-      return new OrderStageState(
-          1, 1, new RequestHasher(0, 0), RulesVersion.FIRST, RetainedDays.NONE, true);
-    }
-    StoredFile file =
-        snapshot.stream()
-            .filter(candidate -> candidate.name().equals(FILE_NAME))
-            .findFirst()
-            .orElseThrow(
-                () -> new CorruptFileException(FILE_NAME, "the snapshot does not list it"));
-    try (StoredFileReader input = store.openReader(file)) {
-      int tradingDay = (int) input.readLong();
-      RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
-      long dayStartSequence = input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE;
-      int rulesVersion = input.hasRemaining() ? (int) input.readLong() : RulesVersion.FIRST;
-      return new OrderStageState(
-          tradingDay, dayStartSequence, hasher, rulesVersion, RetainedDays.read(input), true);
-    }
+  static OrderStageState createInitial() {
+    return new OrderStageState(
+        1, 1, new RequestHasher(0, 0), RulesVersion.FIRST, RetainedDays.NONE, true);
   }
 
-  StoredFile write(FileStore store) throws IOException {
-    try (StoredFileWriter output = store.createWriter(FILE_NAME)) {
-      output.writeLong(tradingDay);
-      output.writeLong(hasher.getKeyHigh());
-      output.writeLong(hasher.getKeyLow());
-      output.writeLong(dayStartSequence);
-      output.writeLong(rulesVersion);
-      retainedDays.write(output);
-      return output.finish();
-    }
+  /** Blocking. */
+  static OrderStageState read(StoredFileReader input) throws IOException {
+    int tradingDay = (int) input.readLong();
+    RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
+    long dayStartSequence = input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE;
+    int rulesVersion = input.hasRemaining() ? (int) input.readLong() : RulesVersion.FIRST;
+    return new OrderStageState(
+        tradingDay, dayStartSequence, hasher, rulesVersion, RetainedDays.read(input), true);
+  }
+
+  void write(StoredFileWriter output) throws IOException {
+    output.writeLong(tradingDay);
+    output.writeLong(hasher.getKeyHigh());
+    output.writeLong(hasher.getKeyLow());
+    output.writeLong(dayStartSequence);
+    output.writeLong(rulesVersion);
+    retainedDays.write(output);
   }
 
   /** Returns the state after the valid record that {@code input} is on. A close drops no day. */

@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
+  private final OrderIdRanges orderIds;
+
+  /** The copy that a snapshot's writer reads. */
+  private final OrderIdRanges savedOrderIds = new OrderIdRanges();
+
   private final EarlierRequests earlierRequests;
   private final BatchPlanner planner;
   private final ReadBudgets budgets;
@@ -42,12 +47,13 @@ public final class OrderStateMachine implements StateMachine {
       Environment environment,
       FileStore store,
       RequestIndex index,
-      OrderStageState state,
+      OrderStageFile file,
       RetentionLimits limits) {
     this.store = store;
     this.index = index;
-    this.state = state;
-    earlierRequests = new EarlierRequests(index, limits);
+    state = file.state();
+    orderIds = file.orderIds();
+    earlierRequests = new EarlierRequests(index, orderIds, limits);
     budgets = new ReadBudgets(environment.getClock());
     metrics = environment.getMetrics();
     forgottenDay = metrics.register("order_forgotten_day");
@@ -85,8 +91,8 @@ public final class OrderStateMachine implements StateMachine {
       List<StoredFile> snapshot,
       RetentionLimits limits)
       throws IOException {
-    OrderStageState state = OrderStageState.read(store, snapshot);
-    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), state, limits);
+    OrderStageFile file = OrderStageFile.read(store, snapshot);
+    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), file, limits);
   }
 
   /** Returns this machine with the prefetcher of the replica in {@code slot}. */
@@ -141,13 +147,14 @@ public final class OrderStateMachine implements StateMachine {
 
   @Override
   public long getStateHash() {
-    return index.getStateHash() + state.getStateHash();
+    return index.getStateHash() + state.getStateHash() + orderIds.getStateHash();
   }
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    OrderStageState savedState = state;
-    index.writeSnapshot(() -> savedState.write(store), onSuccess, onFailure);
+    orderIds.copyTo(savedOrderIds);
+    OrderStageFile file = new OrderStageFile(state, savedOrderIds);
+    index.writeSnapshot(() -> file.write(store), onSuccess, onFailure);
   }
 
   /** The index's background work advances through job completions alone. */
@@ -260,6 +267,9 @@ public final class OrderStateMachine implements StateMachine {
     if (earlierRequests.tryArchive(record, plan.getLookups(), days, input.getSequence())) {
       return true;
     }
+    if (record.type == RecordType.ORDER) {
+      orderIds.addOrderId(record);
+    }
     if (!record.movesMoney || !record.searchesEarlierDays) {
       if (days.firstUnarchivedDay() == EarlierRequests.NO_DAY) {
         state = state.withRetainedDays(days.withFirstUnarchivedDay(state.tradingDay()));
@@ -336,6 +346,7 @@ public final class OrderStateMachine implements StateMachine {
       } else {
         index.dropDaysBefore(state.tradingDay() - 1);
       }
+      orderIds.closeDay();
       index.prepareNextDay();
       output.copyRecord(input);
     } else {

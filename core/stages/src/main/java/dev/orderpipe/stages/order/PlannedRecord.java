@@ -35,6 +35,11 @@ final class PlannedRecord {
   int orderKeyLow;
   long valueHash;
 
+  /** The order ID of an order or fill, in the form of {@link OrderIdRanges}. */
+  long orderPrefixKey;
+
+  int orderNumber;
+
   // These are 0 if the request lacks them. Only a cancel has the last two.
   int orderDay;
   long clientHash;

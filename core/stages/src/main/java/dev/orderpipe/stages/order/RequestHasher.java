@@ -14,6 +14,8 @@ import dev.orderpipe.stages.ValueHasher;
  * collide with another's nor skew the distribution of keys that the index relies on.
  */
 final class RequestHasher {
+  /** The number at the end of an order ID fits an int. Further digits belong to its prefix. */
+  private static final int MAX_NUMBER_DIGITS = 9;
 
   private final long keyHigh;
   private final long keyLow;
@@ -81,6 +83,11 @@ final class RequestHasher {
     }
     target.orderKeyHigh = identityHash.getFirstHalf();
     target.orderKeyLow = (int) identityHash.getSecondHalf();
+    if (type == RecordType.ORDER) {
+      splitOrderId(input.getBuffer(), request.getIdOffset(), target);
+    } else if (type == RecordType.FILL) {
+      splitOrderId(input.getBuffer(), request.getOrderIdOffset(), target);
+    }
     target.orderDay = request.getOrderDay();
     target.clientHash = valueHasher.hashOptionalField(request.getClientHash());
     long condition = type == RecordType.CANCEL ? Instruments.pack(request) : 0;
@@ -94,6 +101,25 @@ final class RequestHasher {
    */
   static long computeArchiveKeyHigh(PlannedRecord request) {
     return BatchDigest.HASHER.hashLongLongToLong(request.keyHigh, request.valueHash);
+  }
+
+  /** Each digit counts one more than its value, so "A", "A0" and "A00" get ascending numbers. */
+  private void splitOrderId(Buffer buffer, int offset, PlannedRecord target) {
+    int length = buffer.getByte(offset);
+    int digitCount = 0;
+    target.orderNumber = 0;
+    for (int weight = 1; digitCount < Math.min(length, MAX_NUMBER_DIGITS); weight *= 10) {
+      int digit = buffer.getByte(offset + length - digitCount) - '0';
+      if (digit < 0 || digit > 9) {
+        break;
+      }
+      target.orderNumber += (digit + 1) * weight;
+      digitCount++;
+    }
+    int prefixLength = length - digitCount;
+    identityHash.hash(
+        OrderIdRanges.getAccountGroup(target.account), buffer, offset + 1, prefixLength);
+    target.orderPrefixKey = OrderIdRanges.createKey(prefixLength, identityHash.getFirstHalf());
   }
 
   private void hashId(Buffer buffer, long account, int offset) {

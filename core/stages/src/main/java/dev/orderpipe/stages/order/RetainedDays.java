@@ -26,7 +26,7 @@ record RetainedDays(
     return day == 0 ? NONE : new RetainedDays(List.of(previousDay), day, day, day > 1 ? 1 : 0);
   }
 
-  /** Reads the rest of {@code input}. Blocking. */
+  /** Returns {@link #NONE} at the end of {@code input}. Blocking. */
   static RetainedDays read(StoredFileReader input) throws IOException {
     if (!input.hasRemaining()) {
       return NONE;
@@ -35,7 +35,7 @@ record RetainedDays(
     int lastPermanentDay = (int) input.readLong();
     int firstUnarchivedDay = (int) input.readLong();
     List<ClosedDay> closedDays = new ArrayList<>();
-    while (input.hasRemaining()) {
+    for (long count = input.readLong(); count > 0; count--) {
       closedDays.add(new ClosedDay((int) input.readLong(), input.readLong()));
     }
     return new RetainedDays(closedDays, firstKeptDay, lastPermanentDay, firstUnarchivedDay);
@@ -45,6 +45,7 @@ record RetainedDays(
     output.writeLong(firstKeptDay);
     output.writeLong(lastPermanentDay);
     output.writeLong(firstUnarchivedDay);
+    output.writeLong(closedDays.size());
     for (ClosedDay day : closedDays) {
       output.writeLong(day.number());
       output.writeLong(day.closeSequence());

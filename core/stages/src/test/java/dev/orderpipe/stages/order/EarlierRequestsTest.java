@@ -1,4 +1,8 @@
 package dev.orderpipe.stages.order;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.UUID;
 
 import static dev.orderpipe.stages.LoggedRecord.createCancel;
 import static dev.orderpipe.stages.LoggedRecord.createConfigure;
@@ -31,6 +35,9 @@ class EarlierRequestsTest {
   private static final StorageSettings SETTINGS = new StorageSettings(4, 4, 0);
   private static final int LARGE_DAY_ENTRIES = 160;
   private static final RetentionLimits LIMITS = new RetentionLimits(LARGE_DAY_ENTRIES, 50, 300);
+
+  /** Fills most sets of {@link OrderIdRanges} that the accounts share. */
+  private static final int SATURATING_ID_COUNT = 40_000;
 
   private final StageChain chain =
       new StageChain(
@@ -244,7 +251,75 @@ class EarlierRequestsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, A, late_fill", "1, B, ok", "2, A, late_fill"})
+  @CsvSource({
+    "1, A-10, late_fill",
+    "1, A-15, late_fill",
+    "1, A-20, late_fill",
+    "1, 9999999999, late_fill",
+    "1, 8999999999, ok",
+    "1, A-9, ok",
+    "1, A-21, ok",
+    "1, A-015, ok",
+    "1, A-, ok",
+    "1, B-15, ok",
+    "1, 0b8f6c1e-52d7-4c3a-9e41-7d20a6f3b915, ok",
+    "2, A-15, ok"
+  })
+  void forgottenDayMakesOnlyTheRangeOfItsOrderIdsAmbiguous(int account, String id, String expected)
+      throws IOException {
+    startCurrentRules();
+    exceedLimitOfAllTypes();
+    submitOrders(1, List.of("A-20", "A-10", "9999999999"));
+    closeDays(4, 1);
+    // The previous day's IDs are known exactly, and widen no range yet.
+    submitOrders(1, List.of("A-1", "A-30"));
+    closeDays(1, 1);
+    chain.reloadFromSnapshots();
+
+    assertFillOfNewOrder(account, id, expected);
+  }
+
+  @Test
+  void randomOrderIdsNeitherHideACounterNorMakeNewIdsAmbiguous() throws IOException {
+    startCurrentRules();
+    exceedLimitOfAllTypes();
+    submitOrders(1, createRandomIds(0, SATURATING_ID_COUNT));
+    List<String> counterIds = IntStream.range(0, 20).mapToObj(i -> "G" + (20 - i) + "-7").toList();
+    submitOrders(1, counterIds);
+    closeDays(5, 1);
+    chain.reloadFromSnapshots();
+
+    for (String id : counterIds) {
+      assertFillOfNewOrder(1, id, "late_fill");
+      assertFillOfNewOrder(1, id + "0", "ok");
+    }
+    createRandomIds(SATURATING_ID_COUNT, 20).forEach(id -> assertFillOfNewOrder(1, id, "ok"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No bounded summary tells all random IDs of the forgotten days from new ones",
+      withExceptions = AssertionError.class)
+  void fillOfAReusedRandomOrderIdOfAForgottenDayReleasesNothing() throws IOException {
+    startCurrentRules();
+    exceedLimitOfAllTypes();
+    List<String> ids = createRandomIds(0, SATURATING_ID_COUNT);
+    submitOrders(1, ids);
+    closeDays(5, 1);
+
+    ids.reversed().stream().limit(20).forEach(id -> assertFillOfNewOrder(1, id, "late_fill"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first rules left no trace of the days that they dropped",
+      withExceptions = AssertionError.class)
+  void fillOfAReusedOrderIdOfADayThatWasDroppedBeforeAnUpgradeReleasesNothing() {
+    fillOfAnOrderFromBeforeAnUpgradeReleasesNothing(2, "A", "late_fill");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, A, late_fill", "1, B, ok", "2, B, ok", "30, B, ok"})
   void fillOfAnOrderFromBeforeAnUpgradeReleasesNothing(int closeCount, String id, String expected) {
     fundAccount();
     assertDecision(createOrder(day, 1, "A", 10, 50), "ok");
@@ -380,6 +455,26 @@ class EarlierRequestsTest {
         createOrder(day, 1, "A", 1, 5),
         createCancel(day, 1, "C", "A"),
         LoggedRecord.createDecisionQuery(day, 1, "M").withType(RecordType.MASS_CANCEL));
+  }
+
+  private static List<String> createRandomIds(int firstIndex, int count) {
+    return IntStream.range(firstIndex, firstIndex + count)
+        .mapToObj(index -> UUID.nameUUIDFromBytes(Integer.toString(index).getBytes(US_ASCII)))
+        .map(UUID::toString)
+        .toList();
+  }
+
+  private void submitOrders(int account, List<String> ids) throws IOException {
+    List<LoggedRecord> orders = ids.stream().map(id -> createOrder(day, account, id, 1, 1)).toList();
+    for (List<LoggedRecord> batch : orders.stream().gather(Gatherers.windowFixed(50)).toList()) {
+      chain.applyRecords(batch);
+    }
+  }
+
+  private void assertFillOfNewOrder(int account, String id, String expected) {
+    assertDecision(createDeposit(day, account, "D" + id, 2), "ok");
+    assertDecision(createOrder(day, account, id, 1, 1), "ok");
+    assertDecision(createFill(day, account, "F" + id, id, 1, 1), expected);
   }
 
   private void exceedLimitOfAllTypes() {

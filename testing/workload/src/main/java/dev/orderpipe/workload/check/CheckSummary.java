@@ -7,8 +7,7 @@ import dev.orderpipe.workload.history.AnswerCounts;
  *
  * @param uncheckedCount requests whose decision could not be learned, because their trading day
  *     expired first, and later decisions of the same accounts, and orders that were rejected at a
- *     limit which the cluster derived from its memory, and fills that only a forgotten day can make
- *     late
+ *     limit which the cluster derived from its memory
  */
 public record CheckSummary(AnswerCounts answers, long uncheckedCount) {
   public long getCheckedCount() {

@@ -79,11 +79,6 @@ public final class HistoryChecker {
     model.setMemoryLimit(partition, maxOpenOrders);
   }
 
-  /** Declares that an older release may have dropped trading days before the run. */
-  public void allowEarlierUpgrade() {
-    model.allowEarlierUpgrade();
-  }
-
   /** Takes a limit of open orders that the log of {@code partition} had during the run. */
   public void observeOpenOrderLimit(int partition, long limit) {
     model.observeOpenOrderLimit(partition, limit);

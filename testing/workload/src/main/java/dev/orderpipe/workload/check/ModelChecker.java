@@ -45,10 +45,6 @@ final class ModelChecker {
     partitions[partition].setMemoryLimit(maxOpenOrders);
   }
 
-  void allowEarlierUpgrade() {
-    Arrays.stream(partitions).forEach(PartitionModel::allowEarlierUpgrade);
-  }
-
   void observeOpenOrderLimit(int partition, long limit) {
     partitions[partition].observeOpenOrderLimit(limit);
   }
@@ -112,8 +108,7 @@ final class ModelChecker {
   }
 
   long getUncheckedCount() {
-    return uncheckedCount
-        + Arrays.stream(partitions).mapToLong(PartitionModel::getUncheckedFillCount).sum();
+    return uncheckedCount;
   }
 
   private ModelAccount getAccount(long account) {

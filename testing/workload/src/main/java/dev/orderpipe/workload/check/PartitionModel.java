@@ -18,8 +18,6 @@ final class PartitionModel {
   /** Fits the memory below which a risk replica refuses to start, beside as many accounts. */
   private static final long MIN_MEMORY_LIMIT = 200_000;
 
-  static final long MAX_ARCHIVED_ORDERS = 4_194_304;
-
   private final long configuredLimit;
 
   /** The limit that the replicas' memory gives, or 0 if that memory is unknown. */
@@ -33,15 +31,6 @@ final class PartitionModel {
   private long openOrderCount;
   private boolean isOpenOrderCountExact = true;
   private int tradingDay;
-  private int initialDay;
-
-  /** The archive has all requests of the days before this one. */
-  private int earliestUnarchivedDay = 1;
-
-  private boolean allowsEarlierUpgrade;
-  private boolean hasUnambiguousFill;
-  private boolean hasForgottenDay;
-  private long uncheckedFillCount;
 
   PartitionModel(long maxOpenOrders) {
     configuredLimit = maxOpenOrders;
@@ -84,24 +73,12 @@ final class PartitionModel {
     account.filledExposure = state.filledExposure();
     account.openOrderCount = state.openOrderCount();
     accounts.add(account);
-    if (initialDay == 0) {
-      initialDay = tradingDay;
-    }
     openOrderCount += state.openOrderCount();
   }
 
   /** Declares that the partition may hold open orders that this model does not see. */
   void markOpenOrderCountInexact() {
     isOpenOrderCountExact = false;
-  }
-
-  void allowEarlierUpgrade() {
-    allowsEarlierUpgrade = true;
-  }
-
-  /** Counts the fills of open orders whose LATE_FILL only a forgotten day can justify. */
-  long getUncheckedFillCount() {
-    return uncheckedFillCount;
   }
 
   int getTradingDay() {
@@ -134,9 +111,6 @@ final class PartitionModel {
       return requestDay + 1 == tradingDay ? Reason.AMBIGUOUS_DAY : Reason.DAY_EXPIRED;
     }
     advanceTradingDay(answer.getReason() == Reason.DAY_CLOSED ? requestDay + 1 : requestDay);
-    if (answer.getSequence() <= MAX_ARCHIVED_ORDERS) {
-      earliestUnarchivedDay = tradingDay;
-    }
     if (requestDay < tradingDay) {
       return Reason.DAY_CLOSED;
     }
@@ -152,7 +126,7 @@ final class PartitionModel {
       case DEPOSIT -> account.applyDeposit(request.getAmount());
       case WITHDRAWAL -> account.applyWithdrawal(request.getAmount());
       case SETTLEMENT -> account.applySettlement(request.getAmount());
-      case FILL -> applyFill(request, account, answer);
+      case FILL -> applyFill(request, account);
       case MASS_CANCEL -> applyMassCancel(account);
     };
   }
@@ -200,9 +174,9 @@ final class PartitionModel {
   }
 
   /** Generated fills are too small to overflow. */
-  private Reason applyFill(GeneratedRequest fill, ModelAccount account, Answer answer) {
+  private Reason applyFill(GeneratedRequest fill, ModelAccount account) {
     long openQuantity = openOrders.getOpenQuantity(fill, account);
-    if (openQuantity > 0 && isAmbiguous(fill, answer)) {
+    if (openOrders.getEarlierDayOfId(fill.getOrderKey()) != 0) {
       openQuantity = 0;
     }
     long releasedQuantity = Math.min(fill.getFillQuantity(), openQuantity);
@@ -218,28 +192,6 @@ final class PartitionModel {
       openOrders.addPartialFill(fill.getOrderKey(), releasedQuantity);
     }
     return Reason.OK;
-  }
-
-  /** When a day is forgotten depends on requests that a history lacks, but it is never undone. */
-  private boolean isAmbiguous(GeneratedRequest fill, Answer answer) {
-    if (openOrders.getEarlierDayOfId(fill.getOrderKey()) != 0) {
-      return true;
-    }
-    hasForgottenDay |= answer.getReason() == Reason.LATE_FILL && mayHaveForgottenDay(answer);
-    if (hasForgottenDay) {
-      uncheckedFillCount++;
-    } else {
-      hasUnambiguousFill = true;
-    }
-    return hasForgottenDay;
-  }
-
-  /** An upgrade precedes the run, so it makes either all fills ambiguous or none. */
-  private boolean mayHaveForgottenDay(Answer answer) {
-    boolean mayFollowUpgrade = allowsEarlierUpgrade && initialDay > 2 && !hasUnambiguousFill;
-    boolean mayLackArchivedOrders =
-        answer.getSequence() > MAX_ARCHIVED_ORDERS && earliestUnarchivedDay < tradingDay - 1;
-    return mayFollowUpgrade || mayLackArchivedOrders;
   }
 
   private Reason applyMassCancel(ModelAccount account) {

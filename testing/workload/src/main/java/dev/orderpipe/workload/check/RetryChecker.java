@@ -26,6 +26,8 @@ final class RetryChecker {
       EnumSet.of(
           RequestType.DEPOSIT, RequestType.WITHDRAWAL, RequestType.FILL, RequestType.SETTLEMENT);
 
+  private static final long MAX_ARCHIVED_ORDERS = 4_194_304;
+
   private final IdentityTable identities;
 
   // By identity. The sequence number is 0 until a decision is known.
@@ -208,7 +210,7 @@ final class RetryChecker {
 
   private void checkEarlierDays(GeneratedRequest request, Answer answer) {
     boolean movesMoney = MONEY_TYPES.contains(request.getType());
-    if (!movesMoney && answer.getSequence() > PartitionModel.MAX_ARCHIVED_ORDERS) {
+    if (!movesMoney && answer.getSequence() > MAX_ARCHIVED_ORDERS) {
       return;
     }
     for (int day = 1; day < answer.getTradingDay() - 1; day++) {

@@ -64,10 +64,6 @@ final class CheckedLoad {
     checker.setMemoryLimit(partition, maxOpenOrders);
   }
 
-  void allowEarlierUpgrade() {
-    checker.allowEarlierUpgrade();
-  }
-
   /** Returns the consecutive steps that fund the accounts and tell the checker their state. */
   List<BulkRequests> createSetup(GatewayGroup gateways) {
     return List.of(

@@ -75,8 +75,6 @@ public final class LoadRun {
    */
   public LoadResult execute() throws IOException {
     CheckedLoad load = new CheckedLoad(state, directory.readConfig(), latencies);
-    // No answer states whether an older release has written the cluster's state.
-    load.allowEarlierUpgrade();
     try {
       checkPreconditions(load);
       connectGateways();

@@ -52,45 +52,24 @@ class PartitionModelTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 30, 1, 30, 1",
-    "true, 2, 1, 30, 1",
-    "false, 30, 1, 32, 4194304",
-    "false, 30, 1, 31, 4194305",
-    "false, 2, 4194305, 2, 4194305"
+    "30, 1, 30, 1",
+    "2, 1, 30, 1",
+    "3, 1, 3, 1",
+    "30, 1, 32, 4194304",
+    "30, 1, 31, 4194305",
+    "30, 1, 32, 4194305",
+    "2, 4194305, 2, 4194305",
+    "3, 4194305, 3, 4194305"
   })
-  void rejectsLateFillIfNoDayCanBeForgotten(
-      boolean allowsUpgrade, int initialDay, long initialSequence, int day, long sequence) {
-    startRun(allowsUpgrade, initialDay, initialSequence);
+  void rejectsLateFillOfAnOpenOrderWithAUniqueId(
+      int initialDay, long initialSequence, int day, long sequence) {
+    startRun(initialDay, initialSequence);
 
     assertFillIsViolation(day, sequence, Reason.LATE_FILL, Reason.OK);
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 3, 1, 3, 1", "false, 30, 1, 32, 4194305", "false, 3, 4194305, 3, 4194305"})
-  void countsLateFillsAsUncheckedIfADayCanBeForgotten(
-      boolean allowsUpgrade, int initialDay, long initialSequence, int day, long sequence) {
-    startRun(allowsUpgrade, initialDay, initialSequence);
-    checkOrderAndFill(day, sequence, Reason.LATE_FILL);
-    checkOrderAndFill(day + 1, sequence, Reason.LATE_FILL);
-
-    assertThat(checker.getUncheckedCount()).isEqualTo(2);
-    assertFillIsViolation(day + 2, sequence, Reason.OK, Reason.LATE_FILL);
-  }
-
-  @Test
-  void rejectsLateFillAfterAFillHasRuledOutAnUpgrade() {
-    startRun(/* allowsUpgrade= */ true, 30, 1);
-    checkOrderAndFill(30, 2, Reason.OK);
-
-    assertThat(checker.getUncheckedCount()).isZero();
-    assertFillIsViolation(31, 3, Reason.LATE_FILL, Reason.OK);
-  }
-
   /** The first decision, at {@code sequence}, is a fill whose order is not open. */
-  private void startRun(boolean allowsUpgrade, int day, long sequence) {
-    if (allowsUpgrade) {
-      checker.allowEarlierUpgrade();
-    }
+  private void startRun(int day, long sequence) {
     GeneratedRequest fill = uniqueOrderAndFill.getLast();
     checker.setInitialState(
         (int) fill.getAccount(), day, new AccountSnapshot(Long.MAX_VALUE, 0, 0, 0));

@@ -47,7 +47,7 @@ class Fault:
     ejections: set = dataclasses.field(default_factory=set)
 
     def add_attempt(self, send_time, attempt):
-        has_missed_close = attempt.reason == "day_changed"  # The closed day has rejected it.
+        has_missed_close = attempt.reason in ("ambiguous_day", "day_changed")  # It has an answer.
         self.outcomes["rejected" if has_missed_close else attempt.outcome] += 1
         delay = attempt.latency_us / 1e6
         if attempt.sequence is not None or has_missed_close:

@@ -31,11 +31,7 @@ class AccountChecker:
         if not self._is_answered_by_right_day(attempt):
             raise Violation(f"P2: {attempt} must have the answer of another trading day")
         original = self.originals.get((attempt.day, attempt.request_id))
-        if attempt.reason == "ambiguous_day":
-            is_repeated = self._was_decided_on(attempt.day, attempt)
-            if attempt.requested_day > 0 or attempt.is_duplicate or not is_repeated:
-                raise Violation(f"P5: {attempt} is not ambiguous")
-        elif original is None:
+        if original is None:
             self._check_first_decision(attempt)
         elif original.get_content() != attempt.get_content():
             if attempt.reason != "id_conflict" or attempt.is_duplicate:
@@ -52,8 +48,6 @@ class AccountChecker:
         is_in_next_day = (day + 1, attempt.request_id) in self.originals
         if attempt.requested_day == 0:
             return not is_in_next_day
-        if attempt.reason == "ambiguous_day":
-            return day == assumed_day - 1 and not is_in_next_day
         if self._was_decided_on(assumed_day, attempt):
             return day == assumed_day
         if day == assumed_day:
@@ -84,11 +78,22 @@ class AccountChecker:
             raise Violation(f"P5: {attempt} must have the reason {expected}")
         self.originals[attempt.day, attempt.request_id] = attempt
 
+    def check_ambiguous_day(self, attempt, decisions):
+        """Requires that all decisions have been checked. `decisions` are those of the same ID."""
+        is_assumed = attempt.requested_day in (0, -(attempt.day + 1))
+        if not is_assumed or attempt.is_duplicate or not self._was_decided_on(attempt.day, attempt):
+            raise Violation(f"P5: {attempt} is not ambiguous")
+        self._check_precedes_next_day(attempt, decisions)
+
     def check_day_change(self, attempt, decisions):
         """Requires that all decisions have been checked. `decisions` are those of the same ID."""
         if self._was_decided_on(attempt.day, attempt):
             raise Violation(f"P2: {attempt} must have the decision of its assumed day")
-        if attempt.requested_day < 0 and self._was_decided_on(attempt.day + 1, attempt):
+        if attempt.requested_day < 0:
+            self._check_precedes_next_day(attempt, decisions)
+
+    def _check_precedes_next_day(self, attempt, decisions):
+        if self._was_decided_on(attempt.day + 1, attempt):
             sequence = self.originals[attempt.day + 1, attempt.request_id].sequence
             for other in decisions:
                 if other.sequence == sequence and other.get_answer_time() < attempt.get_send_time():
@@ -107,7 +112,11 @@ class AccountChecker:
 
 
 def check_account(number, attempts, samples, days):
-    unknown_attempts = (attempt for attempt in attempts if attempt.outcome == "unknown")
+    unknown_attempts = [
+        attempt
+        for attempt in attempts
+        if attempt.outcome == "unknown" and attempt.reason != "ambiguous_day"
+    ]
     checker = AccountChecker(number, days, unknown_attempts)
     steps = [
         ((attempt.sequence, attempt.is_duplicate), checker.check_decision, attempt)
@@ -121,7 +130,8 @@ def check_account(number, attempts, samples, days):
 
 
 def check_day_changes(checker, attempts):
-    day_changes = [attempt for attempt in attempts if attempt.reason == "day_changed"]
+    checks = {"ambiguous_day": checker.check_ambiguous_day, "day_changed": checker.check_day_change}
+    day_changes = [attempt for attempt in attempts if attempt.reason in checks]
     if not day_changes:
         return
     decisions_by_id = {attempt.request_id: [] for attempt in day_changes}
@@ -129,7 +139,7 @@ def check_day_changes(checker, attempts):
         if attempt.request_id in decisions_by_id and attempt.sequence is not None:
             decisions_by_id[attempt.request_id].append(attempt)
     for attempt in day_changes:
-        checker.check_day_change(attempt, decisions_by_id[attempt.request_id])
+        checks[attempt.reason](attempt, decisions_by_id[attempt.request_id])
 
 
 def check_shard(directory, days, shard_count, shard_index):
@@ -156,6 +166,7 @@ def check_shard(directory, days, shard_count, shard_index):
         check_account(number, attempts, samples_by_account[number], days)
     for (phase, outcome, reason), count in counts.items():
         # A dated retry follows each one with an assumed day.
-        if phase == RETRY and outcome in ("refused", "unknown") and reason != "day_changed":
+        is_answered = reason in ("ambiguous_day", "day_changed")
+        if phase == RETRY and outcome in ("refused", "unknown") and not is_answered:
             raise Violation(f"record: {count} final retries were {outcome} ({reason})")
     return counts

@@ -78,7 +78,7 @@ def check_phase(directory, phase, is_used, closed_days):
     """Marks the sequence numbers of new decisions in `is_used`, and returns the unknown rows."""
     order = PhaseOrder(answered_sequence=len(is_used) - 1)
     for attempt in read_attempts(directory, phase):
-        if attempt.outcome == "unknown":
+        if attempt.outcome == "unknown" and attempt.reason != "ambiguous_day":
             order.add_unknown(attempt)
         if attempt.reason == "day_changed":
             closed_days.add_day_change(attempt)

@@ -47,7 +47,8 @@ class Attempt(NamedTuple):
         return self.day, self.request_id, self.request_type, self.values
 
     def has_assumed_day(self):
-        return self.sequence is None and self.requested_day <= 0 < self.day
+        is_answered = self.sequence is not None or self.reason == "ambiguous_day"
+        return not is_answered and self.requested_day <= 0 < self.day
 
 
 def get_request_path(directory, phase):
@@ -92,7 +93,7 @@ def parse_attempt(row, request, result, phase=LOAD):
     requested_day, day = int(requested_day_text or 0), int(day_text or 0)
     if reason == "day_changed":
         day = day + 1 if requested_day <= 0 else 0  # The attempt belongs to the day that closed.
-    if not is_possible_result_day(day, requested_day, is_decided=bool(sequence)):
+    if not is_possible_result_day(day, requested_day, bool(sequence) or reason == "ambiguous_day"):
         raise Violation(f"P2: a request of trading day {requested_day} has the result {result!r}")
     return Attempt(
         row,

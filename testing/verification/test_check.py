@@ -155,7 +155,7 @@ RESULTS_AROUND_CLOSE = {
     ("A", 9, -1, 50): {("id_conflict", 50, 1)},
     ("B", 9, "", 50): {("id_conflict", 50, 2)},
     # A duplicate's own sequence number is not reported, so it may have preceded the close.
-    ("B", 1, "", 50): {("id_conflict", 50, 2), ("ok", 20, 1)},
+    ("B", 1, "", 50): {("ambiguous_day", 50, 1), ("id_conflict", 50, 2), ("ok", 20, 1)},
     ("A", 1, -1, 50): {("ok", 10, 1)},
     ("A", 1, -2, 50): {("ambiguous_day", 50, 1)},
     ("B", 2, -1, 50): {("ok", 30, 2)},
@@ -174,6 +174,8 @@ def format_deposit(row, request, result):
     reason, sequence, day = result
     outcome = "accepted" if reason == "ok" else "rejected"
     duplicate = str(sequence != own_sequence).lower()
+    if reason == "ambiguous_day":
+        outcome, sequence = "unknown", ""
     return (
         f"0,1,deposit,7,{request_id},,,,,{amount},,{requested_day}\n",
         f"{row},{outcome},{reason},0,{sequence},{duplicate},900,{day}\n",

@@ -37,7 +37,8 @@ def add_row(record, sequence, fields, partition=0):
 
 
 def add_decision(record, sequence, request, reason="ok", interface="http", day=1, original=None):
-    decision = {"outcome": "accepted" if reason == "ok" else "rejected", "reason": reason}
+    outcome = {"ok": "accepted", "ambiguous_day": "unknown"}.get(reason, "rejected")
+    decision = {"outcome": outcome, "reason": reason}
     fields = format_fields(request) | {"gateway": 1, "trading_day": day} | decision
     add_row(record, sequence, fields | ({"duplicate_of": original} if original else {}))
     answer_day = day - 1 if reason == "ambiguous_day" else day

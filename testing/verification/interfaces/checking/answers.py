@@ -23,8 +23,8 @@ DECISION_DAY_COUNT = 2
 
 
 def is_definite(answer: Answer) -> bool:
-    if answer.reason == "day_changed":
-        return answer.trading_day is not None  # FIX also reports it after a query, without a day.
+    if answer.reason in ("ambiguous_day", "day_changed"):
+        return answer.trading_day is not None  # FIX also reports them after a query, without a day.
     return answer.outcome in ("accepted", "rejected") or answer.reason == "day_expired"
 
 

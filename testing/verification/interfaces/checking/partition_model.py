@@ -14,7 +14,12 @@ UNEXECUTED_REASONS = ("ambiguous_day", "day_closed", "day_expired", "id_conflict
 OPTIONAL_FIELDS = ("client", "symbol", "side")
 # Beside the previous day. All days of a record are small, and so is its archive.
 EARLIER_DAY_COUNT = 2
-OUTCOMES = {"ok": "accepted", "late_fill": "accepted", "day_expired": "unknown"}
+OUTCOMES = {
+    "ok": "accepted",
+    "late_fill": "accepted",
+    "ambiguous_day": "unknown",
+    "day_expired": "unknown",
+}
 
 
 @dataclasses.dataclass

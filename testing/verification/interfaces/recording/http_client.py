@@ -37,7 +37,8 @@ class HttpClient(Client):
         if status == HTTPStatus.BAD_REQUEST:
             return [Answer("rejected", "malformed")]
         if status == HTTPStatus.CONFLICT:
-            return [parse_answer({"outcome": "rejected", **fields})]
+            outcome = "unknown" if fields["reason"] == "ambiguous_day" else "rejected"
+            return [parse_answer({"outcome": outcome, **fields})]
         return [parse_answer(fields)]
 
     def send_query(self, query: Query) -> None:

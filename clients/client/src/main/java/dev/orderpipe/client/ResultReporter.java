@@ -48,7 +48,7 @@ final class ResultReporter {
             Reason.fromCode(reply.getReasonCode()),
             "the cluster sent a reason code that this library version does not know");
     result.reset(reason, partition, Math.abs(batch.getTradingDay(index)));
-    if (reason.outcome().isDecision()) {
+    if (reason.hasSequence()) {
       result.setDecision(reply.getDecisionSequence(), reply.isDuplicate());
     }
     if (reply.isDuplicate()) {

@@ -39,8 +39,11 @@ public enum Reason {
    * order day, and an earlier day may have had its order ID too.
    */
   LATE_FILL(15, ACCEPTED),
-  /** An undated request repeats one of the previous day. Date it; the ID stays unused. */
-  AMBIGUOUS_DAY(16, REJECTED),
+  /**
+   * An undated request repeats one of the previous day, which may have been accepted. Nothing was
+   * executed now. A retry with the result's trading day gets that decision.
+   */
+  AMBIGUOUS_DAY(16, UNKNOWN),
   /** A cancel's symbol or side is not that of its order, which stays open. */
   ORDER_MISMATCH(17, REJECTED),
   /** A settlement exceeds the account's filled exposure. */
@@ -103,6 +106,16 @@ public enum Reason {
 
   public Outcome outcome() {
     return outcome;
+  }
+
+  /** Returns whether the cluster gives this answer. The library determines the others itself. */
+  public boolean isFromCluster() {
+    return hasSequence() || this == DAY_EXPIRED;
+  }
+
+  /** Returns whether a result with this reason has a position in its partition's total order. */
+  public boolean hasSequence() {
+    return outcome.isDecision() || this == AMBIGUOUS_DAY;
   }
 
   @Override

@@ -234,8 +234,8 @@ abstract class GatewayResendCases extends GatewayCases {
     fixture
         .getCluster()
         .runCommand("replay", requests.toString(), "--output=" + results)
-        .assertExitCode(0);
-    assertThat(results).content().contains("rejected,ambiguous_day");
+        .assertExitCode(1);
+    assertThat(results).content().contains("unknown,ambiguous_day").endsWith("," + (-assumedDay - 1) + "\n");
     assertThat(treasury.getAccountField(18, "balance")).isEqualTo("100.0000");
   }
 

@@ -80,9 +80,13 @@ class RequestCommandsTest {
 
     fixture.runCommand("end-of-day").assertExitCode(0);
     assertAccount(1, "5.0000", "0.0000");
-    assertThat(replayFile(requests)).map(ResultRow::reason).containsOnly("ambiguous_day");
-    CommandProcess.Result repetition = submitRequest("deposit --account 1 --id D-1 --amount 5", 0);
-    assertThat(repetition.output()).contains("rejected", "ambiguous_day");
+    Path results = directory.resolve("results.csv");
+    fixture.runCommand("replay", requests.toString(), "--output=" + results).assertExitCode(1);
+    assertThat(readResults(results))
+        .map(row -> row.outcome() + " " + row.reason())
+        .containsOnly("unknown ambiguous_day");
+    CommandProcess.Result repetition = submitRequest("deposit --account 1 --id D-1 --amount 5", 1);
+    assertThat(repetition.output()).contains("unknown", "ambiguous_day", "trading_day=1");
     assertThat(repetition.errorOutput()).contains("--trading-day 1 for", "--trading-day 2 to");
     assertThat(replayFile(addTradingDay(requests, 1))).allMatch(ResultRow::duplicate);
     assertAccount(1, "5.0000", "0.0000");

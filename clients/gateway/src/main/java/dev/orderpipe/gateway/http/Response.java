@@ -32,8 +32,8 @@ record Response(int status, String contentType, String body, Map<String, String>
 
   static Response fromAnswer(Answer answer) {
     return switch (answer) {
-      case Answer.Decided(Result result) when result.getReason() == Reason.AMBIGUOUS_DAY ->
-          fromAmbiguousDay(result.getTradingDay());
+      case Answer.Undecided(Reason reason, int day) when reason == Reason.AMBIGUOUS_DAY ->
+          fromAmbiguousDay(day);
       case Answer.Decided(Result result) ->
           new Response(
               HTTP_OK,
@@ -49,7 +49,7 @@ record Response(int status, String contentType, String body, Map<String, String>
 
   /** Without a decision, the response to a POST names the day that a retry must have. */
   static Response fromSubmission(Answer answer, boolean isDated) {
-    if (!(answer instanceof Answer.Undecided(Reason reason, int day)) || day == 0) {
+    if (!(answer instanceof Answer.Undecided(Reason reason, int day)) || day == 0 || reason == Reason.AMBIGUOUS_DAY) {
       return fromAnswer(answer);
     }
     ObjectNode body = describeReason(reason).put("trading_day", day);

@@ -249,9 +249,6 @@ class RequestIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "As unknown, a retry loop would give a new request the previous day's decision",
-      withExceptions = AssertionError.class)
   void repetitionOfAnAcceptedRequestIsNoRejection() {
     assertDecision(createEndOfDay(1), "ok");
 

@@ -1,4 +1,5 @@
 package dev.orderpipe.workload.check;
+import dev.orderpipe.protocol.Outcome;
 
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Partitions;
@@ -165,10 +166,12 @@ public final class HistoryChecker {
         retries.recordPossibleDayClosed(request, answer.getTradingDay() - 1);
       }
     }
-    switch (answer.getReason().outcome()) {
-      case ACCEPTED, REJECTED -> addDecision();
-      case REFUSED -> refusals.addRefusal(nextNumber, answer.getTradingDay());
-      case UNKNOWN -> addExpiry();
+    if (answer.getReason().hasSequence()) {
+      addDecision();
+    } else if (answer.getReason().outcome() == Outcome.REFUSED) {
+      refusals.addRefusal(nextNumber, answer.getTradingDay());
+    } else {
+      addExpiry();
     }
   }
 

@@ -63,7 +63,7 @@ final class BulkRequests implements RequestSource {
   public void onResult(long index, Result reportedResult, long nowNs) {
     Result result = reportedResult.getDatedResult();
     pendingCount--;
-    if (result.getOutcome().isDecision() || result.getReason() == Reason.DAY_EXPIRED) {
+    if (result.getReason().isFromCluster()) {
       answeredCount++;
       handler.onResult(index, result);
     } else {

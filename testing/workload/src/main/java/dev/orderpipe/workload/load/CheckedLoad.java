@@ -183,7 +183,7 @@ final class CheckedLoad {
                 && timedRequest.moveTo(number).getGatewayId() == state.workload().getColdGatewayId()
             ? coldLatencies
             : latencies;
-    if (outcome.isDecision()) {
+    if (answer.getReason().hasSequence()) {
       recorder.recordDecided(sendTimeNs, answer.getTimeNs());
     } else if (outcome == Outcome.REFUSED) {
       recorder.recordRefused(sendTimeNs);

@@ -87,7 +87,7 @@ final class LoadSender implements RequestSource {
         switch (result.getOutcome()) {
           case ACCEPTED, REJECTED -> true;
           case REFUSED -> !resubmitted && !isReconnecting;
-          case UNKNOWN -> result.getReason() == Reason.DAY_EXPIRED;
+          case UNKNOWN -> result.getReason().isFromCluster();
         };
     if (isFinal) {
       answer.setResult(result.getReason(), result.getSequence(), result.isDuplicate(), resubmitted);
@@ -192,9 +192,9 @@ final class LoadSender implements RequestSource {
   private void recordAnswer(long number, int tradingDay, long nowNs) {
     unresolvedCount--;
     state.history().recordAnswer(number, answer.setTimes(tradingDay, nowNs - startNs));
-    Outcome outcome = answer.getReason().outcome();
-    if (outcome != Outcome.UNKNOWN) {
-      AtomicLong count = outcome.isDecision() ? decidedCount : refusedCount;
+    Reason reason = answer.getReason();
+    if (reason != Reason.DAY_EXPIRED) {
+      AtomicLong count = reason.hasSequence() ? decidedCount : refusedCount;
       count.setRelease(count.getPlain() + 1);
     }
   }

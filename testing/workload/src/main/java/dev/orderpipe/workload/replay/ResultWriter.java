@@ -83,7 +83,7 @@ final class ResultWriter implements Closeable {
   /** Returns the library's signed day: unless the cluster named it, it may be only assumed. */
   private static int selectRetryDay(RequestRow row, Answer answer) {
     Reason reason = answer.getReason();
-    if (reason.outcome().isDecision() || reason == Reason.DAY_EXPIRED) {
+    if (reason.isFromCluster()) {
       return answer.getTradingDay();
     }
     return row.tradingDay == Request.CURRENT_TRADING_DAY || reason == Reason.DAY_CHANGED

@@ -26,6 +26,9 @@ class AccountChecker:
         self.days = days
         self.unknown_contents = {attempt.get_content() for attempt in unknown_attempts}
         self.originals = {}
+        # The contents of the conflicts that certainly, or possibly, preceded their day's close.
+        self.conflicts = set()
+        self.possible_conflicts = set()
 
     def check_decision(self, attempt):
         if not self._is_answered_by_right_day(attempt):
@@ -36,8 +39,31 @@ class AccountChecker:
         elif original.get_content() != attempt.get_content():
             if attempt.reason != "id_conflict" or attempt.is_duplicate:
                 raise Violation(f"P2: {attempt} must get a new id_conflict because of {original}")
+            self._check_conflict(attempt)
         elif (attempt.sequence, attempt.reason) != (original.sequence, original.reason):
             raise Violation(f"P2: the retry {attempt} differs from {original}")
+
+    def _check_conflict(self, attempt):
+        earliest_day, latest_day = self.days.get_possible_days(attempt.sequence)
+        is_undated = attempt.requested_day <= 0
+        if is_undated and (attempt.day < earliest_day or self._repeats_previous_day(attempt)):
+            raise Violation(f"P2: {attempt} must be day_changed or ambiguous_day")
+        if attempt.day >= earliest_day:
+            self.possible_conflicts.add(attempt.get_content())
+        if is_undated or attempt.day >= latest_day:
+            self.conflicts.add(attempt.get_content())
+
+    def _repeats_previous_day(self, attempt):
+        previous = attempt._replace(day=attempt.day - 1)
+        is_conflict = previous.get_content() in self.conflicts
+        return is_conflict or self._was_decided_on(previous.day, attempt)
+
+    def _may_be_conflict(self, attempt):
+        content = attempt.get_content()
+        original = self.originals.get((attempt.day, attempt.request_id))
+        has_other_values = original is not None and original.get_content() != content
+        is_unanswered = has_other_values and content in self.unknown_contents
+        return is_unanswered or content in self.possible_conflicts
 
     def _is_answered_by_right_day(self, attempt):
         day, assumed_day = attempt.day, -attempt.requested_day
@@ -67,7 +93,7 @@ class AccountChecker:
             raise Violation(f"refusal: {attempt} repeats a request that was refused or never sent")
         earliest_day, latest_day = self.days.get_possible_days(attempt.sequence)
         current_day = latest_day if attempt.reason == "day_closed" else earliest_day
-        if attempt.requested_day <= 0 and self._was_decided_on(attempt.day - 1, attempt):
+        if attempt.requested_day <= 0 and self._repeats_previous_day(attempt):
             expected = "ambiguous_day"
         elif attempt.day < current_day:
             expected = "day_closed"
@@ -81,7 +107,8 @@ class AccountChecker:
     def check_ambiguous_day(self, attempt, decisions):
         """Requires that all decisions have been checked. `decisions` are those of the same ID."""
         is_assumed = attempt.requested_day in (0, -(attempt.day + 1))
-        if not is_assumed or attempt.is_duplicate or not self._was_decided_on(attempt.day, attempt):
+        is_repeated = self._was_decided_on(attempt.day, attempt) or self._may_be_conflict(attempt)
+        if not is_assumed or attempt.is_duplicate or not is_repeated:
             raise Violation(f"P5: {attempt} is not ambiguous")
         self._check_precedes_next_day(attempt, decisions)
 

@@ -150,12 +150,12 @@ DEPOSITS = [("A", 1, 1, 10), ("B", 1, 1, 20), ("B", 2, 2, 30), ("C", 1, 2, 40)]
 RESULTS_AROUND_CLOSE = {
     ("A", 9, "", 15): {("id_conflict", 15, 1)},
     ("A", 9, "", 25): {("id_conflict", 25, 1), ("ok", 25, 2)},
-    ("A", 9, "", 50): {("id_conflict", 50, 1), ("ok", 50, 2)},
+    ("A", 9, "", 50): {("ok", 50, 2)},
     ("A", 9, 1, 50): {("id_conflict", 50, 1)},
-    ("A", 9, -1, 50): {("id_conflict", 50, 1)},
+    ("A", 9, -1, 50): set(),
     ("B", 9, "", 50): {("id_conflict", 50, 2)},
     # A duplicate's own sequence number is not reported, so it may have preceded the close.
-    ("B", 1, "", 50): {("ambiguous_day", 50, 1), ("id_conflict", 50, 2), ("ok", 20, 1)},
+    ("B", 1, "", 50): {("ambiguous_day", 50, 1), ("ok", 20, 1)},
     ("A", 1, -1, 50): {("ok", 10, 1)},
     ("A", 1, -2, 50): {("ambiguous_day", 50, 1)},
     ("B", 2, -1, 50): {("ok", 30, 2)},

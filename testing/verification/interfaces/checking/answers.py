@@ -39,9 +39,7 @@ def list_reports(submission: Submission, entry: Entry, answer: Answer) -> list[A
     is_assumed = submission.interface in ("submit", "replay") and submission.message.day <= 0
     if not is_assumed or answer.reason not in ("day_closed", "id_conflict") or day == entry.day:
         return [answer]
-    day_change = Answer("unknown", "day_changed", answer.partition, None, False, -(day + 1))
-    # The reply of a conflict does not state that its day has closed.
-    return [day_change, answer] if answer.reason == "id_conflict" else [day_change]
+    return [Answer("unknown", "day_changed", answer.partition, None, False, -(day + 1))]
 
 
 def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:

@@ -81,6 +81,7 @@ class PartitionModel:
         # The latest days before the previous one that had requests, newest first.
         self._earlier_days: list[int] = []
         self._archived_days: dict[Request, int] = {}
+        self._conflicts: set[tuple[int, Request]] = set()
         self._first_order_days: dict[tuple[int, str], int] = {}
         self._fill_targets: set[tuple[int, int, str]] = set()
         self._accounts: dict[int, AccountModel] = {}
@@ -121,6 +122,9 @@ class PartitionModel:
         if is_executed(row) or answer.reason == "day_closed":
             key = answer.trading_day or day, request.account, request.id
             self.originals.setdefault(key, Original(request, answer, key in self._fill_targets))
+        # Only the conflict of a request that is dated on a closed day, or assumes it, is not recorded.
+        if answer.reason == "id_conflict" and answer.trading_day == self.day:
+            self._record_conflict(request)
         return Entry(row, request, self.day, *possible_answers)
 
     def _classify_dated(self, request: Request, day: int) -> Answer | None:
@@ -137,11 +141,12 @@ class PartitionModel:
         return self._create_answer("id_conflict", day)
 
     def _classify_undated(self, request: Request, assumed_day: int) -> Answer | None:
-        if (self.day, request.account, request.id) in self.originals:
+        if self._was_executed(request, self.day):
             return self._classify_dated(request, self.day)
-        if self._was_executed(request, self.day - 1):
+        if self._was_executed(request, self.day - 1) or self._has_conflict(request, self.day - 1):
             return self._create_answer("ambiguous_day", self.day - 1)
-        day = max(assumed_day, self.day - 1)
+        is_id_in_use = (self.day, request.account, request.id) in self.originals
+        day = self.day if is_id_in_use else max(assumed_day, self.day - 1)
         return self._find_expiry(request) or self._classify_dated(request, day)
 
     def _classify_assumed_day(self, request: Request, day: int) -> Answer | None:
@@ -156,7 +161,8 @@ class PartitionModel:
     def _find_expiry(self, request: Request) -> Answer | None:
         for day in self._earlier_days:
             original = self._find_execution(day, request.account, request.id)
-            if original and is_retry(original.request, request, day):
+            was_executed = original and is_retry(original.request, request, day)
+            if was_executed or self._has_conflict(request, day):
                 return self._create_answer("day_expired", day)
         day = self._archived_days.get(get_archive_key(request), self.day)
         return self._create_answer("day_expired", day) if day < self.day - 1 else None
@@ -176,11 +182,21 @@ class PartitionModel:
         answer = self._classify_dated(request, day)
         return bool(answer and answer.duplicate and answer.reason != "day_closed")
 
-    def _execute_request(self, request: Request, gateway: int) -> str:
-        account = self.get_account(request.account)
+    def _has_conflict(self, request: Request, day: int) -> bool:
+        return (day, get_archive_key(request)) in self._conflicts
+
+    def _record_conflict(self, request: Request) -> None:
+        self._conflicts.add((self.day, get_archive_key(request)))
+        self._archive_request(request)
+
+    def _archive_request(self, request: Request) -> None:
         self._archived_days.setdefault(get_archive_key(request), self.day)
         if request.type == "order":
             self._first_order_days.setdefault((request.account, request.id), self.day)
+
+    def _execute_request(self, request: Request, gateway: int) -> str:
+        account = self.get_account(request.account)
+        self._archive_request(request)
         if request.type == "fill" and not request.order_day:
             request = request._replace(order_day=self._find_order_day(request))
         reason = account.apply_request(request, self.controls.check_order(request, gateway))

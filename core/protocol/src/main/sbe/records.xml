@@ -316,7 +316,8 @@
     <field name="tradingDay" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- A decision whose result has another trading day than the one that the client assumed. -->
+  <!-- A decision whose result has another trading day than the one that the client assumed.
+       A conflict with a closed day that the client only assumed has that day negated. -->
   <sbe:message name="DatedDecision" id="52">
     <field name="reason" id="1" type="int8"/>
     <field name="tradingDay" id="2" type="int32"/>

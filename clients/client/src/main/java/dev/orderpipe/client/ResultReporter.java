@@ -56,9 +56,12 @@ final class ResultReporter {
     } else if (reply.hasDetail()) {
       details.readDetail(reply.getBuffer(), reply.getDetailOffset(), result);
     }
+    boolean isConflictWithClosedDay = reason == Reason.ID_CONFLICT && result.getTradingDay() < 0;
+    result.setTradingDay(Math.abs(result.getTradingDay()));
     // The status that announces the next day may be lost, or arrive after this reply.
     if (reason == Reason.DAY_CLOSED
         || reason == Reason.AMBIGUOUS_DAY
+        || isConflictWithClosedDay
         || (batch.isEndOfDay(index) && reason == Reason.OK)) {
       advanceTradingDay(result.getTradingDay() + 1);
     }

@@ -1,4 +1,6 @@
 package dev.orderpipe.client;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.DatedDecisionEncoder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +60,9 @@ final class FakePartition {
 
   /** By slot: the reason with which a reply replica answers, or null if it is silent. */
   final Reason[] replyReasons = {Reason.OK, Reason.OK, Reason.OK};
+
+  /** The trading day that each reply names, or 0 for none. */
+  int replyDay;
 
   /** By slot: the epoch of the replies. */
   final int[] replyEpochs = {1, 1, 1};
@@ -240,7 +245,13 @@ final class FakePartition {
               .get(NodeId.of(Role.REPLY, slot).index())
               .getClientOutbox(Sessions.getPrincipal(sessionId), sessionAddress);
       ReplyRunWriter writer = new ReplyRunWriter();
-      writer.addDecision(replyReasons[slot].code());
+      if (replyDay == 0) {
+        writer.addDecision(replyReasons[slot].code());
+      } else {
+        Buffer detail = new Buffer(DatedDecisionEncoder.BLOCK_LENGTH);
+        new DatedDecisionEncoder().wrap(detail, 0).tradingDay(replyDay);
+        writer.addDetail(replyReasons[slot].code(), RecordType.DATED_DECISION, detail, 0, detail.capacity());
+      }
       Buffer run = writer.finishRun(number, sessionStartIndex + number + 1, 0);
       int length = ReplyRuns.getLength(run, 0);
       int offset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);

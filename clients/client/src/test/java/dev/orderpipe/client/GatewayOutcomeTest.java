@@ -223,6 +223,14 @@ class GatewayOutcomeTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ID_CONFLICT, -7, unknown day_changed -8", "AMBIGUOUS_DAY, 6, unknown ambiguous_day 6"})
+  void aReplyThatNamesAClosedDayIsNoRejection(Reason reply, int replyDay, String expected) throws IOException {
+    partition.replyDay = replyDay;
+
+    aClosedDayRejectsOnlyARequestThatNamesIt(Request.CURRENT_TRADING_DAY, reply, expected);
+  }
+
   @Test
   void aHandlerThatThrowsStillGetsEveryResultOnce() throws IOException {
     GatewayFixture client = connect();

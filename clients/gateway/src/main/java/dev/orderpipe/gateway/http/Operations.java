@@ -27,7 +27,7 @@ record Operations(BlockingPipeline pipeline, Client client) {
     for (int attemptCount = 1;
         isUndated
             && answer instanceof Decided(Result result)
-            && result.getReason() == Reason.DAY_CLOSED;
+            && hasMissedClose(answer, body.getPositiveLong("account"));
         attemptCount++) {
       // The day closed during this attempt. The next one is only assumed, so earlier days are
       // searched.

@@ -164,18 +164,21 @@ final class BatchPlan {
       RequestReader request, OrderStageState state, PlannedRecord record) {
     record.archiveLookupIndex = NO_LOOKUP;
     record.archivedOrderLookupIndex = NO_LOOKUP;
+    record.conflictLookupIndex = NO_LOOKUP;
+    record.closedConflictLookupIndexes.clear();
     record.earlierLookupIndexes.clear();
     record.closedOrderLookupIndexes.clear();
     record.searchesEarlierDays = false;
-    if (!state.keepsEarlierDays()) {
+    if (!state.keepsEarlierDays() || record.isQuery()) {
       return;
     }
+    record.conflictLookupIndex = addLookup(record, record.currentDay, record.contentKeyHigh, record.keyLow);
     record.closedDays = state.retainedDays().closedDays();
     record.movesMoney = MONEY_TYPES.contains(record.type);
-    boolean usesArchive = record.movesMoney || (state.archivesAllTypes() && !record.isQuery());
+    boolean usesArchive = record.movesMoney || state.archivesAllTypes();
     record.firstSearchedDay = usesArchive ? 0 : state.retainedDays().firstKeptDay();
     record.searchesEarlierDays = request.isUndated() || request.assumesDay(record.tradingDay);
-    if (record.searchesEarlierDays && record.closedDays.size() > 1) {
+    if (record.searchesEarlierDays) {
       earlierDayRequests.add(record);
     }
     if (record.isFillWithoutOrderDay()) {
@@ -189,10 +192,14 @@ final class BatchPlan {
   /** Each pass adds the lookups of one day, unless the batch has a close. */
   private void addClosedDayLookups(int dayCount) {
     for (int dayIndex = 0; dayIndex < dayCount; dayIndex++) {
-      for (int i = 0; dayIndex > 0 && i < earlierDayRequests.size(); i++) {
+      for (int i = 0; i < earlierDayRequests.size(); i++) {
         PlannedRecord record = earlierDayRequests.get(i);
         addClosedDayLookup(
+            record, dayIndex, record.contentKeyHigh, record.keyLow, record.closedConflictLookupIndexes);
+        if (dayIndex > 0) {
+          addClosedDayLookup(
             record, dayIndex, record.keyHigh, record.keyLow, record.earlierLookupIndexes);
+        }
       }
       for (int i = 0; i < fillsWithoutOrderDay.size(); i++) {
         PlannedRecord fill = fillsWithoutOrderDay.get(i);
@@ -218,7 +225,7 @@ final class BatchPlan {
           addLookup(
               record,
               RequestIndex.ARCHIVE_DAY,
-              RequestHasher.computeArchiveKeyHigh(record),
+              record.contentKeyHigh,
               record.keyLow);
       if (record.type == RecordType.ORDER || record.isFillWithoutOrderDay()) {
         record.archivedOrderLookupIndex =

@@ -29,7 +29,7 @@ final class EarlierRequests {
     this.limits = limits;
   }
 
-  /** Returns a day before the previous one that executed an equal request, or {@link #NO_DAY}. */
+  /** Returns a day before the previous one that executed an equal request or rejected it as a conflict, or {@link #NO_DAY}. */
   int findExecutionDay(PlannedRecord request, LookupBatch lookups, RetainedDays days) {
     if (!request.searchesEarlierDays) {
       return NO_DAY;
@@ -38,8 +38,8 @@ final class EarlierRequests {
     for (int i = 0; i < request.earlierLookupIndexes.size(); i++) {
       Lookup lookup = lookups.get(request.earlierLookupIndexes.getInt(i));
       if ((usesArchive || lookup.getDay() >= days.firstKeptDay())
-          && wasExecuted(lookup, request.closedDays.get(i + 1))
-          && Fingerprints.matches(lookup, request)) {
+          && ((wasExecuted(lookup, request.closedDays.get(i + 1))
+          && Fingerprints.matches(lookup, request)) || hasConflict(request, lookups, i + 1))) {
         return lookup.getDay();
       }
     }
@@ -50,6 +50,21 @@ final class EarlierRequests {
     return index.find(lookup) && lookup.getFingerprint() < request.currentDay - 1
         ? (int) lookup.getFingerprint()
         : NO_DAY;
+  }
+
+  /** Returns whether the closed day at {@code dayIndex} rejected these values while it was open. */
+  boolean hasConflict(PlannedRecord request, LookupBatch lookups, int dayIndex) {
+    return dayIndex < request.closedConflictLookupIndexes.size()
+        && index.find(lookups.get(request.closedConflictLookupIndexes.getInt(dayIndex)));
+  }
+
+  /** Records a conflict in the current day, so that no later day executes an undated attempt. */
+  void recordConflict(PlannedRecord request, LookupBatch lookups, RetainedDays days, long sequence) {
+    Lookup lookup = lookups.get(request.conflictLookupIndex);
+    if (!index.find(lookup)) {
+      index.insert(lookup, sequence, 0, 0);
+      tryArchive(request, lookups, days, sequence);
+    }
   }
 
   /**

@@ -175,6 +175,17 @@ final class OrderOutput {
     }
   }
 
+  /** A gateway that only assumed a closed {@code day} must learn that the next one is open. */
+  void appendConflict(PlannedRecord request, int day, BatchWriter output) {
+    if (request.searchesEarlierDays && day < request.currentDay) {
+      appendDatedDecision(Reason.ID_CONFLICT, -day, output);
+    } else if (day == request.tradingDay) {
+      output.appendDecision(Reason.ID_CONFLICT);
+    } else {
+      appendDatedDecision(Reason.ID_CONFLICT, day, output);
+    }
+  }
+
   void appendDatedDecision(Reason reason, int tradingDay, BatchWriter output) {
     appendDatedDecision(reason.code(), tradingDay, output);
   }

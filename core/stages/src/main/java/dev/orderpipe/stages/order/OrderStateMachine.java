@@ -175,7 +175,7 @@ public final class OrderStateMachine implements StateMachine {
     } else if (record.isQuery()) {
       answerQuery(lookup, record, output);
     } else if (index.find(lookup)) {
-      appendRetryOrConflict(lookup, record, output);
+      appendRetryOrConflict(lookup, input, record, output);
     } else if (record.previousDayLookupIndex != PlannedRecord.NO_LOOKUP) {
       return classifyUndatedRequest(input, record, output);
     } else if (!answerEarlierRequest(record, output)) {
@@ -211,9 +211,7 @@ public final class OrderStateMachine implements StateMachine {
     Lookup previous = plan.getLookups().get(record.previousDayLookupIndex);
     boolean isInPreviousDay = index.find(previous);
     boolean isRepeated = isInPreviousDay && Fingerprints.matches(previous, record);
-    if (isRepeated && !state.isAfterClose(previous.getSequence())) {
-      encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, previous.getDay(), output);
-    } else if (answerEarlierRequest(record, output)) {
+    if (answerRepetition(record, output)) {
       return false;
     } else if (record.tradingDay == state.tradingDay()) {
       return insertRequest(plan.getLookups().get(record.lookupIndex), input, record, output);
@@ -222,11 +220,28 @@ public final class OrderStateMachine implements StateMachine {
     } else if (!state.keepsEarlierDays() && isInPreviousDay && !isRepeated) {
       output.appendDecision(Reason.DAY_CLOSED);
     } else if (isInPreviousDay) {
-      appendRetryOrConflict(previous, record, output);
+      appendRetryOrConflict(previous, input, record, output);
     } else {
       return insertRequest(previous, input, record, output);
     }
     return false;
+  }
+
+  /** Returns true, after appending the output, if a closed day decided this undated request. */
+  private boolean answerRepetition(PlannedRecord record, BatchWriter output) {
+    if (record.previousDayLookupIndex == PlannedRecord.NO_LOOKUP) {
+      return false;
+    }
+    Lookup previous = findEntry(record.previousDayLookupIndex);
+    boolean wasExecuted =
+        previous != null
+            && Fingerprints.matches(previous, record)
+            && !state.isAfterClose(previous.getSequence());
+    if (wasExecuted || earlierRequests.hasConflict(record, plan.getLookups(), 0)) {
+      encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, state.tradingDay() - 1, output);
+      return true;
+    }
+    return answerEarlierRequest(record, output);
   }
 
   /** Returns true, after appending the output, if a day before the previous one executed it. */
@@ -285,13 +300,14 @@ public final class OrderStateMachine implements StateMachine {
     return false;
   }
 
-  private void appendRetryOrConflict(Lookup entry, PlannedRecord record, BatchWriter output) {
+  private void appendRetryOrConflict(Lookup entry, BatchReader input, PlannedRecord record, BatchWriter output) {
     if (Fingerprints.matches(entry, record)) {
       encoder.appendRetry(entry, output);
-    } else if (entry.getDay() == record.tradingDay) {
-      output.appendDecision(Reason.ID_CONFLICT);
-    } else {
-      encoder.appendDatedDecision(Reason.ID_CONFLICT, entry.getDay(), output);
+    } else if (!state.keepsEarlierDays() || entry.getDay() < state.tradingDay()) {
+      encoder.appendConflict(record, entry.getDay(), output);
+    } else if (!answerRepetition(record, output)) {
+      earlierRequests.recordConflict(record, plan.getLookups(), state.retainedDays(), input.getSequence());
+      encoder.appendConflict(record, entry.getDay(), output);
     }
   }
 

@@ -35,6 +35,9 @@ final class PlannedRecord {
   int orderKeyLow;
   long valueHash;
 
+  /** With {@link #keyLow}, the key of the request ID together with the values. */
+  long contentKeyHigh;
+
   /** The order ID of an order or fill, in the form of {@link OrderIdRanges}. */
   long orderPrefixKey;
 
@@ -71,6 +74,9 @@ final class PlannedRecord {
   /** The oldest of {@link #closedDays} that has a lookup. */
   int firstSearchedDay;
 
+  /** Finds a conflict with this ID and these values in the current day. */
+  int conflictLookupIndex;
+
   /** Finds the ID and values in the archive. */
   int archiveLookupIndex;
 
@@ -82,6 +88,9 @@ final class PlannedRecord {
 
   /** Find the request ID in each of {@link #closedDays} but the first. */
   final IntArrayList earlierLookupIndexes = new IntArrayList();
+
+  /** Find a conflict with this ID and these values in each of {@link #closedDays}. */
+  final IntArrayList closedConflictLookupIndexes = new IntArrayList();
 
   /** Find the order ID of a fill without order day in each of {@link #closedDays}. */
   final IntArrayList closedOrderLookupIndexes = new IntArrayList();

@@ -81,6 +81,8 @@ final class RequestHasher {
       hashId(input.getBuffer(), request.getAccount(), request.getOrderIdOffset());
       target.valueHash += identityHash.getFirstHalf();
     }
+    // The two hashes are not independent, because an order ID may equal the request's ID.
+    target.contentKeyHigh = BatchDigest.HASHER.hashLongLongToLong(target.keyHigh, target.valueHash);
     target.orderKeyHigh = identityHash.getFirstHalf();
     target.orderKeyLow = (int) identityHash.getSecondHalf();
     if (type == RecordType.ORDER) {
@@ -93,14 +95,6 @@ final class RequestHasher {
     long condition = type == RecordType.CANCEL ? Instruments.pack(request) : 0;
     target.symbolHash = valueHasher.hashOptionalField(Instruments.getSymbol(condition));
     target.sideCode = Instruments.getSideCode(condition);
-  }
-
-  /**
-   * Returns the high part of the key of a request's ID and values. The two hashes are not
-   * independent, because an order ID may equal the request's ID, so they are hashed again.
-   */
-  static long computeArchiveKeyHigh(PlannedRecord request) {
-    return BatchDigest.HASHER.hashLongLongToLong(request.keyHigh, request.valueHash);
   }
 
   /** Each digit counts one more than its value, so "A", "A0" and "A00" get ascending numbers. */

@@ -80,6 +80,21 @@ class EarlierRequestsTest {
   }
 
   @Test
+  void conflictIsRecognizedAsLongAsAnExecutedRequest() throws IOException {
+    startCurrentRules();
+    exceedLimitOfAllTypes();
+    assertDecision(createDeposit(day, 1, "FUNDS", 7).withoutDate(), "id_conflict");
+    assertDecision(createOrder(day, 1, "FUNDS", 1, 5).withoutDate(), "id_conflict");
+    closeDays(3, 1);
+    assertExecutedOn(1, createOrder(day, 1, "FUNDS", 1, 5).withoutDate());
+
+    closeDays(30, 1);
+    chain.reloadFromSnapshots();
+
+    assertExecutedOn(1, createDeposit(day, 1, "FUNDS", 7).withoutDate());
+  }
+
+  @Test
   void oldIdIsFreeForOtherValuesAndForADatedRequest() {
     startCurrentRules();
     assertDecision(createDeposit(day, 1, "D", 100), "ok");

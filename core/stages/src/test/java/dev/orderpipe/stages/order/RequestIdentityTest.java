@@ -231,6 +231,7 @@ class RequestIdentityTest {
   void conflictThatMissedTheCloseGetsTheSameAnswerAsItsRetries() {
     assertDecision(createEndOfDay(1), "ok");
     assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
+    assertThat(chain.getDecisionDay()).as("marks the day as closed").isEqualTo(-1);
     assertDecision(createDeposit(-1, 1, "D", 7), "id_conflict");
     assertDecision(createDeposit(1, 1, "D", 7), "id_conflict");
     assertDecision(createDeposit(1, 1, "D", 100), "ok, duplicate");
@@ -238,14 +239,34 @@ class RequestIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A conflict is not recorded, and its ID is free again after the close",
-      withExceptions = AssertionError.class)
-  void delayedAttemptOfAConflictIsNotExecutedOnTheNextDay() {
+  void delayedAttemptOfAConflictIsNotExecutedOnTheNextDay() throws IOException {
+    LoggedRecord order = createOrder(1, 1, "A", 1, 5);
+    assertDecision(order.withClient("desk-a"), "ok");
+    assertDecision(order.withClient("desk-b"), "id_conflict");
+    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
     assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
     assertDecision(createEndOfDay(1), "ok");
+    chain.reloadFromSnapshots();
 
-    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "id_conflict");
+    assertDecision(createOrder(2, 1, "A", 1, 5).withClient("desk-b").withoutDate(), "ambiguous_day");
+    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ambiguous_day");
+    assertDecision(createDeposit(chain.getDecisionDay(), 1, "D", 7), "id_conflict");
+    assertDecision(createDeposit(-2, 1, "D", 7), "ambiguous_day");
+    assertThat(chain.queryAccount(1)).containsExactly(100L, 0L, 0L, 0L);
+    assertDecision(createDeposit(2, 1, "D", 7), "ok");
+  }
+
+  @Test
+  void retryOfAnAcceptedRequestIsNotRejectedAfterALaterDayHasReusedItsId() {
+    assertDecision(createEndOfDay(1), "ok");
+    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
+    assertDecision(createDeposit(2, 1, "D", 100).withoutDate(), "ambiguous_day");
+    assertDecision(createDeposit(2, 1, "D", 8).withoutDate(), "id_conflict");
+
+    assertDecision(createEndOfDay(2), "ok");
+    assertDecision(createDeposit(3, 1, "D", 9).withoutDate(), "ok");
+    assertDecision(createDeposit(3, 1, "D", 100).withoutDate(), "day_expired");
+    assertDecision(createDeposit(3, 1, "D", 100), "id_conflict");
   }
 
   @Test

@@ -44,6 +44,12 @@ final class RetryChecker {
   /** IDs for which an unanswered attempt may have been recorded, but only as DAY_CLOSED. */
   private final BitSet possiblyDayClosed = new BitSet();
 
+  /** Undated identities whose caller got ID_CONFLICT, which no later day may execute. */
+  private final BitSet rejectedAsConflict = new BitSet();
+
+  /** Those, and the conflicts that were reported as DAY_CHANGED, but may have preceded the close. */
+  private final BitSet possiblyRecordedAsConflict = new BitSet();
+
   private final ExpiredAttempts expiredAttempts = new ExpiredAttempts();
 
   /** By identity: the undated requests that got DAY_CLOSED. */
@@ -124,9 +130,12 @@ final class RetryChecker {
       if (answer.isDuplicate() || !mayPrecede(request, day, !request.isAltered(), answer)) {
         throw createViolation(request, answer, "no earlier request used its ID with other fields");
       }
+      if (request.isUndated()) {
+        checkUndatedConflict(request, answer);
+      }
     } else if (answer.getReason() == Reason.AMBIGUOUS_DAY) {
       if (!request.isUndated()
-          || !mayPrecede(request, day, request.isAltered(), answer)
+          || !(mayPrecede(request, day, request.isAltered(), answer) || hasIdentity(possiblyRecordedAsConflict, request, day))
           || hasMissedClose(request, day)) {
         throw createViolation(request, answer, "it was not executed on the previous day");
       }
@@ -193,6 +202,23 @@ final class RetryChecker {
     return index;
   }
 
+  private void checkUndatedConflict(GeneratedRequest request, Answer answer) {
+    int day = answer.getTradingDay();
+    int index = addIdentity(request, day);
+    possiblyRecordedAsConflict.set(index);
+    if (!answer.isDayChange()) {
+      rejectedAsConflict.set(index);
+      if (isDecidedBefore(request, day - 1, request.isAltered(), answer) && !hasMissedClose(request, day - 1)) {
+        throw createViolation(request, answer, "it is undated, and was executed on the previous day");
+      }
+    }
+  }
+
+  private boolean hasIdentity(BitSet indexes, GeneratedRequest request, int day) {
+    int index = identities.findIdentity(request, day, request.isAltered());
+    return index >= 0 && indexes.get(index);
+  }
+
   private void checkUndatedDecision(GeneratedRequest request, Answer answer) {
     int day = answer.getTradingDay();
     boolean altered = request.isAltered();
@@ -204,6 +230,7 @@ final class RetryChecker {
         && !hasMissedClose(request, day - 1)) {
       throw createViolation(request, answer, "it is undated, and was executed on the previous day");
     } else if (answer.getReason() != Reason.DAY_CLOSED) {
+      checkIsNoConflict(request, day - 1, answer);
       checkEarlierDays(request, answer);
     }
   }
@@ -214,6 +241,7 @@ final class RetryChecker {
       return;
     }
     for (int day = 1; day < answer.getTradingDay() - 1; day++) {
+      checkIsNoConflict(request, day, answer);
       int equalIndex = identities.findIdentity(request, day, request.isAltered());
       if (identities
           .findIdentities(request, day)
@@ -221,6 +249,12 @@ final class RetryChecker {
           .anyMatch(index -> sequences[index] != 0 && mayBeExecuted(index))) {
         throw createViolation(request, answer, "it is undated, and was executed on day " + day);
       }
+    }
+  }
+
+  private void checkIsNoConflict(GeneratedRequest request, int day, Answer answer) {
+    if (hasIdentity(rejectedAsConflict, request, day)) {
+      throw createViolation(request, answer, "it is undated, and got id_conflict on day " + day);
     }
   }
 

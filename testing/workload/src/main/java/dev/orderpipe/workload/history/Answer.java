@@ -8,7 +8,8 @@ public final class Answer {
   private static final long DUPLICATE_BIT = 1 << 8;
   private static final long RESUBMITTED_BIT = 1 << 9;
   private static final long NEXT_DAY_BIT = 1 << 10;
-  private static final int SEQUENCE_SHIFT = 11;
+  private static final long DAY_CHANGED_BIT = 1 << 11;
+  private static final int SEQUENCE_SHIFT = 12;
   private static final int TRADING_DAY_BITS = 20;
   private static final int TRADING_DAY_MASK = (1 << TRADING_DAY_BITS) - 1;
 
@@ -34,6 +35,12 @@ public final class Answer {
   /** Notes that a resubmission got the answer of the day after its assumed day. */
   public Answer markAsOfNextDay() {
     resultWord |= NEXT_DAY_BIT;
+    return this;
+  }
+
+  /** Notes that the library reported this answer of a closed day as DAY_CHANGED. */
+  public Answer markAsDayChange() {
+    resultWord |= DAY_CHANGED_BIT;
     return this;
   }
 
@@ -65,6 +72,10 @@ public final class Answer {
 
   public boolean isOfNextDay() {
     return (resultWord & NEXT_DAY_BIT) != 0;
+  }
+
+  public boolean isDayChange() {
+    return (resultWord & DAY_CHANGED_BIT) != 0;
   }
 
   public int getTradingDay() {

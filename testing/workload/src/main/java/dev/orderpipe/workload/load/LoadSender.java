@@ -94,6 +94,9 @@ final class LoadSender implements RequestSource {
       if (resubmitted && -resubmittedDays.remove(number) == result.getTradingDay() - 1) {
         answer.markAsOfNextDay();
       }
+      if (reportedResult.getReason() == Reason.DAY_CHANGED) {
+        answer.markAsDayChange();
+      }
       recordAnswer(number, Math.abs(result.getTradingDay()), nowNs);
     } else {
       addUnknownRequest(number, result.getTradingDay());

@@ -1,4 +1,6 @@
 package dev.orderpipe.workload.check;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
@@ -23,9 +25,12 @@ final class ReferenceCluster {
     }
   }
 
+  private record Conflict(Identity identity, List<Object> fields) {}
+
   private record Order(String symbol, long quantity, long price) {}
 
   private final Map<Identity, Decision> decisions = new HashMap<>();
+  private final Set<Conflict> conflicts = new HashSet<>();
   private final Map<Identity, Order> openOrders = new HashMap<>();
   private final Map<Long, Long> balances = new HashMap<>();
   private final Map<Long, Long> filledExposures = new HashMap<>();
@@ -76,11 +81,7 @@ final class ReferenceCluster {
 
   /** Forgets the days before the previous one. */
   Answer submitWithinTwoDays(GeneratedRequest request) {
-    Decision previous = findDecision(request, tradingDay - 1);
-    if (findDecision(request, tradingDay) != null
-        || previous == null
-        || !previous.matches(request)
-        || previous.reason() == Reason.DAY_CLOSED) {
+    if (wasExecuted(request, tradingDay) || !isAmbiguous(request)) {
       return submit(request, tradingDay, false);
     }
     return new Answer()
@@ -95,12 +96,12 @@ final class ReferenceCluster {
     Decision previous = findDecision(request, tradingDay - 1);
     if (findDecision(request, tradingDay) != null
         || previous == null
-        || previous.matches(request)) {
+        || previous.matches(request) || isAmbiguous(request)) {
       return submitUndated(request);
     }
     return new Answer()
         .setTimes(tradingDay - 1, 0)
-        .setResult(reason, takeSequence(request), false, false);
+        .setResult(reason, takeSequence(request), false, false).markAsDayChange();
   }
 
   Answer submit(GeneratedRequest request, int day, boolean resubmitted) {
@@ -117,20 +118,34 @@ final class ReferenceCluster {
             _ ->
                 new Decision(
                     getFields(request), request.getClient(), decide(request, identity), sequence));
+    if (!decision.matches(request) && day == tradingDay) {
+      conflicts.add(new Conflict(identity, getFields(request)));
+    }
     return decision.matches(request)
         ? answer.setResult(decision.reason(), decision.sequence(), duplicate, resubmitted)
         : answer.setResult(Reason.ID_CONFLICT, sequence, false, resubmitted);
   }
 
+  private boolean wasExecuted(GeneratedRequest request, int day) {
+    Decision decision = findDecision(request, day);
+    return decision != null && decision.matches(request) && decision.reason() != Reason.DAY_CLOSED;
+  }
+
+  private boolean hasConflict(GeneratedRequest request, int day) {
+    return conflicts.contains(new Conflict(getIdentity(request, request.getKey(), day), getFields(request)));
+  }
+
+  private boolean isAmbiguous(GeneratedRequest request) {
+    return wasExecuted(request, tradingDay - 1) || hasConflict(request, tradingDay - 1);
+  }
+
   private Answer findExpiry(GeneratedRequest request) {
-    Decision previous = findDecision(request, tradingDay - 1);
-    if (findDecision(request, tradingDay) != null
-        || (previous != null && previous.matches(request))) {
+    if (wasExecuted(request, tradingDay) || isAmbiguous(request)) {
       return null;
     }
     for (int day = tradingDay - 2; day > 0; day--) {
       Decision earlier = findDecision(request, day);
-      if (earlier != null && earlier.fields().equals(getFields(request))) {
+      if ((earlier != null && earlier.fields().equals(getFields(request))) || hasConflict(request, day)) {
         return new Answer().setTimes(day, 0).setResult(Reason.DAY_EXPIRED, 0, false, false);
       }
     }

@@ -1,4 +1,6 @@
 package dev.orderpipe.workload.check;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,16 @@ class RetryCheckerTest {
 
     assertThatThrownBy(() -> checker.checkEarlierUses(original, createAnswer(Reason.OK, 9)))
         .hasMessageContaining("was executed on day 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9})
+  void findsAnUndatedConflictThatALaterDayExecutes(int day) {
+    checker.recordDecision(original, createAnswer(Reason.OK, 1));
+    checkConflict(altered, 1);
+
+    assertThatThrownBy(() -> checker.checkEarlierUses(altered, createAnswer(Reason.OK, day)))
+        .hasMessageContaining("got id_conflict on day 1");
   }
 
   private void checkConflict(GeneratedRequest request, int day) {

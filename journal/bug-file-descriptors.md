@@ -9,11 +9,12 @@
 refuse new orders and transfers as `low_disk`. The replica's log and `status` name the file count and the remedy. A reason of its own would have needed the same
 handling in every front end and caller.
 
-**Cost.** The refusals begin at about 10^10 IDs in the kept days, by calculation. Cancels and fills are still taken, and use the remaining margin.
+**Cost.** The refusals begin at about 10^10 IDs in the kept days, by calculation.
 
-**What remains.** Cancels must be taken on a low disk, and their IDs kept until a close, so no limit of files can hold. With 65,536 descriptors the margin is 14,000 files, or about
-7 x 10^9 cancels. Closing idle files was not built, because the manifest's limit comes first. `EarlierRequestsTest.cancelsOfOneDayNeedABoundedNumberOfFiles` is expected to fail.
+**Cancels and fills** must be taken on a low disk, so that first fix only postponed both limits, by about 7 x 10^9 of them. A second limit that refuses them too was not built,
+because it would leave open orders that nobody can cancel. Both limits are removed instead. Readers keep at most half of the process's descriptors, and each further one opens its file
+per read, on a worker. A manifest is fetched in parts of 1 MiB, and its files are queried 8,192 at a time. Each run file still takes 32 KiB of heap until its day is dropped.
 
 The archive's files are never freed, but are at most 8,192, so alone they reach the limit only with under 24,832 descriptors. Then only a higher limit ends the refusals.
 
-**Test.** `StatusSimulationTest.refusesOrdersBeforeFileDescriptorsRunOut`.
+**Tests.** `StatusSimulationTest.refusesOrdersBeforeFileDescriptorsRunOut`, `EarlierRequestsTest.cancelsOfOneDayNeedABoundedNumberOfDescriptors` and `SnapshotClientTest`.

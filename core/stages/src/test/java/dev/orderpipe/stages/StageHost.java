@@ -1,4 +1,5 @@
 package dev.orderpipe.stages;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -38,7 +39,8 @@ public final class StageHost implements Agent, AutoCloseable {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess process = simulation.createProcess("stage");
-  private final FileStore store = new FileStore(simulation.createDisk());
+  private final SimulatedDisk disk = simulation.createDisk();
+  private final FileStore store = new FileStore(disk);
   private final Loader loader;
   private StateMachine machine;
   private BatchApplier applier;
@@ -92,6 +94,10 @@ public final class StageHost implements Agent, AutoCloseable {
     machine.close();
     loadMachine(snapshot.join(), applier.getPosition());
     assertEquals(stateHash, machine.getStateHash());
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
   }
 
   /** Returns the number of files of the last {@link #reloadFromSnapshot}. */

@@ -19,6 +19,7 @@ public final class FileStore {
   private final BufferPool readBuffers = new BufferPool(StoredFileReader.CHUNK_BYTES);
   private final Disk disk;
   private final ContentDirectory directory;
+  private final DescriptorBudget descriptors;
   private final WritePacer pacer;
   private final BackgroundTurns turns;
 
@@ -26,6 +27,7 @@ public final class FileStore {
   public FileStore(Disk disk) throws IOException {
     this.disk = disk;
     directory = new ContentDirectory(disk);
+    descriptors = new DescriptorBudget(disk);
     pacer = new WritePacer(disk);
     turns = new BackgroundTurns(pacer);
   }
@@ -61,7 +63,7 @@ public final class FileStore {
 
   /** Opens {@code file} for reads at any position. Only its header and length are verified. */
   public RandomFileReader openRandomReader(StoredFile file) throws IOException {
-    return new RandomFileReader(directory, file);
+    return new RandomFileReader(directory, descriptors, file);
   }
 
   /** Reads all of {@code file}, and throws {@link CorruptFileException} unless it is intact. */

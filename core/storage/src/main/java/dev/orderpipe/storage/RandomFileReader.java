@@ -1,26 +1,40 @@
 package dev.orderpipe.storage;
+import org.jspecify.annotations.Nullable;
 
 import dev.orderpipe.io.DiskFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 
-/** An open file of a {@link FileStore}. Thread-safe. Positions exclude the header. */
+/**
+ * An open file of a {@link FileStore}. Thread-safe. Positions exclude the header. A reader beyond
+ * the {@link DescriptorBudget} opens its file for each read.
+ */
 public final class RandomFileReader implements Closeable {
   private final ContentDirectory directory;
   private final StoredFile file;
-  private final DiskFile source;
+  private final DescriptorBudget budget;
+
+  /** Null if the budget had no descriptor for this reader. */
+  private volatile @Nullable DiskFile source;
+
   private volatile boolean closed;
 
-  RandomFileReader(ContentDirectory directory, StoredFile file) throws IOException {
+  RandomFileReader(ContentDirectory directory, DescriptorBudget budget, StoredFile file) throws IOException {
     this.directory = directory;
+    this.budget = budget;
     this.file = file;
-    source = directory.open(file);
+    DiskFile openFile = directory.open(file);
+    source = openFile;
     try {
-      checkHeaderAndLength();
+      checkHeaderAndLength(openFile.getLength());
     } catch (IOException e) {
-      source.close();
+      openFile.close();
       throw e;
+    }
+    if (!budget.tryReserveDescriptor()) {
+      source = null;
+      openFile.close();
     }
   }
 
@@ -38,7 +52,8 @@ public final class RandomFileReader implements Closeable {
 
   /** Reads like {@link DiskFile#readIfCached}. This is the only read that never blocks. */
   public boolean readIfCached(long position, byte[] target, int offset, int length) {
-    return source.readIfCached(FileHeader.LENGTH + position, target, offset, length);
+    DiskFile openFile = source;
+    return openFile != null && openFile.readIfCached(FileHeader.LENGTH + position, target, offset, length);
   }
 
   /** Removes the file from the store, and returns the exception for the caller to throw. */
@@ -55,13 +70,16 @@ public final class RandomFileReader implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    DiskFile openFile = closed ? null : source;
     closed = true;
-    source.close();
+    if (openFile != null) {
+      budget.releaseDescriptor();
+      openFile.close();
+    }
   }
 
-  private void checkHeaderAndLength() throws IOException {
-    long diskLength = source.getLength();
+  private void checkHeaderAndLength(long diskLength) throws IOException {
     byte[] header = new byte[(int) Math.min(diskLength, FileHeader.LENGTH)];
     readBytes(0, header, 0, header.length);
     try {
@@ -78,7 +96,7 @@ public final class RandomFileReader implements Closeable {
   private void readBytes(long diskPosition, byte[] target, int offset, int length)
       throws IOException {
     try {
-      source.read(diskPosition, target, offset, length);
+      readSource(diskPosition, target, offset, length);
     } catch (EOFException _) {
       throw discardCorrupt("truncated while open");
     } catch (IOException e) {
@@ -89,11 +107,22 @@ public final class RandomFileReader implements Closeable {
     }
   }
 
+  private void readSource(long diskPosition, byte[] target, int offset, int length) throws IOException {
+    DiskFile openFile = source;
+    if (openFile != null) {
+      openFile.read(diskPosition, target, offset, length);
+      return;
+    }
+    try (DiskFile reopenedFile = directory.open(file)) {
+      reopenedFile.read(diskPosition, target, offset, length);
+    }
+  }
+
   /** A failure after another thread has closed this reader says nothing about the file. */
   private int repeatRead(long diskPosition, byte[] target, int offset, int length)
       throws IOException {
     try {
-      source.read(diskPosition, target, offset, length);
+      readSource(diskPosition, target, offset, length);
       return length;
     } catch (IOException e) {
       throw closed ? new EOFException("the reader of " + file + " is closed") : e;

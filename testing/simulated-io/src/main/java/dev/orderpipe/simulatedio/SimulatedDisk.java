@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
   private long totalBytes = DEFAULT_CAPACITY_BYTES;
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long maxOpenFiles = Long.MAX_VALUE;
+  private long openFileCount;
   private long minLatencyNs = 100_000;
   private long maxLatencyNs = 400_000;
   private boolean stalled;
@@ -75,6 +76,15 @@ public final class SimulatedDisk implements Disk {
   /** Sets the reported size, which limits no write. */
   public void setTotalBytes(long totalBytes) {
     this.totalBytes = totalBytes;
+  }
+
+  /** Includes the files that a crashed process has left open. */
+  public long getOpenFileCount() {
+    return openFileCount;
+  }
+
+  void addToOpenFileCount(int count) {
+    openFileCount += count;
   }
 
   public long getUsedBytes() {

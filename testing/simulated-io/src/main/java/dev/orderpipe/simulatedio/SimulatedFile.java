@@ -20,6 +20,7 @@ final class SimulatedFile implements DiskFile {
     this.name = name;
     this.content = content;
     this.mode = mode;
+    disk.addToOpenFileCount(1);
   }
 
   @Override
@@ -82,6 +83,7 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public void close() {
+    disk.addToOpenFileCount(closed ? 0 : -1);
     closed = true;
   }
 

@@ -1,4 +1,5 @@
 package dev.orderpipe.replica.snapshot;
+import java.util.Arrays;
 
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Metrics;
@@ -18,7 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * per transfer, so a peer that disappears leaves nothing behind.
  */
 public final class SnapshotServer implements Network.BulkHandler {
-  /** The type byte of a request whose argument is a {@link CheckpointId}. */
+  /** The length of each part of a manifest but the last, which is shorter. */
+  static final int MANIFEST_PART_BYTES = 1 << 20;
+
+  /** The type byte of a request for a {@link CheckpointId}'s manifest from a 32-bit position. */
   static final byte READ_MANIFEST = 1;
 
   /** The type byte of a request for a stored file, a 64-bit position and a 32-bit length. */
@@ -56,7 +60,7 @@ public final class SnapshotServer implements Network.BulkHandler {
     byte type = request.readByte();
     switch (type) {
       case READ_MANIFEST ->
-          response.append(store.readManifest(CheckpointId.readFrom(request)).encode());
+          readManifestPart(CheckpointId.readFrom(request), request.readInt(), response);
       case READ_CHUNK ->
           readChunk(StoredFile.readFrom(request), request.readLong(), request.readInt(), response);
       case FIND_FILES ->
@@ -65,6 +69,15 @@ public final class SnapshotServer implements Network.BulkHandler {
       case VERIFY_FILE -> store.deleteIfCorrupt(StoredFile.readFrom(request));
       default -> throw new IOException("unknown request type " + type);
     }
+  }
+
+  private void readManifestPart(CheckpointId checkpoint, int position, BulkMessage response) throws IOException {
+    byte[] manifest = store.readManifest(checkpoint).encode();
+    if (position < 0 || position > manifest.length) {
+      throw new IOException("manifest position " + position + " is out of range");
+    }
+    int end = Math.min(manifest.length, position + MANIFEST_PART_BYTES);
+    response.append(Arrays.copyOfRange(manifest, position, end));
   }
 
   private BitSet findFiles(List<StoredFile> files) {

@@ -1,4 +1,5 @@
 package dev.orderpipe.stages.order;
+import dev.orderpipe.stages.StageHost;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -425,16 +426,20 @@ class EarlierRequestsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Cancels are never refused for their files, and the index keeps each run file open",
-      withExceptions = AssertionError.class)
-  void cancelsOfOneDayNeedABoundedNumberOfFiles() throws IOException {
+  void cancelsOfOneDayNeedABoundedNumberOfDescriptors() throws IOException {
     int descriptorLimit = 128;
+    StageHost orderStage = chain.getStage(Role.ORDER);
+    orderStage.getDisk().setMaxOpenFiles(descriptorLimit);
     startCurrentRules();
     addRequests(day, descriptorLimit << SETTINGS.runBits());
+    assertThat(orderStage.getDisk().getOpenFileCount()).isLessThan(descriptorLimit);
     chain.reloadFromSnapshots();
 
-    assertThat(chain.getStage(Role.ORDER).getSnapshotFileCount()).isLessThan(descriptorLimit);
+    for (int i = 0; i < fillerCount; i++) {
+      assertDecision(createCancel(day, 3, "FILLER-" + i, "NONE"), "unknown_order, duplicate");
+    }
+    assertThat(orderStage.getSnapshotFileCount()).isGreaterThan(descriptorLimit);
+    assertThat(orderStage.getDisk().getOpenFileCount()).isLessThan(descriptorLimit);
   }
 
   /** A run of this archive has 4,096 entries, and one of its blocks holds at most 1,024. */

@@ -20,6 +20,11 @@ and `benchmarks/evict-files` every second. The old rate is that of cached reads,
 | d13656dc | 30,283, 30,237, 29,917 | 7,188, 7,193, 7,225 | 2.6, 2.2, 3.5 |
 | b0dcb810 | 76,365, 77,449, 74,809 | 377, 398, 355 | 6.7, 7.4, 6.9 |
 
-**What remains.** Retries that arrive faster than the replicas can read are an overload like any other.
+**A second fix.** A review of the journal and the code (a model) found that this broke the promise that such a session delays only itself. A backlog is paced again, at the
+25,000 requests/s of cached reads, which exceeds a gateway's share of the peak load. Cached reads have the pace and the window of the first row again. Disk reads have 16 in flight.
+Neither was measured again.
 
-**Test.** `PrefetchGateTest.aBacklogAdvancesAsFastAsItsReadsEnd`.
+**What remains.** Faster retries are an overload like any other. No other session waits for a backlog's reads, but they share the disk with the log:
+[5,000 disk reads/s](read-charging.md#measurements) raised the others' p99 from 1.9 to 3.4 ms. Requests keep their order, so the only alternative is to refuse that gateway's cancels.
+
+**Tests.** `PrefetchGateTest.aBacklogAdvancesAsFastAsItsReadsEnd` and `aBacklogIsStillPaced`.

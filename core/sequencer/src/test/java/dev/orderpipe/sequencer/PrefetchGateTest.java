@@ -1,4 +1,5 @@
 package dev.orderpipe.sequencer;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -91,6 +92,29 @@ class PrefetchGateTest {
     }
 
     assertThat(countHeldStamps() - initialCount).as("the pace permits 50").isGreaterThan(2 * 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, 800_000})
+  void aBacklogIsStillPaced(int costPerRequestNs) {
+    for (int first = 3; first < 2003; first += 20) {
+      heldGateway.sendRequests(first, 20);
+      otherGateway.sendRequests(first / 20, 1);
+    }
+    long initialCount = countHeldStamps();
+
+    for (int step = 0; step < 400; step++) {
+      // The gate ignores the confirmations beyond its window.
+      long stampCount = countHeldStamps();
+      for (long endNumber = stampCount + 256; endNumber > stampCount; endNumber -= 4) {
+        Buffer done = encodeDone(heldGateway.sessionNumber, endNumber, costPerRequestNs);
+        cluster.chains.get(0).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
+        cluster.chains.get(1).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
+      }
+      cluster.simulation.runFor(Duration.ofNanos(100_000));
+    }
+
+    assertThat(countHeldStamps() - initialCount).as("40 ms at 25,000/s").isBetween(800L, 1100L);
   }
 
   private long countHeldStamps() {

@@ -33,10 +33,11 @@ final class PrefetchGate {
   private static final int MIN_WINDOW = 4;
   private static final int MAX_WINDOW = 256;
 
-  /**
-   * Enlarges the window of a session with a backlog, whose rate only the reads' duration limits.
-   */
-  private static final int BACKLOG_WINDOW_FACTOR = 4;
+  /** The smallest window of a session with a backlog, so that its disk reads overlap. */
+  private static final int MIN_BACKLOG_WINDOW = 16;
+
+  /** The pace of cached reads, which is above a gateway's share of the peak load. */
+  private static final int MAX_BACKLOG_COST_PER_REQUEST_NS = 40_000;
 
   private static final int MAX_COST_PER_REQUEST_NS = 1_000_000;
 
@@ -90,9 +91,10 @@ final class PrefetchGate {
     windows[slot] =
         Math.clamp(
             MAX_WINDOW_COST_NS / costNs, MIN_WINDOW, Math.min(2 * windows[slot], MAX_WINDOW));
-    if (isPaced && !hasBacklog()) {
+    if (isPaced) {
+      int pacedCostNs = hasBacklog() ? Math.min(costNs, MAX_BACKLOG_COST_PER_REQUEST_NS) : costNs;
       nextSendTimesNs[slot] =
-          Math.max(nextSendTimesNs[slot], nowNs - MAX_BURST_NS) + requestCount * costNs;
+          Math.max(nextSendTimesNs[slot], nowNs - MAX_BURST_NS) + requestCount * pacedCostNs;
     }
   }
 
@@ -105,7 +107,7 @@ final class PrefetchGate {
     }
   }
 
-  /** With {@code isPaced}, the cost of the confirmed reads delays a short queue. */
+  /** With {@code isPaced}, the cost of the confirmed reads delays the next requests. */
   void sendRequests(Transport transport, boolean isPaced, long nowNs) {
     this.isPaced = isPaced;
     while (sentNumber < getSendLimit() && nowNs >= getMedian(nextSendTimesNs)) {
@@ -124,7 +126,7 @@ final class PrefetchGate {
 
   /** Returns the number of the first request that cannot be sent yet. */
   private long getSendLimit() {
-    long pacedWindow = getMedian(windows) * (hasBacklog() ? BACKLOG_WINDOW_FACTOR : 1);
+    long pacedWindow = Math.max(getMedian(windows), hasBacklog() ? MIN_BACKLOG_WINDOW : 0);
     long window = isPaced ? Math.min(pacedWindow, MAX_WINDOW) : MAX_WINDOW;
     return Math.min(queue.getNextRequestNumber(), queue.getReleasedNumber() + window);
   }

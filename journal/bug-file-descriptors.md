@@ -12,8 +12,8 @@ handling in every front end and caller.
 **Cost.** The refusals begin at about 10^10 IDs in the kept days, by calculation.
 
 **Cancels and fills** must be taken on a low disk, so that first fix only postponed both limits, by about 7 x 10^9 of them. A second limit that refuses them too was not built,
-because it would leave open orders that nobody can cancel. Both limits are removed instead. Readers keep at most half of the process's descriptors, and each further one opens its file
-per read, on a worker. A manifest is fetched in parts of 1 MiB, and its files are queried 8,192 at a time. Each run file still takes 32 KiB of heap until its day is dropped.
+because it would leave open orders that nobody can cancel. Instead, readers keep at most half of the process's descriptors, and each further one opens its file
+per read, on a worker. A manifest is fetched in parts of 1 MiB, and its files are queried 8,192 at a time. Its limit is now 32 MiB, or by calculation about nine days of 400,000 cancels/s without a close or an order. Each run file still takes 32 KiB of heap until its day is dropped.
 
 The archive's files are never freed, but are at most 8,192, so alone they reach the limit only with under 24,832 descriptors. Then only a higher limit ends the refusals.
 

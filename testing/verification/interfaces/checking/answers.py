@@ -20,6 +20,8 @@ from request_fields import Request
 CLOCK_TOLERANCE_SECONDS = 1
 # The decisions of the current and the previous day are kept.
 DECISION_DAY_COUNT = 2
+# A FIX gateway tolerates no greater error of a TransactTime.
+MAX_CLIENT_CLOCK_ERROR_SECONDS = 30 * 60
 
 
 def is_definite(answer: Answer) -> bool:
@@ -118,8 +120,9 @@ class AnswerChecker:
     def _check_unproven_day(self, submission: Submission) -> Iterator[str]:
         """The gateway states that an expired day may have the decision, and no kept day has it."""
         latest_day = self._find_day(submission.end_time + CLOCK_TOLERANCE_SECONDS)
-        if latest_day <= DECISION_DAY_COUNT:
-            yield f"FIX day: no day had expired at {submission}"
+        earliest_time = submission.message.creation_time - MAX_CLIENT_CLOCK_ERROR_SECONDS
+        if latest_day - self._find_day(earliest_time) < DECISION_DAY_COUNT:
+            yield f"FIX day: no day that can have it had expired at {submission}"
         request = submission.message.request
         lower_bound, _ = self._timeline.get_bounds(submission)
         for day in range(latest_day, latest_day - DECISION_DAY_COUNT, -1):

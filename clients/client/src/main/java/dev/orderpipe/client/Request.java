@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Money is a count of 0.0001; see {@link dev.orderpipe.protocol.Money}. A request's identity is
  * its trading day, account and {@code id}. The same identity with the same values is a retry, and
- * returns the original decision. An undated request that repeats one of the previous trading day gets
- * {@link Reason#AMBIGUOUS_DAY}, and one that repeats an older one gets {@link
+ * returns the original decision. An undated request that repeats one of the previous trading day
+ * gets {@link Reason#AMBIGUOUS_DAY}, and one that repeats an older one gets {@link
  * Reason#DAY_EXPIRED}; see {@link #setTradingDay}.
  */
 public final class Request {

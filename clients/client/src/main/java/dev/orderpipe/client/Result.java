@@ -64,7 +64,10 @@ public final class Result {
     return tradingDay;
   }
 
-  /** Returns the position of a decision or of {@link Reason#AMBIGUOUS_DAY} in the partition's total order, or else {@link #NO_SEQUENCE}. */
+  /**
+   * Returns the position of a decision or of {@link Reason#AMBIGUOUS_DAY} in the partition's total
+   * order, or else {@link #NO_SEQUENCE}.
+   */
   public long getSequence() {
     return sequence;
   }

@@ -1,6 +1,4 @@
 package dev.orderpipe.client;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.DatedDecisionEncoder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +25,8 @@ import dev.orderpipe.protocol.control.RequestsDecoder;
 import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.control.SessionStatusEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.DatedDecisionEncoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
 import dev.orderpipe.protocol.reply.ReplyRuns;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -250,7 +250,8 @@ final class FakePartition {
       } else {
         Buffer detail = new Buffer(DatedDecisionEncoder.BLOCK_LENGTH);
         new DatedDecisionEncoder().wrap(detail, 0).tradingDay(replyDay);
-        writer.addDetail(replyReasons[slot].code(), RecordType.DATED_DECISION, detail, 0, detail.capacity());
+        writer.addDetail(
+            replyReasons[slot].code(), RecordType.DATED_DECISION, detail, 0, detail.capacity());
       }
       Buffer run = writer.finishRun(number, sessionStartIndex + number + 1, 0);
       int length = ReplyRuns.getLength(run, 0);

@@ -224,8 +224,12 @@ class GatewayOutcomeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ID_CONFLICT, -7, unknown day_changed -8", "AMBIGUOUS_DAY, 6, unknown ambiguous_day 6"})
-  void aReplyThatNamesAClosedDayIsNoRejection(Reason reply, int replyDay, String expected) throws IOException {
+  @CsvSource({
+    "ID_CONFLICT, -7, unknown day_changed -8",
+    "AMBIGUOUS_DAY, 6, unknown ambiguous_day 6"
+  })
+  void aReplyThatNamesAClosedDayIsNoRejection(Reason reply, int replyDay, String expected)
+      throws IOException {
     partition.replyDay = replyDay;
 
     aClosedDayRejectsOnlyARequestThatNamesIt(Request.CURRENT_TRADING_DAY, reply, expected);

@@ -15,7 +15,7 @@ public final class DiskSpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpaceMonitor.class);
   private static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The manifest of a snapshot with up to 34,000 files fits one message. */
+  /** Each file takes heap that no budget covers. */
   private static final long MAX_SNAPSHOT_FILES = 20_000;
 
   /** For sockets, jars and transfers. */

@@ -1,5 +1,4 @@
 package dev.orderpipe.sequencer;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefetchGateTest {
   private final TestCluster cluster = new TestCluster();
@@ -97,16 +97,16 @@ class PrefetchGateTest {
   @ParameterizedTest
   @ValueSource(ints = {40_000, 800_000})
   void aBacklogIsStillPaced(int costPerRequestNs) {
-    for (int first = 3; first < 2003; first += 20) {
-      heldGateway.sendRequests(first, 20);
-      otherGateway.sendRequests(first / 20, 1);
+    for (int first = 3; first < 2003; first += 100) {
+      heldGateway.sendRequests(first, 100);
+      otherGateway.sendRequests(first / 100, 1);
     }
     long initialCount = countHeldStamps();
 
     for (int step = 0; step < 400; step++) {
       // The gate ignores the confirmations beyond its window.
       long stampCount = countHeldStamps();
-      for (long endNumber = stampCount + 256; endNumber > stampCount; endNumber -= 4) {
+      for (long endNumber = stampCount + 64; endNumber > stampCount; endNumber--) {
         Buffer done = encodeDone(heldGateway.sessionNumber, endNumber, costPerRequestNs);
         cluster.chains.get(0).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
         cluster.chains.get(1).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);

@@ -1,5 +1,4 @@
 package dev.orderpipe.stages;
-import dev.orderpipe.simulatedio.SimulatedDisk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +13,7 @@ import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.replica.stage.StreamPosition;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.FileStore;
@@ -94,6 +94,10 @@ public final class StageHost implements Agent, AutoCloseable {
     machine.close();
     loadMachine(snapshot.join(), applier.getPosition());
     assertEquals(stateHash, machine.getStateHash());
+  }
+
+  public long getStateHash() {
+    return machine.getStateHash();
   }
 
   public SimulatedDisk getDisk() {

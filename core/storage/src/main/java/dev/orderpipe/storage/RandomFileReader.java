@@ -1,10 +1,10 @@
 package dev.orderpipe.storage;
-import org.jspecify.annotations.Nullable;
 
 import dev.orderpipe.io.DiskFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open file of a {@link FileStore}. Thread-safe. Positions exclude the header. A reader beyond
@@ -20,7 +20,8 @@ public final class RandomFileReader implements Closeable {
 
   private volatile boolean closed;
 
-  RandomFileReader(ContentDirectory directory, DescriptorBudget budget, StoredFile file) throws IOException {
+  RandomFileReader(ContentDirectory directory, DescriptorBudget budget, StoredFile file)
+      throws IOException {
     this.directory = directory;
     this.budget = budget;
     this.file = file;
@@ -53,7 +54,8 @@ public final class RandomFileReader implements Closeable {
   /** Reads like {@link DiskFile#readIfCached}. This is the only read that never blocks. */
   public boolean readIfCached(long position, byte[] target, int offset, int length) {
     DiskFile openFile = source;
-    return openFile != null && openFile.readIfCached(FileHeader.LENGTH + position, target, offset, length);
+    return openFile != null
+        && openFile.readIfCached(FileHeader.LENGTH + position, target, offset, length);
   }
 
   /** Removes the file from the store, and returns the exception for the caller to throw. */
@@ -107,7 +109,8 @@ public final class RandomFileReader implements Closeable {
     }
   }
 
-  private void readSource(long diskPosition, byte[] target, int offset, int length) throws IOException {
+  private void readSource(long diskPosition, byte[] target, int offset, int length)
+      throws IOException {
     DiskFile openFile = source;
     if (openFile != null) {
       openFile.read(diskPosition, target, offset, length);

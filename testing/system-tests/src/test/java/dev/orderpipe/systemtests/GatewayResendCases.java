@@ -235,7 +235,10 @@ abstract class GatewayResendCases extends GatewayCases {
         .getCluster()
         .runCommand("replay", requests.toString(), "--output=" + results)
         .assertExitCode(1);
-    assertThat(results).content().contains("unknown,ambiguous_day").endsWith("," + (-assumedDay - 1) + "\n");
+    assertThat(results)
+        .content()
+        .contains("unknown,ambiguous_day")
+        .endsWith("," + (-assumedDay - 1) + "\n");
     assertThat(treasury.getAccountField(18, "balance")).isEqualTo("100.0000");
   }
 

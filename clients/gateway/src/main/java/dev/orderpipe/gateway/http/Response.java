@@ -49,7 +49,9 @@ record Response(int status, String contentType, String body, Map<String, String>
 
   /** Without a decision, the response to a POST names the day that a retry must have. */
   static Response fromSubmission(Answer answer, boolean isDated) {
-    if (!(answer instanceof Answer.Undecided(Reason reason, int day)) || day == 0 || reason == Reason.AMBIGUOUS_DAY) {
+    if (!(answer instanceof Answer.Undecided(Reason reason, int day))
+        || day == 0
+        || reason == Reason.AMBIGUOUS_DAY) {
       return fromAnswer(answer);
     }
     ObjectNode body = describeReason(reason).put("trading_day", day);

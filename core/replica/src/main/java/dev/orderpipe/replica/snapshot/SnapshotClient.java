@@ -1,6 +1,4 @@
 package dev.orderpipe.replica.snapshot;
-import java.util.HashSet;
-import java.util.List;
 
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.NodeId;
@@ -10,6 +8,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -38,7 +38,8 @@ record SnapshotClient(BulkTransport transport, NodeId donor) {
     List<StoredFile> files = manifest.files();
     Set<StoredFile> foundFiles = new HashSet<>();
     for (int first = 0; first < files.size(); first += MAX_FILES_PER_REQUEST) {
-      List<StoredFile> part = files.subList(first, Math.min(files.size(), first + MAX_FILES_PER_REQUEST));
+      List<StoredFile> part =
+          files.subList(first, Math.min(files.size(), first + MAX_FILES_PER_REQUEST));
       foundFiles.addAll(queryFiles(new Manifest(manifest.position(), manifest.stateHash(), part)));
     }
     return foundFiles;

@@ -1,5 +1,4 @@
 package dev.orderpipe.replica.snapshot;
-import java.util.Arrays;
 
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Metrics;
@@ -10,6 +9,7 @@ import dev.orderpipe.storage.StoredFile;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,7 +71,8 @@ public final class SnapshotServer implements Network.BulkHandler {
     }
   }
 
-  private void readManifestPart(CheckpointId checkpoint, int position, BulkMessage response) throws IOException {
+  private void readManifestPart(CheckpointId checkpoint, int position, BulkMessage response)
+      throws IOException {
     byte[] manifest = store.readManifest(checkpoint).encode();
     if (position < 0 || position > manifest.length) {
       throw new IOException("manifest position " + position + " is out of range");

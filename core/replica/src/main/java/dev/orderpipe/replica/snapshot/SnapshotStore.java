@@ -2,7 +2,6 @@ package dev.orderpipe.replica.snapshot;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
-import dev.orderpipe.protocol.transport.BulkTransport;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
@@ -27,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * block. Any thread may read; writing and deleting are confined to one worker.
  */
 public final class SnapshotStore {
+  /** Bounds the memory for a corrupt manifest. It lists about 600,000 files. */
+  private static final int MAX_MANIFEST_BYTES = 32 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
   private static final String MANIFEST_PREFIX = "checkpoint-";
   private static final Pattern MANIFEST_NAME =
@@ -102,7 +104,7 @@ public final class SnapshotStore {
 
   private byte[] readManifestBytes(String name) throws IOException {
     try (DiskFile file = disk.open(name, Disk.Mode.READ)) {
-      return file.readPrefix(BulkTransport.MAX_MESSAGE_BYTES);
+      return file.readPrefix(MAX_MANIFEST_BYTES);
     }
   }
 
@@ -127,12 +129,12 @@ public final class SnapshotStore {
   /** Makes the snapshot exist, atomically and durably. Its files must be durable and pinned. */
   public void writeManifest(Manifest manifest) throws IOException {
     byte[] bytes = manifest.encode();
-    if (bytes.length > BulkTransport.MAX_MESSAGE_BYTES) {
+    if (bytes.length > MAX_MANIFEST_BYTES) {
       throw new IOException(
           "a manifest of "
               + manifest.files().size()
               + " files exceeds "
-              + BulkTransport.MAX_MESSAGE_BYTES
+              + MAX_MANIFEST_BYTES
               + " bytes");
     }
     disk.replaceFile(getManifestName(manifest.getCheckpoint()), TEMPORARY_NAME, bytes);

@@ -1,5 +1,4 @@
 package dev.orderpipe.replica.snapshot;
-import dev.orderpipe.replica.stage.StreamPosition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
 import dev.orderpipe.simulatedio.SimulatedPartition;
 import dev.orderpipe.simulatedio.Simulation;
@@ -27,7 +27,8 @@ final class SnapshotClientTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedPartition partition = SimulatedPartition.ETHERNET_DATAGRAMS;
   private final SimulatedEndpoint donor = partition.createNode(simulation, DONOR);
-  private final SimulatedEndpoint joiner = partition.createNode(simulation, NodeId.of(Role.ORDER, 0));
+  private final SimulatedEndpoint joiner =
+      partition.createNode(simulation, NodeId.of(Role.ORDER, 0));
 
   @Test
   void transfersAManifestThatExceedsOneMessage() throws IOException {
@@ -44,13 +45,17 @@ final class SnapshotClientTest {
     donor.transport().getBulkTransport().listen(new SnapshotServer(store, new Metrics()));
     SnapshotClient client = new SnapshotClient(joiner.transport().getBulkTransport(), DONOR);
 
-    assertThat(runOnWorker(() -> client.fetchManifest(manifest.getCheckpoint()))).isEqualTo(manifest);
+    assertThat(runOnWorker(() -> client.fetchManifest(manifest.getCheckpoint())))
+        .isEqualTo(manifest);
     assertThat(runOnWorker(() -> client.findFiles(manifest))).containsExactly(files.getLast());
   }
 
   private <T> T runOnWorker(Worker.Task<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    joiner.process().createWorker("client", Environment.Priority.BACKGROUND).submit(task, result::complete, result::completeExceptionally);
+    joiner
+        .process()
+        .createWorker("client", Environment.Priority.BACKGROUND)
+        .submit(task, result::complete, result::completeExceptionally);
     assertThat(simulation.runUntil(result::isDone, Duration.ofSeconds(10))).isTrue();
     return result.join();
   }

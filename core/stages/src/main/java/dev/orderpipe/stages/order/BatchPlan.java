@@ -172,7 +172,8 @@ final class BatchPlan {
     if (!state.keepsEarlierDays() || record.isQuery()) {
       return;
     }
-    record.conflictLookupIndex = addLookup(record, record.currentDay, record.contentKeyHigh, record.keyLow);
+    record.conflictLookupIndex =
+        addLookup(record, record.currentDay, record.contentKeyHigh, record.keyLow);
     record.closedDays = state.retainedDays().closedDays();
     record.movesMoney = MONEY_TYPES.contains(record.type);
     boolean usesArchive = record.movesMoney || state.archivesAllTypes();
@@ -195,10 +196,14 @@ final class BatchPlan {
       for (int i = 0; i < earlierDayRequests.size(); i++) {
         PlannedRecord record = earlierDayRequests.get(i);
         addClosedDayLookup(
-            record, dayIndex, record.contentKeyHigh, record.keyLow, record.closedConflictLookupIndexes);
+            record,
+            dayIndex,
+            record.contentKeyHigh,
+            record.keyLow,
+            record.closedConflictLookupIndexes);
         if (dayIndex > 0) {
           addClosedDayLookup(
-            record, dayIndex, record.keyHigh, record.keyLow, record.earlierLookupIndexes);
+              record, dayIndex, record.keyHigh, record.keyLow, record.earlierLookupIndexes);
         }
       }
       for (int i = 0; i < fillsWithoutOrderDay.size(); i++) {
@@ -222,11 +227,7 @@ final class BatchPlan {
     for (int i = 0; i < archivedRequests.size(); i++) {
       PlannedRecord record = archivedRequests.get(i);
       record.archiveLookupIndex =
-          addLookup(
-              record,
-              RequestIndex.ARCHIVE_DAY,
-              record.contentKeyHigh,
-              record.keyLow);
+          addLookup(record, RequestIndex.ARCHIVE_DAY, record.contentKeyHigh, record.keyLow);
       if (record.type == RecordType.ORDER || record.isFillWithoutOrderDay()) {
         record.archivedOrderLookupIndex =
             addLookup(record, RequestIndex.ARCHIVE_DAY, record.orderKeyHigh, record.orderKeyLow);

@@ -29,7 +29,10 @@ final class EarlierRequests {
     this.limits = limits;
   }
 
-  /** Returns a day before the previous one that executed an equal request or rejected it as a conflict, or {@link #NO_DAY}. */
+  /**
+   * Returns a day before the previous one that executed an equal request or rejected it as a
+   * conflict, or {@link #NO_DAY}.
+   */
   int findExecutionDay(PlannedRecord request, LookupBatch lookups, RetainedDays days) {
     if (!request.searchesEarlierDays) {
       return NO_DAY;
@@ -39,7 +42,8 @@ final class EarlierRequests {
       Lookup lookup = lookups.get(request.earlierLookupIndexes.getInt(i));
       if ((usesArchive || lookup.getDay() >= days.firstKeptDay())
           && ((wasExecuted(lookup, request.closedDays.get(i + 1))
-          && Fingerprints.matches(lookup, request)) || hasConflict(request, lookups, i + 1))) {
+                  && Fingerprints.matches(lookup, request))
+              || hasConflict(request, lookups, i + 1))) {
         return lookup.getDay();
       }
     }
@@ -59,7 +63,8 @@ final class EarlierRequests {
   }
 
   /** Records a conflict in the current day, so that no later day executes an undated attempt. */
-  void recordConflict(PlannedRecord request, LookupBatch lookups, RetainedDays days, long sequence) {
+  void recordConflict(
+      PlannedRecord request, LookupBatch lookups, RetainedDays days, long sequence) {
     Lookup lookup = lookups.get(request.conflictLookupIndex);
     if (!index.find(lookup)) {
       index.insert(lookup, sequence, 0, 0);

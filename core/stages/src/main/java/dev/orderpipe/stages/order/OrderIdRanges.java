@@ -1,6 +1,6 @@
 package dev.orderpipe.stages.order;
-import dev.orderpipe.protocol.BatchDigest;
 
+import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;

@@ -6,13 +6,9 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RulesVersion;
-import dev.orderpipe.storage.CorruptFileException;
-import dev.orderpipe.storage.FileStore;
-import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * The part of the order stage's state that is not in the request index.

@@ -300,13 +300,15 @@ public final class OrderStateMachine implements StateMachine {
     return false;
   }
 
-  private void appendRetryOrConflict(Lookup entry, BatchReader input, PlannedRecord record, BatchWriter output) {
+  private void appendRetryOrConflict(
+      Lookup entry, BatchReader input, PlannedRecord record, BatchWriter output) {
     if (Fingerprints.matches(entry, record)) {
       encoder.appendRetry(entry, output);
     } else if (!state.keepsEarlierDays() || entry.getDay() < state.tradingDay()) {
       encoder.appendConflict(record, entry.getDay(), output);
     } else if (!answerRepetition(record, output)) {
-      earlierRequests.recordConflict(record, plan.getLookups(), state.retainedDays(), input.getSequence());
+      earlierRequests.recordConflict(
+          record, plan.getLookups(), state.retainedDays(), input.getSequence());
       encoder.appendConflict(record, entry.getDay(), output);
     }
   }

@@ -1,9 +1,4 @@
 package dev.orderpipe.stages.order;
-import dev.orderpipe.stages.StageHost;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.UUID;
 
 import static dev.orderpipe.stages.LoggedRecord.createCancel;
 import static dev.orderpipe.stages.LoggedRecord.createConfigure;
@@ -12,6 +7,7 @@ import static dev.orderpipe.stages.LoggedRecord.createEndOfDay;
 import static dev.orderpipe.stages.LoggedRecord.createFill;
 import static dev.orderpipe.stages.LoggedRecord.createOrder;
 import static dev.orderpipe.stages.LoggedRecord.createSessionOpened;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Role;
@@ -19,10 +15,16 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageChain;
+import dev.orderpipe.stages.StageHost;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.index.RequestIndex;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -442,6 +444,26 @@ class EarlierRequestsTest {
     assertThat(orderStage.getDisk().getOpenFileCount()).isLessThan(descriptorLimit);
   }
 
+  /** So no rule can tell the retry of one of these deposits from a new one. */
+  @Test
+  void firstRulesLeaveTheSameStateWhateverIdsADroppedDayHad() throws IOException {
+    Set<List<Long>> stateHashes = new HashSet<>();
+    for (String id : List.of("A", "B")) {
+      try (StageChain oldChain = new StageChain(SETTINGS)) {
+        oldChain.applyRecords(
+            List.of(
+                createConfigure(1),
+                createDeposit(1, 1, id, 100),
+                createEndOfDay(1),
+                createEndOfDay(2)));
+        stateHashes.add(
+            Role.STAGES.stream().map(role -> oldChain.getStage(role).getStateHash()).toList());
+      }
+    }
+
+    assertThat(stateHashes).hasSize(1);
+  }
+
   /** A run of this archive has 4,096 entries, and one of its blocks holds at most 1,024. */
   @ParameterizedTest
   @EnumSource(names = {"CANCEL", "FILL"})
@@ -485,7 +507,8 @@ class EarlierRequestsTest {
   }
 
   private void submitOrders(int account, List<String> ids) throws IOException {
-    List<LoggedRecord> orders = ids.stream().map(id -> createOrder(day, account, id, 1, 1)).toList();
+    List<LoggedRecord> orders =
+        ids.stream().map(id -> createOrder(day, account, id, 1, 1)).toList();
     for (List<LoggedRecord> batch : orders.stream().gather(Gatherers.windowFixed(50)).toList()) {
       chain.applyRecords(batch);
     }
@@ -495,6 +518,8 @@ class EarlierRequestsTest {
     assertDecision(createDeposit(day, account, "D" + id, 2), "ok");
     assertDecision(createOrder(day, account, id, 1, 1), "ok");
     assertDecision(createFill(day, account, "F" + id, id, 1, 1), expected);
+    assertDecision(
+        createCancel(day, account, "C" + id, id), expected.equals("ok") ? "unknown_order" : "ok");
   }
 
   private void exceedLimitOfAllTypes() {

@@ -248,7 +248,8 @@ class RequestIdentityTest {
     assertDecision(createEndOfDay(1), "ok");
     chain.reloadFromSnapshots();
 
-    assertDecision(createOrder(2, 1, "A", 1, 5).withClient("desk-b").withoutDate(), "ambiguous_day");
+    assertDecision(
+        createOrder(2, 1, "A", 1, 5).withClient("desk-b").withoutDate(), "ambiguous_day");
     assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ambiguous_day");
     assertDecision(createDeposit(chain.getDecisionDay(), 1, "D", 7), "id_conflict");
     assertDecision(createDeposit(-2, 1, "D", 7), "ambiguous_day");

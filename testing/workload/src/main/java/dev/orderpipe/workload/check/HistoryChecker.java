@@ -1,7 +1,7 @@
 package dev.orderpipe.workload.check;
-import dev.orderpipe.protocol.Outcome;
 
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;

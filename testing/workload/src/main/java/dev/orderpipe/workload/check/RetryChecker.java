@@ -47,7 +47,9 @@ final class RetryChecker {
   /** Undated identities whose caller got ID_CONFLICT, which no later day may execute. */
   private final BitSet rejectedAsConflict = new BitSet();
 
-  /** Those, and the conflicts that were reported as DAY_CHANGED, but may have preceded the close. */
+  /**
+   * Those, and the conflicts that were reported as DAY_CHANGED, but may have preceded the close.
+   */
   private final BitSet possiblyRecordedAsConflict = new BitSet();
 
   private final ExpiredAttempts expiredAttempts = new ExpiredAttempts();
@@ -135,7 +137,8 @@ final class RetryChecker {
       }
     } else if (answer.getReason() == Reason.AMBIGUOUS_DAY) {
       if (!request.isUndated()
-          || !(mayPrecede(request, day, request.isAltered(), answer) || hasIdentity(possiblyRecordedAsConflict, request, day))
+          || !(mayPrecede(request, day, request.isAltered(), answer)
+              || hasIdentity(possiblyRecordedAsConflict, request, day))
           || hasMissedClose(request, day)) {
         throw createViolation(request, answer, "it was not executed on the previous day");
       }
@@ -208,8 +211,10 @@ final class RetryChecker {
     possiblyRecordedAsConflict.set(index);
     if (!answer.isDayChange()) {
       rejectedAsConflict.set(index);
-      if (isDecidedBefore(request, day - 1, request.isAltered(), answer) && !hasMissedClose(request, day - 1)) {
-        throw createViolation(request, answer, "it is undated, and was executed on the previous day");
+      if (isDecidedBefore(request, day - 1, request.isAltered(), answer)
+          && !hasMissedClose(request, day - 1)) {
+        throw createViolation(
+            request, answer, "it is undated, and was executed on the previous day");
       }
     }
   }

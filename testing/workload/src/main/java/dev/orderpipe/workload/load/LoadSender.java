@@ -3,7 +3,6 @@ package dev.orderpipe.workload.load;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;

@@ -12,7 +12,6 @@ import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.history.Answer;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -1,6 +1,4 @@
 package dev.orderpipe.workload.check;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
@@ -10,9 +8,11 @@ import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 
 /** A correct cluster that knows only what a real one does: field values and string IDs. */
 final class ReferenceCluster {
@@ -96,12 +96,14 @@ final class ReferenceCluster {
     Decision previous = findDecision(request, tradingDay - 1);
     if (findDecision(request, tradingDay) != null
         || previous == null
-        || previous.matches(request) || isAmbiguous(request)) {
+        || previous.matches(request)
+        || isAmbiguous(request)) {
       return submitUndated(request);
     }
     return new Answer()
         .setTimes(tradingDay - 1, 0)
-        .setResult(reason, takeSequence(request), false, false).markAsDayChange();
+        .setResult(reason, takeSequence(request), false, false)
+        .markAsDayChange();
   }
 
   Answer submit(GeneratedRequest request, int day, boolean resubmitted) {
@@ -132,7 +134,8 @@ final class ReferenceCluster {
   }
 
   private boolean hasConflict(GeneratedRequest request, int day) {
-    return conflicts.contains(new Conflict(getIdentity(request, request.getKey(), day), getFields(request)));
+    return conflicts.contains(
+        new Conflict(getIdentity(request, request.getKey(), day), getFields(request)));
   }
 
   private boolean isAmbiguous(GeneratedRequest request) {
@@ -145,7 +148,8 @@ final class ReferenceCluster {
     }
     for (int day = tradingDay - 2; day > 0; day--) {
       Decision earlier = findDecision(request, day);
-      if ((earlier != null && earlier.fields().equals(getFields(request))) || hasConflict(request, day)) {
+      if ((earlier != null && earlier.fields().equals(getFields(request)))
+          || hasConflict(request, day)) {
         return new Answer().setTimes(day, 0).setResult(Reason.DAY_EXPIRED, 0, false, false);
       }
     }

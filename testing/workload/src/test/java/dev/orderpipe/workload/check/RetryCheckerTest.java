@@ -1,6 +1,4 @@
 package dev.orderpipe.workload.check;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,8 @@ import dev.orderpipe.workload.generator.RequestMix;
 import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.history.Answer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryCheckerTest {
   private static final Traffic TRAFFIC =
@@ -48,7 +48,8 @@ class RetryCheckerTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 9})
   void findsAnUndatedConflictThatALaterDayExecutes(int day) {
-    checker.recordDecision(original, createAnswer(Reason.OK, 1));
+    checker.recordDecision(
+        original, new Answer().setTimes(1, 0).setResult(Reason.OK, 1, false, false));
     checkConflict(altered, 1);
 
     assertThatThrownBy(() -> checker.checkEarlierUses(altered, createAnswer(Reason.OK, day)))

@@ -20,8 +20,6 @@ the audit are unchanged. `Result.getDatedResult` has the closed day's answer, wh
 
 **Cost.** One more round trip. `submit` and `replay` exit with 1 instead of 0.
 
-**What remains.** An `id_conflict` binds only its day, because IDs are free again after a close. `ambiguous_day` keeps the outcome `rejected`: as `unknown`,
-the retry loop would report yesterday's acceptance for a new request.
+This left [conflicts](bug-conflict-across-close.md) and [`ambiguous_day`](bug-ambiguous-day-rejected.md), which were fixed later.
 
-**Tests.** `GatewayOutcomeTest.aClosedDayRejectsOnlyARequestThatNamesIt`, `HttpTradingDayTest`, and `check_interfaces.py`. `RequestIdentityTest` has both remaining
-cases as expected failures.
+**Tests.** `GatewayOutcomeTest.aClosedDayRejectsOnlyARequestThatNamesIt`, `HttpTradingDayTest`, and `check_interfaces.py`.

@@ -20,8 +20,8 @@ from request_fields import Request
 CLOCK_TOLERANCE_SECONDS = 1
 # The decisions of the current and the previous day are kept.
 DECISION_DAY_COUNT = 2
-# A FIX gateway tolerates no greater error of a TransactTime.
-MAX_CLIENT_CLOCK_ERROR_SECONDS = 30 * 60
+# The recorder shares the gateways' clock, and answers their TestRequests within this time.
+MAX_CLIENT_CLOCK_ERROR_SECONDS = 15
 
 
 def is_definite(answer: Answer) -> bool:

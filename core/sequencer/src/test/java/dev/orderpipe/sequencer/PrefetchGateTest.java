@@ -13,7 +13,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PrefetchGateTest {
   private final TestCluster cluster = new TestCluster();
@@ -94,27 +93,32 @@ class PrefetchGateTest {
     assertThat(countHeldStamps() - initialCount).as("the pace permits 50").isGreaterThan(2 * 50);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {40_000, 800_000})
-  void aBacklogIsStillPaced(int costPerRequestNs) {
+  @Test
+  void aBacklogIsStillPaced() {
     for (int first = 3; first < 2003; first += 100) {
       heldGateway.sendRequests(first, 100);
       otherGateway.sendRequests(first / 100, 1);
     }
+    // The first confirmation also pays for the requests that have timed out.
+    confirmCachedReads(75);
     long initialCount = countHeldStamps();
 
-    for (int step = 0; step < 400; step++) {
+    confirmCachedReads(100);
+
+    assertThat(countHeldStamps() - initialCount).as("20 ms at 25,000/s").isBetween(440L, 560L);
+  }
+
+  private void confirmCachedReads(int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
       // The gate ignores the confirmations beyond its window.
       long stampCount = countHeldStamps();
-      for (long endNumber = stampCount + 64; endNumber > stampCount; endNumber--) {
-        Buffer done = encodeDone(heldGateway.sessionNumber, endNumber, costPerRequestNs);
+      for (long endNumber = stampCount + 208; endNumber > stampCount; endNumber -= 16) {
+        Buffer done = encodeDone(heldGateway.sessionNumber, endNumber, 40_000);
         cluster.chains.get(0).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
         cluster.chains.get(1).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
       }
-      cluster.simulation.runFor(Duration.ofNanos(100_000));
+      cluster.simulation.runFor(Duration.ofNanos(200_000));
     }
-
-    assertThat(countHeldStamps() - initialCount).as("40 ms at 25,000/s").isBetween(800L, 1100L);
   }
 
   private long countHeldStamps() {

@@ -55,7 +55,7 @@ final class SnapshotClientTest {
     joiner
         .process()
         .createWorker("client", Environment.Priority.BACKGROUND)
-        .submit(task, result::complete, result::completeExceptionally);
+        .submit(() -> result.complete(task.call()), _ -> {}, result::completeExceptionally);
     assertThat(simulation.runUntil(result::isDone, Duration.ofSeconds(10))).isTrue();
     return result.join();
   }

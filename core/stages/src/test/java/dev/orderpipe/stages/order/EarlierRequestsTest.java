@@ -444,6 +444,15 @@ class EarlierRequestsTest {
     assertThat(orderStage.getDisk().getOpenFileCount()).isLessThan(descriptorLimit);
   }
 
+  @Test
+  void newUndatedDepositIsExecutedAfterAnUpgradeOnAnyDay() {
+    fundAccount();
+    closeDays(2, 1);
+    upgradeRules();
+
+    assertDecision(createDeposit(day, 1, "NEW", 1000).withoutDate(), "ok");
+  }
+
   /** So no rule can tell the retry of one of these deposits from a new one. */
   @Test
   void firstRulesLeaveTheSameStateWhateverIdsADroppedDayHad() throws IOException {

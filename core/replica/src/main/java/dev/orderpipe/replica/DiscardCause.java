@@ -9,6 +9,7 @@ enum DiscardCause {
   OUTVOTED_INPUT("two upstream replicas contradict the batches that it consumed"),
   FELL_OFF_RING("no upstream replica holds its next batch"),
   CORRUPT_STATE("its state or its copy of the stable checkpoint is corrupt"),
+  INSUFFICIENT_MEMORY("its tables have outgrown their share of the memory"),
   DISK_FAILURE("a read or write has failed, so its disk is full or faulty");
 
   private final String description;

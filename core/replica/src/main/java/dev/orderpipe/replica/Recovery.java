@@ -15,6 +15,7 @@ import dev.orderpipe.replica.snapshot.SnapshotLoader;
 import dev.orderpipe.replica.snapshot.SnapshotTransfer;
 import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.snapshot.TransferSource;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Optional;
@@ -37,6 +38,7 @@ final class Recovery implements Agent {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long RESTORE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MEMORY_RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final NodeId self;
@@ -67,6 +69,9 @@ final class Recovery implements Agent {
   private boolean awaitingCheckpoint;
   private @Nullable LoadedStage result;
   private String activity = "waiting for a sequencer";
+
+  /** The message of the last attempt, if that failed for lack of memory. */
+  private @Nullable String memoryShortage;
 
   Recovery(
       ReplicaContext context,
@@ -150,6 +155,7 @@ final class Recovery implements Agent {
     }
     result = null;
     request = null;
+    memoryShortage = null;
     nextAttemptNs = 0;
     targetUnobtainable = false;
     if (attemptEpoch != view.getEpoch()) {
@@ -202,7 +208,21 @@ final class Recovery implements Agent {
   }
 
   String describeActivity() {
-    return activity;
+    return memoryShortage == null ? activity : memoryShortage;
+  }
+
+  /** No peer's copy is smaller, but a later checkpoint can be. */
+  void onMemoryShortage(InsufficientMemoryException shortage) {
+    if (memoryShortage == null) {
+      LOG.error(
+          "{} has {}. Add memory, or raise -Xmx in ORDERPIPE_NODE_OPTIONS; see docs/storage.md",
+          self,
+          shortage.getMessage());
+    }
+    memoryShortage = shortage.getMessage();
+    targetUnobtainable = true;
+    failedAttempts.incrementAndGet();
+    nextAttemptNs = clock.getMonotonicNs() + MEMORY_RETRY_DELAY_NS;
   }
 
   private long getAttemptTimeNs() {
@@ -255,6 +275,10 @@ final class Recovery implements Agent {
   }
 
   private void onSourceFailed(IOException failure) {
+    if (failure instanceof InsufficientMemoryException shortage) {
+      onMemoryShortage(shortage);
+      return;
+    }
     sources.recordFailure(failure);
     if (!isTargetCurrent()) {
       if (request != null) {
@@ -286,6 +310,7 @@ final class Recovery implements Agent {
 
   private void onAttemptFailed() {
     activity = "cannot obtain " + target;
+    memoryShortage = null;
     if (!targetUnobtainable) {
       LOG.warn("{} {}: {}", self, activity, sources.getFailures());
     }

@@ -19,6 +19,7 @@ import dev.orderpipe.replica.snapshot.RecoveryThrottle;
 import dev.orderpipe.replica.snapshot.SnapshotCleaner;
 import dev.orderpipe.replica.snapshot.SnapshotServer;
 import dev.orderpipe.replica.snapshot.StagePreloader;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.BackgroundTurns;
 import java.io.IOException;
@@ -199,6 +200,10 @@ public final class ReplicaService implements NodeService {
         cause.getDescription());
     context.getMetrics().register(cause.getMetricName()).incrementAndGet();
     recovery.offerState(stage.stop(cause));
+    InsufficientMemoryException shortage = stage.getMemoryShortage();
+    if (shortage != null) {
+      recovery.onMemoryShortage(shortage);
+    }
     running = null;
     history.resetTo(StreamPosition.INITIAL);
     stateNonce = createStateNonce();

@@ -17,6 +17,7 @@ import dev.orderpipe.replica.snapshot.FileScrubber;
 import dev.orderpipe.replica.snapshot.LoadedStage;
 import dev.orderpipe.replica.snapshot.SnapshotMonitor;
 import dev.orderpipe.replica.stage.BatchApplier;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.Prefetcher;
 import dev.orderpipe.replica.stage.Responder;
 import dev.orderpipe.replica.stage.StateMachine;
@@ -68,6 +69,7 @@ final class RunningStage implements Agent, MessageHandler {
   private final long startNs;
   private boolean hasRestoredRedundancy;
   private @Nullable DiscardCause storageFailure;
+  private @Nullable InsufficientMemoryException memoryShortage;
 
   /** {@code link} continues after the position of {@code loaded}, in the epoch of {@code view}. */
   RunningStage(
@@ -194,6 +196,10 @@ final class RunningStage implements Agent, MessageHandler {
           && input.tryApplyNextBatch()) {
         onBatchApplied();
       }
+    } catch (InsufficientMemoryException e) {
+      memoryShortage = e;
+      storageFailure = DiscardCause.INSUFFICIENT_MEMORY;
+      return 1;
     } catch (IOException e) {
       LOG.warn("Cannot apply batch {}: {}", applier.getIndex() + 1, e.toString());
       storageFailure =
@@ -285,6 +291,10 @@ final class RunningStage implements Agent, MessageHandler {
       return ReplicaState.EMPTY;
     }
     return catchUp.isCaughtUp() ? ReplicaState.LIVE : ReplicaState.CATCHING_UP;
+  }
+
+  @Nullable InsufficientMemoryException getMemoryShortage() {
+    return memoryShortage;
   }
 
   @Nullable IOException findLastingWriteFailure() {

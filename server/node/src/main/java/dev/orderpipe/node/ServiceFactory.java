@@ -100,7 +100,10 @@ record ServiceFactory(
     StorageSettings storage = settings.storage();
     return switch (self.role()) {
       case ORDER -> new OrderStagePreloader(context, storage);
-      case RISK -> localFiles -> RiskStateMachine.preload(environment, store, localFiles);
+      case RISK ->
+          localFiles ->
+              RiskStateMachine.preload(
+                  environment, store, localFiles, settings.replica().openOrderCapacity());
       case REPLY ->
           _ ->
               files ->

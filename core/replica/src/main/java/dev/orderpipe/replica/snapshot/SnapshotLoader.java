@@ -2,6 +2,7 @@ package dev.orderpipe.replica.snapshot;
 
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.replica.stage.StreamPosition;
@@ -151,6 +152,8 @@ public final class SnapshotLoader {
     try {
       return new LoadedStage(
           takeLoader().load(manifest.files()), manifest.position(), manifest.files());
+    } catch (InsufficientMemoryException e) {
+      throw e;
     } catch (IOException e) {
       corruptSnapshots.incrementAndGet();
       store.deleteCorruptFiles(manifest);

@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
 import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.protocol.record.OrderLimitDecoder;
 import dev.orderpipe.protocol.record.ResizeDecoder;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.stages.risk.RiskSettings.Column;
@@ -24,6 +25,7 @@ import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The risk stage: decides new requests and operator commands, and answers queries. */
 public final class RiskStateMachine implements StateMachine {
@@ -57,8 +59,8 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskQueries queries;
   private final RiskGauges gauges;
 
-  private RiskStateMachine(Environment environment, FileStore store) {
-    tableSet = new TableSet(environment, store);
+  private RiskStateMachine(Environment environment, TableSet tableSet) {
+    this.tableSet = tableSet;
     tables = new RiskTables(tableSet);
     settings = tables.settings;
     key = new OrderKey(settings);
@@ -70,13 +72,22 @@ public final class RiskStateMachine implements StateMachine {
   /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
   public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
-    return preload(environment, store, List.of()).load(files);
+    return completeLoad(new RiskStateMachine(environment, new TableSet(environment, store)), files);
   }
 
-  /** Reads {@code localFiles}, and returns a loader for one snapshot that probably follows them. */
+  /**
+   * Reads {@code localFiles}, and returns a loader for one snapshot that probably follows them.
+   *
+   * @param openOrderCapacity supplies the memory limit of the tables in open orders, on any thread
+   */
   public static Stage.Loader preload(
-      Environment environment, FileStore store, List<StoredFile> localFiles) {
-    RiskStateMachine machine = new RiskStateMachine(environment, store);
+      Environment environment,
+      FileStore store,
+      List<StoredFile> localFiles,
+      LongSupplier openOrderCapacity) {
+    LongSupplier memoryLimit = () -> openOrderCapacity.getAsLong() * MAX_BYTES_PER_OPEN_ORDER;
+    RiskStateMachine machine =
+        new RiskStateMachine(environment, new TableSet(environment, store, memoryLimit));
     machine.tableSet.preload(localFiles);
     return files -> completeLoad(machine, files);
   }
@@ -102,7 +113,10 @@ public final class RiskStateMachine implements StateMachine {
   }
 
   @Override
-  public boolean prepareBatch(BatchReader batch) {
+  public boolean prepareBatch(BatchReader batch) throws InsufficientMemoryException {
+    if (!tableSet.tryReserveMemory()) {
+      return false;
+    }
     tables.prefetchRows(batch);
     return true;
   }

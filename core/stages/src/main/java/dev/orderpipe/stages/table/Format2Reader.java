@@ -33,6 +33,19 @@ final class Format2Reader {
     this.file = file;
   }
 
+  /** Returns the heap that the tables take after {@link #loadTables}. */
+  long readRequiredBytes() throws IOException {
+    try (StoredFileReader bytes = store.openReader(file)) {
+      PackedLongReader input = readValues(bytes);
+      long requiredBytes = 0;
+      for (LongTable table : tables) {
+        requiredBytes +=
+            table.computeLoadedBytes((int) Math.ceilDiv(input.readLong(), Rows.SEGMENT_ROWS));
+      }
+      return requiredBytes;
+    }
+  }
+
   void loadTables() throws IOException {
     insertKeys();
     try (StoredFileReader bytes = store.openReader(file)) {

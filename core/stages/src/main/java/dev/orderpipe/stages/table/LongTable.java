@@ -41,9 +41,11 @@ public final class LongTable {
   /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
   public static int getMaxBytesPerRow(int columnCount) {
     int width = 1 + columnCount;
-    return Long.BYTES * (width + UndoLog.getEntryLength(width))
-        + KeyIndex.MAX_BYTES_PER_KEY
-        + OVERHEAD_BYTES_PER_ROW;
+    return getResidentBytesPerRow(width) + Long.BYTES * UndoLog.getEntryLength(width);
+  }
+
+  private static int getResidentBytesPerRow(int width) {
+    return Long.BYTES * width + KeyIndex.MAX_BYTES_PER_KEY + OVERHEAD_BYTES_PER_ROW;
   }
 
   /** Returns a cursor, which is faster than this class for several accesses to one row. */
@@ -167,6 +169,20 @@ public final class LongTable {
 
   void beginCapture() {
     capture.begin(new TableSummary(allocator.getSegmentCount(), size, getContentHash()));
+  }
+
+  /** Returns the heap of the rows, the index and the undo log, without their first slabs. */
+  long getUsedBytes() {
+    return computeSlabBytes(rows.getSlabs().getLastRequiredIndex()) + capture.getUsedBytes();
+  }
+
+  /** Returns the result of {@link #getUsedBytes} after a load of {@code segmentCount} segments. */
+  long computeLoadedBytes(int segmentCount) {
+    return computeSlabBytes(Rows.getSlabIndex(Math.max(1, segmentCount) - 1));
+  }
+
+  private long computeSlabBytes(long slabCount) {
+    return slabCount * Rows.SLAB_ROWS * getResidentBytesPerRow(rows.getWidth());
   }
 
   List<Slabs> listSlabs() {

@@ -20,7 +20,7 @@ final class Rows {
 
   private static final int SEGMENT_SHIFT = Integer.numberOfTrailingZeros(SEGMENT_ROWS);
   private static final int SLAB_SHIFT = 11;
-  private static final int SLAB_ROWS = 1 << SLAB_SHIFT;
+  static final int SLAB_ROWS = 1 << SLAB_SHIFT;
   private static final int SLAB_SEGMENTS = SLAB_ROWS / SEGMENT_ROWS;
   private static final int FIRST_ROW_OFFSET = SLAB_SEGMENTS * HEADER_LENGTH;
   private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(long[].class);

@@ -36,6 +36,18 @@ final class Slabs {
     return publishedSlabs[index];
   }
 
+  /** Returns the highest index that has been required, or 0. */
+  int getLastRequiredIndex() {
+    return Math.max(0, requiredCount - 1);
+  }
+
+  /** Frees all slabs. No worker may be reading. */
+  void releaseSlabs() {
+    Arrays.fill(slabs, null);
+    allocatedCount = 0;
+    requiredCount = 0;
+  }
+
   /** Ensures that the slab at {@code index} and its predecessors exist. */
   void requireSlab(int index) {
     requiredCount = Math.max(requiredCount, index + 1);

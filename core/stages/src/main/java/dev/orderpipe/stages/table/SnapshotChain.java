@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.table;
 
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
@@ -8,6 +9,7 @@ import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,7 @@ final class SnapshotChain {
 
   private final Environment environment;
   private final FileStore store;
+  private final LongSupplier memoryLimit;
   private final List<LongTable> tables = new ArrayList<>();
   private final List<TableReader> readers = new ArrayList<>();
   private final List<TableWriter> writers = new ArrayList<>();
@@ -31,7 +34,8 @@ final class SnapshotChain {
   /** The snapshot whose rows are in the tables' memory before the load, if any. */
   private List<Link> preloadedLinks = List.of();
 
-  SnapshotChain(Environment environment, FileStore store) {
+  SnapshotChain(Environment environment, FileStore store, LongSupplier memoryLimit) {
+    this.memoryLimit = memoryLimit;
     this.environment = environment;
     this.store = store;
   }
@@ -146,11 +150,22 @@ final class SnapshotChain {
         readLinks.add(
             new Link(file, inputs.getLast().readLong(), (int) inputs.getLast().readLong()));
       }
+      long maxBytes = memoryLimit.getAsLong();
+      long requiredBytes = 0;
       for (TableReader reader : readers) {
-        reader.readTable(inputs, files.stream().mapToLong(StoredFile::length).sum());
+        requiredBytes += reader.readCounts(inputs);
+        if (requiredBytes <= maxBytes) {
+          reader.readRows(inputs, files.stream().mapToLong(StoredFile::length).sum());
+        } else {
+          reader.skipRows(inputs);
+        }
       }
+      // A corrupt count must not pass for a lack of memory.
       for (StoredFileReader stream : streams) {
         stream.verifyToEnd();
+      }
+      if (requiredBytes > maxBytes) {
+        throw new InsufficientMemoryException(requiredBytes, maxBytes);
       }
       return readLinks;
     } finally {

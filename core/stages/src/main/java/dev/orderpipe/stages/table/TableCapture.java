@@ -36,6 +36,10 @@ final class TableCapture {
     return undoLog.getSlabs();
   }
 
+  long getUsedBytes() {
+    return undoLog.getUsedBytes();
+  }
+
   /** Must precede the first {@link #recordChange} in {@code segment}. */
   void includeSegment(int segment) {
     maxSegmentCount = Math.max(maxSegmentCount, segment + 1);

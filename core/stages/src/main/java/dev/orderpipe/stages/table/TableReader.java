@@ -24,14 +24,32 @@ final class TableReader {
   }
 
   /**
-   * Reads the table's part of consecutive files of a chain, whose length is {@code totalBytes}. It
-   * completes one segment at a time, so that another thread can allocate the memory ahead.
+   * Reads the start of the table's part of consecutive files of a chain, and returns the heap that
+   * {@link #readRows} would take. That or {@link #skipRows} must follow.
    */
-  void readTable(List<PackedLongReader> inputs, long totalBytes) throws IOException {
+  long readCounts(List<PackedLongReader> inputs) throws IOException {
     for (PackedLongReader input : inputs) {
       segmentCount = (int) input.readLong();
       rowCount = input.readLong();
     }
+    return table.computeLoadedBytes(segmentCount);
+  }
+
+  void skipRows(List<PackedLongReader> inputs) throws IOException {
+    for (PackedLongReader input : inputs) {
+      for (int segment = readSegmentIndex(input, -1);
+          segment != TableWriter.END_OF_TABLE;
+          segment = readSegmentIndex(input, segment)) {
+        skipSegment(input);
+      }
+    }
+  }
+
+  /**
+   * Reads the rows of {@code inputs}, whose length is {@code totalBytes}. It completes one segment
+   * at a time, so that another thread can allocate the memory ahead.
+   */
+  void readRows(List<PackedLongReader> inputs, long totalBytes) throws IOException {
     // The counts are not verified yet, but a row takes more than a long.
     int maxRowCount = Math.clamp(totalBytes / Long.BYTES, 0, Integer.MAX_VALUE);
     environment.runConcurrently(
@@ -67,7 +85,12 @@ final class TableReader {
     for (int i = 0; i < inputs.length; i++) {
       hasRemaining |= nextSegments[i] != TableWriter.END_OF_TABLE;
       if (nextSegments[i] == segment) {
-        readSegment(segment, inputs[i]);
+        // A segment that the table has lost is saved in full when it returns.
+        if (segment < segmentCount) {
+          readSegment(segment, inputs[i]);
+        } else {
+          skipSegment(inputs[i]);
+        }
         nextSegments[i] = readSegmentIndex(inputs[i], segment);
       }
     }
@@ -81,6 +104,14 @@ final class TableReader {
         segment == TableWriter.END_OF_TABLE
             || (segment > previous && segment <= previous + Stripes.COUNT));
     return segment;
+  }
+
+  private void skipSegment(PackedLongReader input) throws IOException {
+    input.readLong();
+    long occupiedMask = input.readLong();
+    for (int i = Long.bitCount(occupiedMask) * rows.getWidth(); i > 0; i--) {
+      input.readLong();
+    }
   }
 
   private void readSegment(int segment, PackedLongReader input) throws IOException {

@@ -3,16 +3,19 @@ package dev.orderpipe.stages.table;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The tables of one state machine, with their common hash and their common snapshot. */
 public final class TableSet implements Agent, AutoCloseable {
   private final FileStore store;
+  private final LongSupplier memoryLimit;
   private final SnapshotChain chain;
   private final Worker writer;
   private final Worker allocator;
@@ -22,11 +25,18 @@ public final class TableSet implements Agent, AutoCloseable {
   private long checkpointNumber;
   private long snapshotNumber;
   private boolean isAllocating;
+  private boolean isWriting;
   private boolean isClosed;
 
   public TableSet(Environment environment, FileStore store) {
+    this(environment, store, () -> Long.MAX_VALUE);
+  }
+
+  /** {@code memoryLimit} supplies the bytes of heap that the tables may take, on any thread. */
+  public TableSet(Environment environment, FileStore store, LongSupplier memoryLimit) {
+    this.memoryLimit = memoryLimit;
     this.store = store;
-    chain = new SnapshotChain(environment, store);
+    chain = new SnapshotChain(environment, store, memoryLimit);
     writer = environment.createWorker("table-writer", Environment.Priority.BACKGROUND);
     allocator = environment.createWorker("table-allocator", Environment.Priority.BACKGROUND);
   }
@@ -60,11 +70,30 @@ public final class TableSet implements Agent, AutoCloseable {
   public void load(List<StoredFile> snapshot) throws IOException {
     if (isFormat2(snapshot)) {
       store.verify(snapshot.getFirst());
-      new Format2Reader(tables, store, snapshot.getFirst()).loadTables();
+      Format2Reader reader = new Format2Reader(tables, store, snapshot.getFirst());
+      checkMemoryLimit(reader.readRequiredBytes());
+      reader.loadTables();
     } else if (!snapshot.isEmpty()) {
       snapshotNumber = chain.loadFiles(snapshot);
       checkpointNumber = snapshotNumber;
     }
+  }
+
+  /**
+   * Returns whether a batch of changes fits into the memory limit. Otherwise the snapshot in
+   * progress must end first, because it keeps a copy of each changed row.
+   *
+   * @throws InsufficientMemoryException if the rows alone exceed the limit
+   */
+  public boolean tryReserveMemory() throws InsufficientMemoryException {
+    if (getUsedBytes() > memoryLimit.getAsLong()) {
+      if (isWriting) {
+        return false;
+      }
+      tables.forEach(table -> table.getCapture().getSlabs().releaseSlabs());
+      checkMemoryLimit(getUsedBytes());
+    }
+    return true;
   }
 
   /** Counts a checkpoint record, so that a skipped snapshot does not change all later files. */
@@ -80,7 +109,17 @@ public final class TableSet implements Agent, AutoCloseable {
     tables.forEach(LongTable::beginCapture);
     long number = Math.max(checkpointNumber, snapshotNumber + 1);
     snapshotNumber = number;
-    writer.submit(store.getTurns().delayTask(() -> chain.appendFile(number)), onSuccess, onFailure);
+    isWriting = true;
+    writer.submit(
+        store.getTurns().delayTask(() -> chain.appendFile(number)),
+        files -> {
+          isWriting = false;
+          onSuccess.accept(files);
+        },
+        failure -> {
+          isWriting = false;
+          onFailure.accept(failure);
+        });
   }
 
   @Override
@@ -113,6 +152,21 @@ public final class TableSet implements Agent, AutoCloseable {
         _ -> {});
     writer.close();
     allocator.close();
+  }
+
+  private long getUsedBytes() {
+    long usedBytes = 0;
+    for (int i = 0; i < tables.size(); i++) {
+      usedBytes += tables.get(i).getUsedBytes();
+    }
+    return usedBytes;
+  }
+
+  private void checkMemoryLimit(long requiredBytes) throws InsufficientMemoryException {
+    long maxBytes = memoryLimit.getAsLong();
+    if (requiredBytes > maxBytes) {
+      throw new InsufficientMemoryException(requiredBytes, maxBytes);
+    }
   }
 
   private void allocateSpareSlabs(Slabs slabs) {

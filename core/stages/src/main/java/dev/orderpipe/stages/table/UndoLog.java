@@ -33,6 +33,11 @@ final class UndoLog {
     return slabs;
   }
 
+  /** Returns the heap of all slabs but the first. */
+  long getUsedBytes() {
+    return (long) slabs.getLastRequiredIndex() * SLAB_ENTRIES * entryLength * Long.BYTES;
+  }
+
   /** No worker may be reading. */
   void clear() {
     firstPosition = nextPosition;

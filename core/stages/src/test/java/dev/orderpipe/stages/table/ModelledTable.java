@@ -24,7 +24,11 @@ final class ModelledTable {
   private final BitSet occupiedRows = new BitSet();
 
   ModelledTable(Environment environment, FileStore store) {
-    tables = new TableSet(environment, store);
+    this(new TableSet(environment, store));
+  }
+
+  ModelledTable(TableSet tables) {
+    this.tables = tables;
     table = tables.createTable(2);
   }
 

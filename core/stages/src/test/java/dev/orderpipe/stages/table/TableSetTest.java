@@ -3,6 +3,7 @@ package dev.orderpipe.stages.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
@@ -71,6 +72,41 @@ class TableSetTest {
     loaded.changeRandomRows(20_000, 2 * KEY_COUNT, random);
 
     loaded.assertContent();
+  }
+
+  @Test
+  void loadBeyondTheMemoryLimitStatesTheNeedAndAllocatesNothing() {
+    changeRandomRows(200_000);
+    List<StoredFile> snapshot = writeSnapshot(table, () -> {});
+    ModelledTable small = new ModelledTable(new TableSet(process, store, () -> 1 << 20));
+
+    small.getTables().preload(snapshot);
+
+    assertThatThrownBy(() -> small.getTables().load(snapshot))
+        .isInstanceOf(InsufficientMemoryException.class)
+        .hasMessage("too little memory: its tables need 2 MiB, but their share is 1 MiB");
+    assertThat(small.getTable().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void changesWaitForASnapshotWhoseUndoLogExceedsTheMemoryLimit() throws IOException {
+    ModelledTable small = new ModelledTable(new TableSet(process, store, () -> 2 << 20));
+    small.changeRandomRows(200_000, KEY_COUNT, random);
+    ModelledTable.Content expected = small.copyContent();
+    List<StoredFile> snapshot = new ArrayList<>();
+    small.getTables().writeSnapshot(snapshot::addAll, _ -> {});
+    assertThat(small.getTables().tryReserveMemory()).isTrue();
+
+    small.changeRandomRows(200_000, KEY_COUNT, random);
+
+    assertThat(small.getTables().tryReserveMemory()).isFalse();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(small.getTables().tryReserveMemory()).isTrue();
+    new ModelledTable(process, store).loadSnapshot(snapshot, expected);
+
+    ModelledTable.Content nextExpected = small.copyContent();
+    Runnable changes = () -> small.changeRandomRows(20_000, KEY_COUNT, random);
+    new ModelledTable(process, store).loadSnapshot(writeSnapshot(small, changes), nextExpected);
   }
 
   @Test

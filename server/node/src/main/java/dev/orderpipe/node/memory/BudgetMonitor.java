@@ -31,7 +31,7 @@ public final class BudgetMonitor {
   private final Worker worker;
   private final long initialIndexBytes;
   private long indexBytes;
-  private long openOrderCapacity;
+  private volatile long openOrderCapacity;
   private long nextCheckNs;
   private boolean reading;
 

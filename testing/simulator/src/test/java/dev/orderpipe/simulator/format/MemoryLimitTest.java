@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P14 on all 12 nodes. A capacity of 4n holds 2n open orders and n accounts. */
 class MemoryLimitTest {
@@ -36,6 +38,32 @@ class MemoryLimitTest {
       assertThat(cluster.submitRequest(cancel).getReason()).isEqualTo(Reason.OK);
     }
     assertThat(submitOrder(cluster, 20)).isEqualTo(Reason.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaThatIsTooSmallSaysSoAndRejoinsAfterTheClose(
+      boolean ordersAreInSnapshot, @TempDir Path directory) throws IOException {
+    SampleCluster original = SampleCluster.startEmpty();
+    original.submitRequest(new Request().setDeposit(ACCOUNT, "deposit", 10_000 * BALANCE));
+    original.waitForCheckpoint();
+    original.submitAcceptedRequests(5000, number -> SampleWriter.createOrder(ACCOUNT, number, 1));
+    if (ordersAreInSnapshot) {
+      original.waitForCheckpoint();
+    }
+    Path archive = directory.resolve("cluster.zip");
+    original.writeArchive(archive);
+
+    SampleCluster cluster = SampleCluster.startFromArchive(archive, 400, 100_000, 100_000);
+
+    cluster.waitUntil(
+        "risk-1 states its shortage",
+        () -> cluster.getStatus("risk-1").detail().startsWith("too little memory"));
+    assertThat(submitOrder(cluster, 6000)).isEqualTo(Reason.TOO_MANY_OPEN_ORDERS);
+    assertThat(cluster.submitRequest(new Request().setEndOfDay("test", "close")).getReason())
+        .isEqualTo(Reason.OK);
+    cluster.waitUntil("risk-1 has rejoined", () -> cluster.getStatus("risk-1").caughtUp());
+    assertThat(cluster.sumMetric("replica_corrupt_snapshots_total")).isZero();
   }
 
   private static SampleCluster startWithFourOpenOrders() throws IOException {

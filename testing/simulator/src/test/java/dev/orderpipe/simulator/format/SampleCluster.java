@@ -16,6 +16,8 @@ import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with the configuration of the samples, and one operator session. */
@@ -48,6 +51,7 @@ final class SampleCluster {
   private final Simulation simulation;
   private final Map<String, Disk> disksByNode = new TreeMap<>();
   private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final Map<String, Node> nodesByName = new TreeMap<>();
   private final Queue<Result> results = new ArrayDeque<>();
   private final Gateway gateway;
 
@@ -67,13 +71,15 @@ final class SampleCluster {
       }
       SimulatedProcess process = simulation.createProcess(node.name());
       NodeIdentity identity = new NodeIdentity(CONFIG, node, nodeKey, /* pid= */ 1);
-      process.start(
+      Node opened =
           Node.open(
               identity,
               createSettings(capacitiesBySlot[node.id().slot()]),
               process,
               disks,
-              NodeHooks.NONE));
+              NodeHooks.NONE);
+      process.start(opened);
+      nodesByName.put(node.name(), opened);
       processes.add(process);
     }
     SimulatedProcess client = simulation.createProcess("operator");
@@ -111,6 +117,20 @@ final class SampleCluster {
     return results.remove();
   }
 
+  /** Submits {@code count} requests without waiting for each result. */
+  void submitAcceptedRequests(int count, IntFunction<Request> requestByNumber) {
+    for (int number = 1; number <= count; number++) {
+      assertThat(gateway.submit(requestByNumber.apply(number), number)).as("refusal").isNull();
+    }
+    waitUntil("all requests have a result", () -> results.size() == count);
+    assertThat(results).allMatch(result -> result.getReason() == Reason.OK);
+    results.clear();
+  }
+
+  NodeStatus getStatus(String nodeName) {
+    return requireNonNull(nodesByName.get(nodeName)).getStatus();
+  }
+
   void waitForCheckpoint() {
     String metric = "sequencer_stable_checkpoints_total";
     long expectedCount = sumMetric(metric) + NodeId.GROUP_SIZE;
@@ -125,7 +145,7 @@ final class SampleCluster {
     SampleArchive.writeArchive(archive, disksByNode);
   }
 
-  private void waitUntil(String description, BooleanSupplier condition) {
+  void waitUntil(String description, BooleanSupplier condition) {
     assertThat(simulation.runUntil(condition, TIMEOUT)).as(description).isTrue();
   }
 

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the risk stage's tables within the memory of each of its replicas (P14). The accounts get
- * at most half of that, and the open orders the rest, up to the operator's ceiling.
+ * at most half of that, and the open orders the rest, up to the operator's ceiling. What that
+ * ceiling leaves goes to accounts in advance, so that a resize needs no report of an absent
+ * replica.
  */
 public final class OpenOrderLimitPolicy implements Policy {
   /** For uneven hashing, and for the accounts that a resize adds before the next record. */
@@ -36,26 +38,41 @@ public final class OpenOrderLimitPolicy implements Policy {
     if (settings == null || reportCount < NodeId.MAJORITY || awaitsLoad) {
       return null;
     }
-    long maxAccountRows =
-        Math.min(
-            settings.accountCount() / settings.partitionCount() + SPARE_ACCOUNT_ROWS,
-            countMaxAccountRows(capacity));
-    long maxOpenOrders =
-        Math.min(settings.maxOpenOrders(), capacity - ORDERS_PER_ACCOUNT * maxAccountRows);
+    long maxAccountRows = countMaxAccountRows(capacity);
     OpenOrderLimit current = state.getOpenOrderLimit();
     long provenCapacity = current.getRequiredCapacity();
     if (reportCount < NodeId.GROUP_SIZE && provenCapacity > 0) {
       // The absent replica may be the one that the current limits were chosen for.
       // Their memory may still be divided anew, for the accounts of a resize.
+      capacity = Math.min(capacity, provenCapacity);
       maxAccountRows =
           Math.min(
               maxAccountRows,
               Math.max(current.maxAccountRows(), countMaxAccountRows(provenCapacity)));
-      maxOpenOrders = Math.min(maxOpenOrders, provenCapacity - ORDERS_PER_ACCOUNT * maxAccountRows);
     }
+    long maxOpenOrders =
+        Math.min(
+            settings.maxOpenOrders(),
+            capacity - ORDERS_PER_ACCOUNT * countUsableAccountRows(settings, maxAccountRows));
+    maxAccountRows = Math.min(maxAccountRows, (capacity - maxOpenOrders) / ORDERS_PER_ACCOUNT);
     return maxOpenOrders == current.maxOpenOrders() && maxAccountRows == current.maxAccountRows()
         ? null
         : new OpenOrderLimit(maxOpenOrders, maxAccountRows);
+  }
+
+  /** Returns the part of the logged limits' memory that the configured accounts can fill. */
+  public static long computeUsableCapacity(SequencerState state) {
+    PartitionSettings settings = state.getSettings();
+    OpenOrderLimit limit = state.getOpenOrderLimit();
+    return settings == null || limit.getRequiredCapacity() == 0
+        ? 0
+        : limit.maxOpenOrders()
+            + ORDERS_PER_ACCOUNT * countUsableAccountRows(settings, limit.maxAccountRows());
+  }
+
+  private static long countUsableAccountRows(PartitionSettings settings, long maxAccountRows) {
+    return Math.min(
+        settings.accountCount() / settings.partitionCount() + SPARE_ACCOUNT_ROWS, maxAccountRows);
   }
 
   private static long countMaxAccountRows(long capacity) {

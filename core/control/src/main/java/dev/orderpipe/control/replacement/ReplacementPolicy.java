@@ -2,6 +2,7 @@ package dev.orderpipe.control.replacement;
 
 import dev.orderpipe.control.health.ClusterHealth;
 import dev.orderpipe.control.health.NodeCondition;
+import dev.orderpipe.control.policy.OpenOrderLimitPolicy;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
@@ -186,7 +187,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       endSelection(ReplaceVerdict.HOST_UNAVAILABLE);
     } else {
       current.sendRequests(
-          context::sendToSupervisor, state.getOpenOrderLimit().getRequiredCapacity(), nowNs);
+          context::sendToSupervisor, OpenOrderLimitPolicy.computeUsableCapacity(state), nowNs);
     }
     return null;
   }

@@ -6,12 +6,12 @@ import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Configure;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
+import dev.orderpipe.control.state.ControlRecord.Resize;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenOrderLimitPolicyTest {
   private static final long CEILING = 50_000_000;
@@ -29,7 +29,7 @@ class OpenOrderLimitPolicyTest {
         .containsExactly(new OpenOrderLimit(680_000, 160_000));
     assertThat(reportCapacities(90_000_000, 1_000_000, 60_000_000)).isEmpty();
     assertThat(reportCapacities(90_000_000, 70_000_000, 60_000_000))
-        .containsExactly(new OpenOrderLimit(CEILING, 160_000));
+        .containsExactly(new OpenOrderLimit(CEILING, 5_000_000));
   }
 
   /** A new leader has no report of a replica that is down. */
@@ -53,15 +53,14 @@ class OpenOrderLimitPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log has the limits, but not the memory of the absent replica",
-      withExceptions = AssertionError.class)
   void addsTheAccountsOfAResizeUnderALowCeilingWithoutAReportOfEveryReplica() {
-    runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 500_000, 8), 1, 2));
-    runner.log.appendRecord(new OpenOrderLimit(8, 160_000));
+    runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 60_000, 8), 1, 2));
+    reportCapacities(9_000_000, 3_000_000, 5_000_000);
 
-    assertThat(reportCapacities(9_000_000, 0, 5_000_000))
-        .containsExactly(new OpenOrderLimit(8, 600_000));
+    runner.log.appendRecord(new Resize(500_000, 1, 8));
+    reportCapacities(9_000_000, 0, 5_000_000);
+
+    assertThat(runner.log.getState().getOpenOrderLimit()).isEqualTo(new OpenOrderLimit(8, 750_000));
   }
 
   @Test
@@ -69,7 +68,19 @@ class OpenOrderLimitPolicyTest {
     runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 60_000, 8), 1, 2));
 
     assertThat(reportCapacities(9_000_000, 0, 5_000_000))
-        .containsExactly(new OpenOrderLimit(8, 160_000));
+        .containsExactly(new OpenOrderLimit(8, 1_250_000));
+  }
+
+  @Test
+  void unusedAccountRowsAreNotRequiredOfASpareAndYieldToAHigherCeiling() {
+    runner.log.appendRecord(new Configure(new PartitionSettings(0, 1, 60_000, 8), 1, 2));
+    reportCapacities(9_000_000, 3_000_000, 5_000_000);
+    assertThat(OpenOrderLimitPolicy.computeUsableCapacity(runner.log.getState()))
+        .isEqualTo(320_008);
+
+    runner.log.appendRecord(new Resize(60_000, 1, CEILING));
+
+    assertThat(runner.runForMillis(100)).containsExactly(new OpenOrderLimit(2_680_000, 160_000));
   }
 
   @Test

@@ -55,6 +55,7 @@ final class WitnessCheck {
   void doWork() {
     if (context.clock().isTickDue()) {
       sendRequestIfNeeded();
+      reports.startReads();
     }
   }
 
@@ -121,7 +122,7 @@ final class WitnessCheck {
   /** A follower's log may be behind the newest reports, but a new leader's must not be. */
   private boolean isContradictedBy(NodeId replica) {
     WitnessResponse response = responses[replica.index()];
-    return (response != null && !response.isIn(context.getLog()))
+    return (response != null && reports.contradictsLog(replica, response))
         || (context.view().isLeaderSlot() && reports.isContradictedBy(replica));
   }
 

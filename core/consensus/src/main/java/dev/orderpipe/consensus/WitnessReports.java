@@ -2,6 +2,7 @@ package dev.orderpipe.consensus;
 
 import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.protocol.NodeId;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WitnessReports {
   private final @Nullable WitnessResponse[] reports = new WitnessResponse[NodeId.COUNT];
+  private final WitnessComparison[] comparisons = new WitnessComparison[NodeId.COUNT];
   private final MemberContext context;
   private final LocalLog log;
 
@@ -19,6 +21,7 @@ final class WitnessReports {
   WitnessReports(MemberContext context) {
     this.context = context;
     log = context.getLog();
+    Arrays.setAll(comparisons, _ -> new WitnessComparison(context));
   }
 
   void recordReport(NodeId replica, WitnessResponse report) {
@@ -28,7 +31,21 @@ final class WitnessReports {
 
   boolean isContradictedBy(NodeId replica) {
     WitnessResponse report = reports[replica.index()];
-    return report != null && !report.isIn(log);
+    return report != null && contradictsLog(replica, report);
+  }
+
+  boolean contradictsLog(NodeId replica, WitnessResponse response) {
+    return comparisons[replica.index()].contradictsLog(response);
+  }
+
+  /** Reads the reported entries that have left the cache. */
+  void startReads() {
+    for (int i = 0; i < NodeId.COUNT; i++) {
+      WitnessResponse report = reports[i];
+      if (report != null) {
+        comparisons[i].startReadIfNeeded(report);
+      }
+    }
   }
 
   /** Requires that this member leads, and has committed every entry that it has inherited. */
@@ -45,7 +62,10 @@ final class WitnessReports {
     long commitIndex = log.getCommitIndex();
     for (NodeId replica : NodeId.ALL) {
       WitnessResponse report = reports[replica.index()];
-      if (report != null && !report.isCurrent() && (unreviewedNodes >> replica.index() & 1) != 0) {
+      if (report != null
+          && !report.isCurrent()
+          && !comparisons[replica.index()].needsRead(report)
+          && (unreviewedNodes >> replica.index() & 1) != 0) {
         context
             .messenger()
             .sendWitnessConfirmation(

@@ -1,6 +1,5 @@
 package dev.orderpipe.consensus;
 
-import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
 
 /**
@@ -20,11 +19,6 @@ record WitnessResponse(long index, long digest, long staleToken, long clockOffse
 
   boolean isCurrent() {
     return staleToken == 0;
-  }
-
-  /** An entry that has left the cache is committed, so the log cannot hold another in its stead. */
-  boolean isIn(LocalLog log) {
-    return log.containsDigest(index, digest) || index < log.getFirstCachedIndex() - 1;
   }
 
   WitnessResponse withClockOffset(long offsetMicros) {

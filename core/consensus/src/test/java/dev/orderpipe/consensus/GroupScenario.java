@@ -2,6 +2,9 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.store.LogStore;
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.simulatedio.SimulatedProcess;
 import java.io.IOException;
 
 /** The base of the scenario tests: a running group, whose members are named by their first role. */
@@ -45,6 +48,29 @@ abstract class GroupScenario {
     group.offerEntries(0);
     assertThat(group.history.getLastIndex()).isEqualTo(previousIndex);
     assertThat(group.members).noneMatch(member -> member.isRunning() && member.log.isLeader());
+  }
+
+  /** Opens the disks of a crashed member in a process that runs no protocol. */
+  MemberContext reopenMember(TestMember member) throws IOException {
+    SimulatedProcess process = group.simulation.createProcess(member.name);
+    process.start(
+        new Agent() {
+          @Override
+          public int doWork(long nowNs) {
+            return 0;
+          }
+
+          @Override
+          public long getNextDeadlineNs() {
+            return Long.MAX_VALUE;
+          }
+        });
+    return MemberContext.create(
+        member.slot,
+        group.settings,
+        process,
+        group.createTransport(process, member.slot),
+        new LogStore(process, group.settings.store(), member.dataDisk, member.proofDisk));
   }
 
   void changeView() {

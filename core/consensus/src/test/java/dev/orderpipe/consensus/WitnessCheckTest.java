@@ -2,13 +2,11 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.consensus.store.LogStore;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
 import dev.orderpipe.protocol.witness.WitnessResponseEncoder;
-import dev.orderpipe.simulatedio.SimulatedProcess;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,14 +25,7 @@ class WitnessCheckTest extends GroupScenario {
     group.commitEntries(3);
     group.awaitConvergence();
     second.crash();
-    SimulatedProcess process = group.simulation.createProcess(second.name);
-    context =
-        MemberContext.create(
-            second.slot,
-            group.settings,
-            process,
-            group.createTransport(process, second.slot),
-            new LogStore(process, group.settings.store(), second.dataDisk, second.proofDisk));
+    context = reopenMember(second);
     check = new WitnessCheck(context);
     check.requireWitnesses();
   }

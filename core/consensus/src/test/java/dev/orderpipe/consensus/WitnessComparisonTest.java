@@ -1,0 +1,63 @@
+package dev.orderpipe.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Witnesses that return after their entry has left the cache. */
+class WitnessComparisonTest extends GroupScenario {
+  private static final long OLD_INDEX = 5;
+
+  private MemberContext context;
+
+  @Test
+  void comparesAnEntryOnTheDisk() throws IOException {
+    reopenLongLog(TestGroup.NO_SNAPSHOTS);
+
+    assertThat(isContradiction(group.history.getDigest(OLD_INDEX))).isFalse();
+    assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1)).isTrue();
+  }
+
+  @Test
+  void acceptsAnEqualEntryThatWasTrimmed() throws IOException {
+    reopenLongLog(/* snapshotInterval= */ 20);
+
+    assertThat(isContradiction(group.history.getDigest(OLD_INDEX))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No sequencer has the digest of a trimmed entry",
+      withExceptions = AssertionError.class)
+  void rejectsADifferentEntryThatWasTrimmed() throws IOException {
+    reopenLongLog(/* snapshotInterval= */ 20);
+
+    assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1)).isTrue();
+  }
+
+  private void reopenLongLog(int snapshotInterval) throws IOException {
+    startGroup(
+        snapshotInterval,
+        LogSettings.createSmall(TestGroup.MAX_PAYLOAD_BYTES).withRetentionBytes(0));
+    group.commitEntries(1000);
+    group.awaitConvergence();
+    second.crash();
+    context = reopenMember(second);
+    context.store().doWork(context.clock().getNowNs());
+    Invariants.check(!context.getLog().hasDigest(OLD_INDEX), "the entry has left the cache");
+  }
+
+  private boolean isContradiction(long digest) {
+    NodeId replica = NodeId.of(Role.REPLY, 0);
+    WitnessReports reports = new WitnessReports(context);
+    reports.recordReport(replica, new WitnessResponse(OLD_INDEX, digest, 1, 0));
+    reports.startReads();
+    group.runForMillis(100);
+    return reports.isContradictedBy(replica);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.config;
 
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -23,6 +24,12 @@ public record Host(InetAddress address, @Nullable String domain) {
     if (address.isAnyLocalAddress() || address.isMulticastAddress()) {
       throw new IllegalArgumentException(
           "host \"" + getName(address) + "\" is not the address of one machine");
+    }
+    // Slot tables and messages carry no scope ID, which names an interface of one machine only.
+    if (address instanceof Inet6Address && address.isLinkLocalAddress()) {
+      throw new IllegalArgumentException(
+          "host \"%s\" has a link-local IPv6 address; use a global or unique local one"
+              .formatted(getName(address)));
     }
   }
 

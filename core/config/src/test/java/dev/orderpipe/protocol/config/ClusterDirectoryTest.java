@@ -121,6 +121,7 @@ class ClusterDirectoryTest {
           :9103              | :70000                 | port must be between 1 and 65535
           :9103              | :9100                  | sequencer-1 and order-1 have the same address
           127.0.0.1:9100     | 0.0.0.0:9100           | not the address of one machine
+          127.0.0.1:9100     | [fe80::1%1]:9100       | has a link-local IPv6 address
           127.0.0.1:9100     | 127.0.0.2:9100         | sequencer-2 and sequencer-3 are on the same host
           """)
   void namesTheCauseOfAnError(String original, String replacement, String expectedMessage)

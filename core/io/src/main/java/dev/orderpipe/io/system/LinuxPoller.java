@@ -24,7 +24,7 @@ final class LinuxPoller implements Poller {
   /** Held for writing from {@link #close} on, so no wake-up writes to a reused descriptor. */
   private final StampedLock closeLock = new StampedLock();
 
-  /** One entry per socket, then the eventfd's. */
+  /** One entry per descriptor of a socket, then the eventfd's. */
   private NativeStruct pollEntries = new NativeStruct(POLLFD_BYTES);
 
   LinuxPoller(AtomicLong failedSends) throws IOException {
@@ -41,31 +41,38 @@ final class LinuxPoller implements Poller {
   public Socket openSocket(InetSocketAddress address) throws IOException {
     LinuxSocket socket = new LinuxSocket(address, failedSends);
     sockets.add(socket);
-    pollEntries = new NativeStruct((sockets.size() + 1) * POLLFD_BYTES);
+    pollEntries =
+        new NativeStruct((sockets.size() * (1 + SpareSockets.MAX_SOCKETS) + 1) * POLLFD_BYTES);
     return socket;
   }
 
   @Override
   public boolean poll(long timeoutNs) {
     sockets.removeIf(LinuxSocket::isClosed);
-    int socketCount = sockets.size();
-    for (int i = 0; i < socketCount; i++) {
-      setEntry(i, sockets.get(i).getDescriptor());
+    int entryCount = 0;
+    for (int i = 0; i < sockets.size(); i++) {
+      List<LinuxSocket.Descriptor> descriptors = sockets.get(i).getDescriptors();
+      for (int j = 0; j < descriptors.size(); j++) {
+        setEntry(entryCount++, descriptors.get(j).number());
+      }
     }
-    setEntry(socketCount, eventDescriptor);
+    setEntry(entryCount, eventDescriptor);
     timeout
         .bytes
         .putLong(0, timeoutNs / NS_PER_SECOND)
         .putLong(Long.BYTES, timeoutNs % NS_PER_SECOND);
-    if (Libc.PPOLL.call(pollEntries.address, socketCount + 1L, timeout.address) <= 0) {
+    if (Libc.PPOLL.call(pollEntries.address, entryCount + 1L, timeout.address) <= 0) {
       return false;
     }
-    for (int i = 0; i < socketCount; i++) {
-      if (isReady(i)) {
-        sockets.get(i).markReadable();
+    for (int i = 0, entryIndex = 0; i < sockets.size(); i++) {
+      List<LinuxSocket.Descriptor> descriptors = sockets.get(i).getDescriptors();
+      for (int j = 0; j < descriptors.size(); j++) {
+        if (isReady(entryIndex++)) {
+          sockets.get(i).markReadable(descriptors.get(j));
+        }
       }
     }
-    if (isReady(socketCount)) {
+    if (isReady(entryCount)) {
       Libc.EVENTFD_READ.call(eventDescriptor, eventCount.address);
     }
     return true;

@@ -9,20 +9,22 @@ import java.net.BindException;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A UDP socket that uses segmentation and receive offload, and allocates nothing per datagram. */
 final class LinuxSocket implements Poller.Socket {
-  private record Spare(int descriptor) implements Closeable {
+  record Descriptor(int number) implements Closeable {
     @Override
     public void close() {
-      Libc.closeDescriptor(descriptor);
+      Libc.closeDescriptor(number);
     }
   }
 
   private static final int SOCK_DGRAM = 2;
   private static final int SOCKET_TYPE = SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC;
-  private static final int DISCARD_PORT = 9;
   private static final int SOL_SOCKET = 1;
   private static final int SO_SNDBUF = 7;
   private static final int SO_RCVBUF = 8;
@@ -45,13 +47,14 @@ final class LinuxSocket implements Poller.Socket {
   private final NativeStruct argument =
       new NativeStruct(Math.max(SocketAddressCodec.LENGTH, MEMINFO_LENGTH));
   private final NativeStruct argumentLength = new NativeStruct(Integer.BYTES);
-  private final SpareSockets<Spare> spares = new SpareSockets<>(this::openSpare);
+  private final SpareSockets<Descriptor> spares = new SpareSockets<>(this::openSpare);
+  private final List<Descriptor> allDescriptors = new ArrayList<>();
+  private final ArrayDeque<Descriptor> readableDescriptors = new ArrayDeque<>();
   private final int descriptor;
   private final int family;
   private final SocketAddressCodec addressCodec;
   private final InetSocketAddress localAddress;
   private int oldestSendBuffer;
-  private boolean isReadable;
   private boolean isClosed;
 
   LinuxSocket(InetSocketAddress address, AtomicLong failedSends) throws IOException {
@@ -63,10 +66,8 @@ final class LinuxSocket implements Poller.Socket {
         ipv6Descriptor >= 0 ? ipv6Descriptor : Libc.SOCKET.callChecked(AF_INET, SOCKET_TYPE, 0);
     family = ipv6Descriptor >= 0 ? AF_INET6 : AF_INET;
     addressCodec = new SocketAddressCodec(family);
-    trySetOption(IPPROTO_IPV6, IPV6_V6ONLY, 0);
-    trySetOption(SOL_SOCKET, SO_RCVBUF, Poller.SOCKET_BUFFER_BYTES);
-    trySetOption(SOL_SOCKET, SO_SNDBUF, Poller.SOCKET_BUFFER_BYTES);
-    trySetOption(SocketMessage.SOL_UDP, UDP_GRO, 1);
+    setCommonOptions(descriptor);
+    allDescriptors.add(new Descriptor(descriptor));
     boolean hasOffload = trySetOption(SocketMessage.SOL_UDP, SocketMessage.UDP_SEGMENT, 0);
     for (int i = 0; i < SEND_BUFFER_COUNT; i++) {
       sendBuffers[i] =
@@ -76,16 +77,19 @@ final class LinuxSocket implements Poller.Socket {
     localAddress = bind(address);
   }
 
-  int getDescriptor() {
-    return descriptor;
+  /** Includes those of the spares. */
+  List<Descriptor> getDescriptors() {
+    return allDescriptors;
   }
 
   boolean isClosed() {
     return isClosed;
   }
 
-  void markReadable() {
-    isReadable = true;
+  void markReadable(Descriptor socketDescriptor) {
+    if (!readableDescriptors.contains(socketDescriptor)) {
+      readableDescriptors.addLast(socketDescriptor);
+    }
   }
 
   @Override
@@ -100,47 +104,61 @@ final class LinuxSocket implements Poller.Socket {
 
   @Override
   public int getOverflowCount() {
-    return readMemoryInfo().getInt(MEMINFO_DROPS_OFFSET);
+    int count = 0;
+    for (int i = 0; i < allDescriptors.size(); i++) {
+      count += readMemoryInfo(allDescriptors.get(i).number()).getInt(MEMINFO_DROPS_OFFSET);
+    }
+    return count;
   }
 
-  private ByteBuffer readMemoryInfo() {
+  private ByteBuffer readMemoryInfo(int socketDescriptor) {
     argument.bytes.putInt(MEMINFO_DROPS_OFFSET, 0);
     argumentLength.bytes.putInt(0, MEMINFO_LENGTH);
     Libc.GETSOCKOPT.call(
-        descriptor, SOL_SOCKET, SO_MEMINFO, argument.address, argumentLength.address);
+        socketDescriptor, SOL_SOCKET, SO_MEMINFO, argument.address, argumentLength.address);
     return argument.bytes;
   }
 
-  /** Returns -1 unless a full send buffer explains the failure of a send to {@code target}. */
-  private int selectSpareDescriptor(InetSocketAddress target) {
-    ByteBuffer memory = readMemoryInfo();
-    if (memory.getInt(MEMINFO_SEND_USED_OFFSET) < memory.getInt(MEMINFO_SEND_LIMIT_OFFSET) / 2) {
+  /** Returns -1 unless a full send buffer explains the failure of a send. */
+  private int selectSpareDescriptor() {
+    if (readSendBufferUsage(descriptor) < 0.5) {
       return -1;
     }
-    Spare spare = spares.selectSocket(target);
-    return spare == null ? -1 : spare.descriptor();
+    Descriptor spare =
+        spares.selectSocket(candidate -> readSendBufferUsage(candidate.number()) < 1);
+    return spare == null ? -1 : spare.number();
   }
 
-  /** The spare receives nothing, because it is connected to a port that sends nothing. */
-  private Spare openSpare(InetSocketAddress target) throws IOException {
-    Spare spare = new Spare(Libc.SOCKET.callChecked(family, SOCKET_TYPE, 0));
-    trySetOption(spare.descriptor(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
-    trySetOption(spare.descriptor(), SOL_SOCKET, SO_SNDBUF, Poller.SOCKET_BUFFER_BYTES);
-    trySetOption(spare.descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  /** Returns the used fraction of the send buffer. From 1 on, sends fail. */
+  private double readSendBufferUsage(int socketDescriptor) {
+    argument.bytes.putInt(MEMINFO_SEND_USED_OFFSET, 0);
+    ByteBuffer memory = readMemoryInfo(socketDescriptor);
+    return (double) memory.getInt(MEMINFO_SEND_USED_OFFSET)
+        / Math.max(1, memory.getInt(MEMINFO_SEND_LIMIT_OFFSET));
+  }
+
+  private void setCommonOptions(int socketDescriptor) {
+    trySetOption(socketDescriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    trySetOption(socketDescriptor, SOL_SOCKET, SO_RCVBUF, Poller.SOCKET_BUFFER_BYTES);
+    trySetOption(socketDescriptor, SOL_SOCKET, SO_SNDBUF, Poller.SOCKET_BUFFER_BYTES);
+    trySetOption(socketDescriptor, SocketMessage.SOL_UDP, UDP_GRO, 1);
+  }
+
+  private Descriptor openSpare() throws IOException {
+    Descriptor spare = new Descriptor(Libc.SOCKET.callChecked(family, SOCKET_TYPE, 0));
+    setCommonOptions(spare.number());
+    trySetOption(spare.number(), SOL_SOCKET, SO_REUSEPORT, 1);
     trySetOption(SOL_SOCKET, SO_REUSEPORT, 1);
     try {
       addressCodec.writeAddress(localAddress, argument.bytes);
-      Libc.BIND.callChecked(spare.descriptor(), argument.address, SocketAddressCodec.LENGTH);
-      addressCodec.writeAddress(
-          new InetSocketAddress(target.getAddress(), DISCARD_PORT), argument.bytes);
-      Libc.CONNECT.callChecked(spare.descriptor(), argument.address, SocketAddressCodec.LENGTH);
+      Libc.BIND.callChecked(spare.number(), argument.address, SocketAddressCodec.LENGTH);
+      allDescriptors.add(spare);
       return spare;
     } catch (IOException e) {
       spare.close();
       throw e;
     } finally {
-      trySetOption(
-          SOL_SOCKET, SO_REUSEPORT, 0); // The kernel must not distribute received datagrams.
+      trySetOption(SOL_SOCKET, SO_REUSEPORT, 0);
     }
   }
 
@@ -155,11 +173,11 @@ final class LinuxSocket implements Poller.Socket {
   @Override
   public int receive(Receiver receiver, int limit) {
     int count = 0;
-    while (isReadable && count < limit) {
-      int length = received.receive(descriptor);
-      if (length < 0) {
-        isReadable = false;
-      } else {
+    while (!readableDescriptors.isEmpty() && count < limit) {
+      Descriptor readable = readableDescriptors.removeFirst();
+      int length = received.receive(readable.number());
+      if (length >= 0) {
+        readableDescriptors.addLast(readable);
         count += deliverSegments(receiver, length);
       }
     }
@@ -185,7 +203,7 @@ final class LinuxSocket implements Poller.Socket {
     if (!isClosed) {
       flush();
       isClosed = true;
-      isReadable = false;
+      readableDescriptors.clear();
       spares.closeSockets();
       Libc.closeDescriptor(descriptor);
     }

@@ -12,8 +12,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.UnresolvedAddressException;
 import java.nio.channels.UnsupportedAddressTypeException;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,14 +23,13 @@ final class NioSocket implements Poller.Socket {
   private static final Logger LOG = LoggerFactory.getLogger(NioSocket.class);
 
   private final SpareSockets<DatagramChannel> spares = new SpareSockets<>(this::openSpare);
-  private final SequencedSet<DatagramChannel> readableSpares = new LinkedHashSet<>();
+  private final ArrayDeque<DatagramChannel> readableChannels = new ArrayDeque<>();
   private final DatagramChannel channel;
   private final Selector selector;
   private final ByteBuffer transferBuffer;
   private final byte[] receivedBytes;
   private final AtomicLong failedSends;
   private final InetSocketAddress localAddress;
-  private boolean isReadable;
 
   NioSocket(
       DatagramChannel channel,
@@ -49,7 +47,7 @@ final class NioSocket implements Poller.Socket {
   }
 
   void markReadable() {
-    isReadable = true;
+    markReadable(channel);
   }
 
   @Override
@@ -65,11 +63,8 @@ final class NioSocket implements Poller.Socket {
   @Override
   public int receive(Receiver receiver, int limit) {
     int count = 0;
-    while ((isReadable || !readableSpares.isEmpty()) && count < limit) {
-      InetSocketAddress source =
-          readableSpares.isEmpty()
-              ? receiveDatagram()
-              : receiveFromSpare(readableSpares.removeFirst());
+    while (!readableChannels.isEmpty() && count < limit) {
+      InetSocketAddress source = receiveDatagram(readableChannels.removeFirst());
       if (source != null) {
         int length = transferBuffer.position();
         transferBuffer.get(0, receivedBytes, 0, length);
@@ -98,8 +93,7 @@ final class NioSocket implements Poller.Socket {
 
   @Override
   public void close() {
-    isReadable = false;
-    readableSpares.clear();
+    readableChannels.clear();
     spares.closeSockets();
     try {
       channel.close();
@@ -119,12 +113,22 @@ final class NioSocket implements Poller.Socket {
   }
 
   private boolean trySendThroughSpare(InetSocketAddress target) throws IOException {
-    DatagramChannel spare = spares.selectSocket(target);
-    return spare != null && spare.write(transferBuffer) > 0;
+    try {
+      return spares.selectSocket(spare -> trySend(spare, target)) != null;
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot send through a spare socket", e);
+    }
   }
 
-  /** A connected channel sends only to its peer, and takes that peer's datagrams too. */
-  private DatagramChannel openSpare(InetSocketAddress target) throws IOException {
+  private boolean trySend(DatagramChannel spare, InetSocketAddress target) {
+    try {
+      return spare.send(transferBuffer, target) > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private DatagramChannel openSpare() throws IOException {
     if (!channel.supportedOptions().contains(StandardSocketOptions.SO_REUSEPORT)) {
       throw new IOException("SO_REUSEPORT is not supported");
     }
@@ -132,8 +136,10 @@ final class NioSocket implements Poller.Socket {
     try {
       spare.setOption(StandardSocketOptions.SO_REUSEPORT, true).configureBlocking(false);
       channel.setOption(StandardSocketOptions.SO_REUSEPORT, true);
-      spare.bind(localAddress).connect(target);
-      spare.register(selector, SelectionKey.OP_READ, (Runnable) () -> readableSpares.add(spare));
+      spare.setOption(StandardSocketOptions.SO_RCVBUF, Poller.SOCKET_BUFFER_BYTES);
+      spare.setOption(StandardSocketOptions.SO_SNDBUF, Poller.SOCKET_BUFFER_BYTES);
+      spare.bind(localAddress);
+      spare.register(selector, SelectionKey.OP_READ, (Runnable) () -> markReadable(spare));
       return spare;
     } catch (IOException e) {
       spare.close();
@@ -143,22 +149,18 @@ final class NioSocket implements Poller.Socket {
     }
   }
 
-  private @Nullable InetSocketAddress receiveFromSpare(DatagramChannel spare) {
-    try {
-      InetSocketAddress source = (InetSocketAddress) spare.receive(transferBuffer.clear());
-      if (source != null) {
-        readableSpares.add(spare);
-      }
-      return source;
-    } catch (IOException _) {
-      return null; // The spare has expired, or reports that its peer is unreachable.
+  private void markReadable(DatagramChannel readable) {
+    if (!readableChannels.contains(readable)) {
+      readableChannels.addLast(readable);
     }
   }
 
-  private @Nullable InetSocketAddress receiveDatagram() {
+  private @Nullable InetSocketAddress receiveDatagram(DatagramChannel readable) {
     try {
-      InetSocketAddress source = (InetSocketAddress) channel.receive(transferBuffer.clear());
-      isReadable = source != null;
+      InetSocketAddress source = (InetSocketAddress) readable.receive(transferBuffer.clear());
+      if (source != null) {
+        readableChannels.addLast(readable);
+      }
       return source;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot receive on UDP socket " + localAddress, e);

@@ -2,7 +2,7 @@ package dev.orderpipe.io.system;
 
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.ToIntFunction;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ final class SegmentBuffer {
 
   private final SocketMessage message = new SocketMessage();
   private final int descriptor;
-  private final ToIntFunction<InetSocketAddress> spareDescriptors;
+  private final IntSupplier spareDescriptors;
   private final SocketAddressCodec addressCodec;
   private final boolean isOffloadSupported;
   private final AtomicLong failedSends;
@@ -26,7 +26,7 @@ final class SegmentBuffer {
   /** {@code spareDescriptors} returns the descriptor for repeating a failed send, or -1. */
   SegmentBuffer(
       int descriptor,
-      ToIntFunction<InetSocketAddress> spareDescriptors,
+      IntSupplier spareDescriptors,
       SocketAddressCodec addressCodec,
       boolean isOffloadSupported,
       AtomicLong failedSends) {
@@ -58,7 +58,7 @@ final class SegmentBuffer {
     }
     addressCodec.writeAddress(target, message.getAddress());
     if (!sendTogether(descriptor)) {
-      int spareDescriptor = spareDescriptors.applyAsInt(target);
+      int spareDescriptor = spareDescriptors.getAsInt();
       if (spareDescriptor < 0) {
         sendSeparately(descriptor);
       } else if (!sendTogether(spareDescriptor)) {

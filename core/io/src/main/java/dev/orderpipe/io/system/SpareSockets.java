@@ -2,66 +2,65 @@ package dev.orderpipe.io.system;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One more socket per target, with the local address of a socket whose send buffer is full.
- * Datagrams that wait for the ARP response of dead machines occupy that buffer for seconds.
+ * More sockets with the local address of one whose send buffer is full. Datagrams that wait for the
+ * ARP response of dead machines occupy that buffer for seconds.
+ *
+ * <p>The kernel distributes the senders over all these sockets, so the owner receives from each.
+ * None is connected, or closed before the owner, because either would lose datagrams.
  */
 final class SpareSockets<T extends Closeable> {
   interface Opener<T> {
-    T openSocket(InetSocketAddress target) throws IOException;
+    T openSocket() throws IOException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SpareSockets.class);
-  private static final int MAX_SOCKETS = 256;
+  static final int MAX_SOCKETS = 256;
 
-  /** A connected socket keeps its source address, even if the machine's address changes. */
-  private static final long MAX_AGE_NS = TimeUnit.SECONDS.toNanos(10);
-
-  private final Map<InetSocketAddress, T> socketsByTarget = new HashMap<>();
+  private final List<T> sockets = new ArrayList<>();
   private final Opener<T> opener;
-  private long oldestOpenNs;
+  private int currentIndex;
 
   SpareSockets(Opener<T> opener) {
     this.opener = opener;
   }
 
-  /** Returns null if no socket can be opened. */
-  @Nullable T selectSocket(InetSocketAddress target) {
-    long nowNs = System.nanoTime();
-    if (socketsByTarget.isEmpty()
-        || socketsByTarget.size() == MAX_SOCKETS
-        || nowNs - oldestOpenNs > MAX_AGE_NS) {
-      closeSockets();
-      oldestOpenNs = nowNs;
-    }
-    T socket = socketsByTarget.get(target);
-    if (socket == null) {
-      try {
-        socket = opener.openSocket(target);
-        socketsByTarget.put(target, socket);
-      } catch (IOException e) {
-        LOG.debug("Cannot open a spare socket for {}", target, e);
+  /** Returns the first socket that {@code acceptsSend}, which may be a new one, or else null. */
+  @Nullable T selectSocket(Predicate<T> acceptsSend) {
+    for (int i = 0; i < sockets.size(); i++) {
+      if (acceptsSend.test(sockets.get(currentIndex))) {
+        return sockets.get(currentIndex);
       }
+      currentIndex = (currentIndex + 1) % sockets.size();
     }
-    return socket;
+    if (sockets.size() == MAX_SOCKETS) {
+      return null;
+    }
+    try {
+      sockets.add(opener.openSocket());
+    } catch (IOException e) {
+      LOG.debug("Cannot open a spare socket", e);
+      return null;
+    }
+    currentIndex = sockets.size() - 1;
+    return acceptsSend.test(sockets.getLast()) ? sockets.getLast() : null;
   }
 
   void closeSockets() {
-    for (T socket : socketsByTarget.values()) {
+    for (T socket : sockets) {
       try {
         socket.close();
       } catch (IOException e) {
         LOG.debug("Cannot close a spare socket", e);
       }
     }
-    socketsByTarget.clear();
+    sockets.clear();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +29,9 @@ class DeadNeighborTest {
 
   /** Enough to fill a send buffer of {@link Poller#SOCKET_BUFFER_BYTES}, too. */
   private static final int DEAD_HOST_COUNT = 100;
+
+  /** Fits into the default receive buffer. */
+  private static final int BURST_SIZE = 200;
 
   private static final int TIMEOUT_MS = 10_000;
 
@@ -60,13 +65,9 @@ class DeadNeighborTest {
       Poller.Socket socket =
           poller.openSocket(new InetSocketAddress(InetAddress.ofLiteral(arguments[1]), 0));
       peer.setSoTimeout(TIMEOUT_MS);
-      byte[] data = new byte[1400];
       for (int hostIndex = 0; hostIndex < DEAD_HOST_COUNT; hostIndex++) {
         InetAddress deadHost = InetAddress.ofLiteral("192.0.2." + (2 + hostIndex));
-        for (int count = 0; count < 100; count++) {
-          socket.send(new InetSocketAddress(deadHost, 9000), data, 0, data.length);
-          socket.flush();
-        }
+        sendToDeadHostWhileReceiving(poller, socket, peer, new InetSocketAddress(deadHost, 9000));
         exchangeDatagrams(poller, socket, peer);
       }
       assertThatIOException()
@@ -74,6 +75,41 @@ class DeadNeighborTest {
           .isThrownBy(() -> poller.openSocket(socket.getLocalAddress()));
       socket.close();
       poller.openSocket(socket.getLocalAddress()).close();
+    }
+  }
+
+  /** Asserts that no datagram is lost while spare sockets are opened. */
+  private static void sendToDeadHostWhileReceiving(
+      Poller poller, Poller.Socket socket, DatagramSocket peer, InetSocketAddress deadTarget)
+      throws IOException {
+    InetSocketAddress target =
+        new InetSocketAddress(peer.getLocalAddress(), socket.getLocalAddress().getPort());
+    AtomicInteger sentCount = new AtomicInteger();
+    Threads.startDaemon("peer", () -> sendBurst(peer, target, sentCount));
+    while (sentCount.get() == 0) {
+      Thread.onSpinWait();
+    }
+    byte[] data = new byte[1400];
+    for (int count = 0; count < 100; count++) {
+      socket.send(deadTarget, data, 0, data.length);
+      socket.flush();
+    }
+
+    int receivedCount = 0;
+    while (receivedCount < BURST_SIZE && poller.poll(TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MS))) {
+      receivedCount += socket.receive((_, _, _, _) -> {}, BURST_SIZE + 1);
+    }
+    assertThat(receivedCount).as("received datagrams").isEqualTo(BURST_SIZE);
+  }
+
+  private static void sendBurst(
+      DatagramSocket peer, InetSocketAddress target, AtomicInteger sentCount) {
+    try {
+      while (sentCount.getAndIncrement() < BURST_SIZE) {
+        peer.send(new DatagramPacket(new byte[1], 1, target));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -13,12 +13,15 @@ final class BackgroundLoss {
 
   private static final double MIN_SEVERE_EXCESS = 3;
 
+  private final MachineSlots machines;
   private final LossScore[] scoresBySenderSlot = new LossScore[NodeId.GROUP_SIZE];
 
   /** By sender slot and receiver slot. */
   private final LossFreeRun[][] runs = new LossFreeRun[NodeId.GROUP_SIZE][NodeId.GROUP_SIZE];
 
-  BackgroundLoss() {
+  /** Serves the nodes of the group whose slots {@code machines} uses. */
+  BackgroundLoss(MachineSlots machines) {
+    this.machines = machines;
     // These sums only decay. A run would clear them long before those of a single node.
     Arrays.setAll(scoresBySenderSlot, slot -> new LossScore(slot, Long.MAX_VALUE));
     for (LossFreeRun[] row : runs) {
@@ -27,8 +30,10 @@ final class BackgroundLoss {
   }
 
   void addSample(NodeId sender, NodeId receiver, long receivedCount, long lostCount) {
-    runs[sender.slot()][receiver.slot()].addSample(receivedCount, lostCount);
-    scoresBySenderSlot[sender.slot()].addCounts(receiver.slot(), receivedCount, lostCount);
+    int senderSlot = machines.getSlot(sender);
+    int receiverSlot = machines.getSlot(receiver);
+    runs[senderSlot][receiverSlot].addSample(receivedCount, lostCount);
+    scoresBySenderSlot[senderSlot].addCounts(receiverSlot, receivedCount, lostCount);
   }
 
   void updateSums() {

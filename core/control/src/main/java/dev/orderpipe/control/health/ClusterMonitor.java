@@ -11,6 +11,7 @@ import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.record.EjectionCause;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,8 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
    */
   private static final long STARTUP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long PLACEMENT_UPDATE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeId self;
   private final ObserverClock clock;
   private final ClusterClock clusterClock;
@@ -40,6 +43,8 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final Reachability reachability;
   private final AtomicLong timeoutNs;
   private final AtomicLong divergenceCount;
+  private BiPredicate<NodeId, NodeId> isSameHost = NodeId::equals;
+  private long nextPlacementUpdateNs;
   private int epoch = 1;
   private long nowNs;
   private long ownCheckpointNs;
@@ -52,6 +57,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     timeoutNs = metrics.register("sequencer_ejection_timeout_nanoseconds");
     divergenceCount = metrics.register("sequencer_diverged_replicas_total");
     timeoutNs.set(adaptiveTimeout.computeTimeoutNs());
+  }
+
+  /** {@code isSameHost} must follow the moves of slots. */
+  public void setPlacement(BiPredicate<NodeId, NodeId> isSameHost) {
+    this.isSameHost = isSameHost;
   }
 
   /** Sets the committed epoch. Replicas count as loading until they report it. */
@@ -166,6 +176,10 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
       if (node.role() == Role.SEQUENCER && (getReachableNodes() & Reachability.getBit(node)) == 0) {
         reachability.setReachableNodes(node, 0);
       }
+    }
+    if (nowNs >= nextPlacementUpdateNs) {
+      nextPlacementUpdateNs = nowNs + PLACEMENT_UPDATE_INTERVAL_NS;
+      losses.updatePlacement(isSameHost);
     }
     losses.classifyNodes();
     for (NodeId node : NodeId.ALL) {

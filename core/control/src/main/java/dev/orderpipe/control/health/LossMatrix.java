@@ -4,6 +4,8 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.EjectionCause;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Attributes the loss measured on all links to a sender or a receiver. */
@@ -42,7 +44,8 @@ final class LossMatrix {
     }
 
     void addCounts(
-        NodeId node, int peerSlot, long receivedCount, long lostCount, boolean causedByPeer) {
+        NodeId node, NodeId peer, long receivedCount, long lostCount, boolean causedByPeer) {
+      int peerSlot = machinesByRole[node.role().index()].getSlot(peer);
       unfilteredScores[node.index()].addCounts(peerSlot, receivedCount, lostCount);
       if (causedByPeer) {
         scores[node.index()].addExplainedCount(peerSlot, receivedCount);
@@ -88,7 +91,7 @@ final class LossMatrix {
           lossy[node.index()]
               ? excess >= RECOVERY_THRESHOLD
               : excess >= getFaultThreshold(node)
-                  && !background.isSevereFor(node)
+                  && !getBackground(node).isSevereFor(node)
                   && scores[node.index()].hasNewLoss()
                   && (!hasHistory(node)
                       || hasHistory(node.getPeer(0))
@@ -110,8 +113,8 @@ final class LossMatrix {
         int slot = node.getPeer(peer).slot();
         int otherSlot = node.getPeer(1 - peer).slot();
         if (isOutbound
-            ? background.isLossFree(otherSlot, slot)
-            : background.isLossFree(slot, otherSlot)) {
+            ? getBackground(node).isLossFree(otherSlot, slot)
+            : getBackground(node).isLossFree(slot, otherSlot)) {
           LossScore unfiltered = unfilteredScores[node.index()];
           double excess = Math.min(unfiltered.getExcess(slot), unfiltered.getExcess(otherSlot));
           evidence = Math.max(evidence, Math.min(excess, scores[node.index()].getExcess(slot)));
@@ -124,7 +127,7 @@ final class LossMatrix {
     private double getGroupEvidence(NodeId node) {
       NodeId first = node.getPeer(0);
       NodeId second = node.getPeer(1);
-      return background.isPresentFor(node) || !hasHistory(first) || !hasHistory(second)
+      return getBackground(node).isPresentFor(node) || !hasHistory(first) || !hasHistory(second)
           ? Math.max(getEvidence(first), getEvidence(second))
           : Math.min(getEvidence(first), getEvidence(second));
     }
@@ -143,7 +146,7 @@ final class LossMatrix {
       for (int i = 0; i < NodeId.COUNT; i++) {
         if (!isLossy(NodeId.ALL.get(i))
             && scores[i].getTotalExcess() > maxExcess
-            && !background.isPresentFor(NodeId.ALL.get(i))) {
+            && !getBackground(NodeId.ALL.get(i)).isPresentFor(NodeId.ALL.get(i))) {
           suspect = NodeId.ALL.get(i);
           maxExcess = scores[i].getTotalExcess();
         }
@@ -152,7 +155,7 @@ final class LossMatrix {
     }
 
     private double getFaultThreshold(NodeId node) {
-      if (background.isPresentFor(node)) {
+      if (getBackground(node).isPresentFor(node)) {
         return BACKGROUND_LOSS_FAULT_THRESHOLD;
       }
       boolean peersClean =
@@ -162,7 +165,10 @@ final class LossMatrix {
     }
   }
 
-  private final BackgroundLoss background = new BackgroundLoss();
+  private final MachineSlots[] machinesByRole =
+      Role.ALL.stream().map(MachineSlots::new).toArray(MachineSlots[]::new);
+  private final BackgroundLoss[] backgroundsByRole =
+      Arrays.stream(machinesByRole).map(BackgroundLoss::new).toArray(BackgroundLoss[]::new);
   private final Direction inbound = new Direction(/* isOutbound= */ false);
   private final Direction outbound = new Direction(/* isOutbound= */ true);
   private final LinkCounters[] nodeCounters = new LinkCounters[NodeId.COUNT];
@@ -175,6 +181,16 @@ final class LossMatrix {
           new LinkCounters(
               (sender, received, lost) -> addNodeSample(sender, receiver, received, lost));
     }
+  }
+
+  void updatePlacement(BiPredicate<NodeId, NodeId> isSameHost) {
+    for (MachineSlots machines : machinesByRole) {
+      machines.updatePlacement(isSameHost);
+    }
+  }
+
+  private BackgroundLoss getBackground(NodeId node) {
+    return backgroundsByRole[node.role().index()];
   }
 
   /** Returns the input for the totals that {@code receiver} reports. */
@@ -196,14 +212,16 @@ final class LossMatrix {
 
   /** Adds the datagrams that {@code receiver} counted since its previous report. */
   private void addNodeSample(NodeId sender, NodeId receiver, long receivedCount, long lostCount) {
-    background.addSample(sender, receiver, receivedCount, lostCount);
+    for (BackgroundLoss background : backgroundsByRole) {
+      background.addSample(sender, receiver, receivedCount, lostCount);
+    }
     boolean causedBySender = outbound.explainsLoss(sender, inbound.getEvidence(receiver));
     boolean causedByReceiver = inbound.explainsLoss(receiver, outbound.getEvidence(sender));
     // Between two faulty nodes the losses count for both, or each would clear the other.
     inbound.addCounts(
-        receiver, sender.slot(), receivedCount, lostCount, causedBySender && !causedByReceiver);
+        receiver, sender, receivedCount, lostCount, causedBySender && !causedByReceiver);
     outbound.addCounts(
-        sender, receiver.slot(), receivedCount, lostCount, causedByReceiver && !causedBySender);
+        sender, receiver, receivedCount, lostCount, causedByReceiver && !causedBySender);
   }
 
   /** Gateways are spread over the slots, so no single gateway can get a node ejected. */
@@ -222,7 +240,9 @@ final class LossMatrix {
 
   /** Updates the results of {@link #getFault}. */
   void classifyNodes() {
-    background.updateSums();
+    for (BackgroundLoss background : backgroundsByRole) {
+      background.updateSums();
+    }
     inbound.updateSums();
     outbound.updateSums();
     for (NodeId node : NodeId.ALL) {

@@ -6,16 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.record.EjectionCause;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feeds the matrix the datagram rates of a loaded cluster. Receivers 12 and up are gateways. */
@@ -60,6 +65,37 @@ class LossMatrixTest {
                 (sender.slot() == 0) != (receiver < NodeId.COUNT && receiver % 3 == 0));
 
     assertThat(faults.keySet()).hasSize(Role.ALL.size()).allMatch(node -> node.slot() == 0);
+  }
+
+  /** With 3 hosts, all nodes of a machine have one slot. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 8, 12})
+  void attributesLossOfEachMachineOfAPlacementToItsNodes(int hostCount) {
+    List<String> hosts = IntStream.rangeClosed(1, hostCount).mapToObj(i -> "192.0.2." + i).toList();
+    List<String> hostsByNode =
+        Placement.placeNodes(hosts, /* basePort= */ 9100, /* partitionCount= */ 1)
+            .getFirst()
+            .nodeAddresses()
+            .stream()
+            .map(InetSocketAddress::getHostString)
+            .toList();
+    matrix.updatePlacement(
+        (first, second) -> hostsByNode.get(first.index()).equals(hostsByNode.get(second.index())));
+
+    for (String host : hosts) {
+      IntPredicate isLocal = index -> index < NodeId.COUNT && hostsByNode.get(index).equals(host);
+      Map<NodeId, EjectionCause> faults =
+          collectFaults(
+              5000,
+              0.01,
+              (sender, receiver) -> isLocal.test(sender.index()) != isLocal.test(receiver));
+
+      assertThat(faults.keySet())
+          .as(host)
+          .hasSameElementsAs(
+              NodeId.ALL.stream().filter(node -> isLocal.test(node.index())).toList());
+      collectFaults(20_000, 0, (_, _) -> false);
+    }
   }
 
   @Test

@@ -246,6 +246,11 @@ final class LossMatrix {
     inbound.updateSums();
     outbound.updateSums();
     for (NodeId node : NodeId.ALL) {
+      if (getBackground(node).pollEndOfLoss(node) && getFault(node) == EjectionCause.NONE) {
+        // Its earlier losses were not exclusive.
+        inbound.unfilteredScores[node.index()].reset();
+        outbound.unfilteredScores[node.index()].reset();
+      }
       inbound.classifyNode(node);
       outbound.classifyNode(node);
     }

@@ -136,7 +136,7 @@ class LossMatrixTest {
 
   @Test
   void toleratesNearlyEveryPeriodOfGeneralLoss() {
-    assertThat(countPeriodsWithAFault(/* periodCount= */ 300)).isLessThanOrEqualTo(3);
+    assertThat(countPeriodsWithAFault(/* periodCount= */ 300)).isZero();
   }
 
   @Test
@@ -144,7 +144,7 @@ class LossMatrixTest {
       value = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md",
       withExceptions = AssertionError.class)
   void toleratesEveryPeriodOfGeneralLoss() {
-    assertThat(countPeriodsWithAFault(/* periodCount= */ 300)).isZero();
+    assertThat(countPeriodsWithAFault(/* periodCount= */ 6000)).isZero();
   }
 
   /** Each period of general loss includes the restart of a machine. */

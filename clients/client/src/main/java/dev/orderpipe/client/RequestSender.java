@@ -30,6 +30,14 @@ final class RequestSender {
   private static final int SMALL_PAYLOAD_BYTES =
       Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES);
 
+  /** A leader that cannot receive even this gets no report of a replica, and gives up its view. */
+  private static final int MIN_PAYLOAD_BYTES = 240;
+
+  private static final long MIN_PAYLOAD_TIMEOUT_NS = 150_000_000;
+
+  /** A slower leader may report one gap for that long, and more datagrams would slow it further. */
+  private static final long MIN_PAYLOAD_ROUND_TRIP_LIMIT_NS = 25_000_000;
+
   private final RequestsEncoder header = new RequestsEncoder();
   private final Backlog backlog;
   private final RequestWindow window;
@@ -52,6 +60,7 @@ final class RequestSender {
   private long retransmissionTimeoutNs;
   private long firstRetransmissionNs;
   private long smallDatagramsEndNs = Long.MIN_VALUE;
+  private long minDatagramsEndNs = Long.MIN_VALUE;
 
   RequestSender(
       GatewayContext context, Backlog backlog, RequestWindow window, ProgressTimer progress) {
@@ -89,7 +98,14 @@ final class RequestSender {
     if ((isNewView || isNewGap) && acknowledgedNumber < getNextNumber()) {
       if (!isRepeated) {
         firstRetransmissionNs = nowNs;
+      } else if (nowNs - firstRetransmissionNs >= MIN_PAYLOAD_TIMEOUT_NS
+          && nowNs < smallDatagramsEndNs
+          && progress.getRoundTripNs() < MIN_PAYLOAD_ROUND_TRIP_LIMIT_NS) {
+        minDatagramsEndNs = smallDatagramsEndNs;
       } else if (nowNs - firstRetransmissionNs >= BLACK_HOLE_TIMEOUT_NS) {
+        if (nowNs >= smallDatagramsEndNs) {
+          retransmissionTimeoutNs = progress.getRoundTripNs();
+        }
         smallDatagramsEndNs = nowNs + SMALL_DATAGRAM_DURATION_NS;
       }
       window.startRetransmission();
@@ -179,21 +195,27 @@ final class RequestSender {
       window.cancelRetransmissionsBefore(batch.getEndNumber());
     }
     if (nowNs < smallDatagramsEndNs) {
-      sendSmallDatagrams(session, outbox, batch);
+      sendSmallDatagrams(
+          session,
+          outbox,
+          batch,
+          nowNs < minDatagramsEndNs ? MIN_PAYLOAD_BYTES : SMALL_PAYLOAD_BYTES);
     } else {
       int offset = claimMessage(session, outbox, batch.getStartNumber(), batch.getRecordBytes());
       outbox.getBuffer().putBytes(offset, batch.getRecords(), 0, batch.getRecordBytes());
     }
   }
 
-  private void sendSmallDatagrams(Session session, Outbox outbox, RequestBatch batch) {
+  private void sendSmallDatagrams(
+      Session session, Outbox outbox, RequestBatch batch, int payloadBytes) {
     Buffer records = batch.getRecords();
     outbox.flush();
     long number = batch.getStartNumber();
     for (int start = 0, end = 0; start < batch.getRecordBytes(); start = end) {
       long firstNumber = number;
       while (number < batch.getEndNumber()
-          && end + BatchLayout.getRecordLength(records, end) - start <= SMALL_PAYLOAD_BYTES) {
+          && (end == start
+              || end + BatchLayout.getRecordLength(records, end) - start <= payloadBytes)) {
         end += BatchLayout.getRecordLength(records, end);
         number++;
       }

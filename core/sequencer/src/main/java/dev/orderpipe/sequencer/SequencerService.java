@@ -88,6 +88,7 @@ public final class SequencerService implements NodeService, LogListener {
     link = new LinkSender(environment, transport, Role.ORDER, settings.link());
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
     monitor = new ClusterMonitor(self, environment.getClock(), metrics);
+    monitor.setPlacement(transport::isSameHost);
     window = new FlowWindow(settings.getWindowSize());
     batching =
         new BatchController(

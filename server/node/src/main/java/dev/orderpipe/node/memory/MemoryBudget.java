@@ -33,9 +33,12 @@ public final class MemoryBudget {
 
   /**
    * An order replica's recent entries and filters: 340 MiB for two large days, 44 for two small
-   * ones, and 24 for the archive.
+   * ones, 112 for the two days of an upgrade, 24 for the archive, and 18 for ranges of order IDs.
    */
-  private static final long FIXED_INDEX_BYTES = 408 * MIB;
+  private static final long FIXED_INDEX_BYTES = 538 * MIB;
+
+  /** A risk replica's recent entries of the fills that it stores in files. */
+  private static final long FILL_HISTORY_BYTES = 36 * MIB;
 
   /** The least that a request index gets for its locators. */
   private static final long MIN_INDEX_SHARE_BYTES = 32 * MIB;
@@ -189,7 +192,7 @@ public final class MemoryBudget {
     return counts.nodes() * PROCESS_BYTES
         + countRings(counts) * ringBytes
         + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
-        + counts.riskReplicas() * MIN_SHARE_BYTES;
+        + counts.riskReplicas() * (FILL_HISTORY_BYTES + MIN_SHARE_BYTES);
   }
 
   /** Includes the windows. Only a replica that lags its peers fills one, so a group counts once. */

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SmallMtuTest {
@@ -47,25 +48,25 @@ class SmallMtuTest {
 
   /** With {@code inboundOnly}, the leader can still replicate, and keeps its view. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void decidesABurstAlthoughTheLeaderReceivesNoFullDatagram(boolean inboundOnly) {
-    limitMtu(cluster.findLeader(0).orElseThrow().getName(), inboundOnly);
+  @CsvSource({"1300, false", "1300, true", "548, false", "548, true", "375, true", "350, true"})
+  void decidesABurstAlthoughTheLeaderReceivesNoFullDatagram(int mtuBytes, boolean inboundOnly) {
+    limitMtu(cluster.findLeader(0).orElseThrow().getName(), mtuBytes, inboundOnly);
     assertBurstIsDecided();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void decidesABurstAlthoughTheGatewayReceivesNoFullDatagram(boolean inboundOnly) {
-    limitMtu("burst", inboundOnly);
+    limitMtu("burst", MTU_BYTES, inboundOnly);
     assertBurstIsDecided();
   }
 
-  private void limitMtu(String processName, boolean inboundOnly) {
+  private void limitMtu(String processName, int mtuBytes, boolean inboundOnly) {
     simulation
         .getNetwork()
         .setFilter(
             (source, target, data) ->
-                data.length <= MTU_BYTES
+                data.length <= mtuBytes
                     || !(target.equals(processName)
                         || (!inboundOnly && source.equals(processName))));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverloadDetectorTest {
   private final OverloadDetector detector = new OverloadDetector(Duration.ofNanos(1000));
@@ -38,6 +39,17 @@ class OverloadDetectorTest {
   void coalescingDelayDoesNotSustainRefusals() {
     assertThat(detector.checkOverload(2000, 1001, 1)).isTrue();
     assertThat(detector.checkOverload(2500, 100, MIN_REFUSING_SIZE - 1)).isFalse();
+  }
+
+  /** The cluster serves half of the load for 80% of the delay limit, and then recovers. */
+  @Test
+  @ExpectedToFail(
+      value = "a short slowdown looks like the start of an overload",
+      withExceptions = AssertionError.class)
+  void slowdownWithinTheDelayLimitRefusesNothing() {
+    for (int timeNs = 0; timeNs < 800; timeNs++) {
+      assertThat(detector.checkOverload(timeNs, timeNs / 2, timeNs / 2)).isFalse();
+    }
   }
 
   /** The oldest request was queued at time 0. */

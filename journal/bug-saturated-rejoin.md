@@ -1,0 +1,23 @@
+# A saturated machine does not rejoin
+
+**Found by** a review of the journal and the code (a model). It is open.
+
+**How it shows.** In the simulator, a restarted machine that needs 400 us per datagram stays ejected. 200 us is marginal: one of
+two builds rejoined.
+
+**Attempt.** A prototype spaced all rounds while an ejected node responded. Each cell is one simulated run.
+
+| Spacing | 200 us per datagram | 400 us |
+|---|---|---|
+| 3 ms, as today | Not in 15 s | Not in 15 s |
+| 10 ms | 0.6 s | Not in 15 s |
+| 25 ms | 0.7 s | Not in 15 s |
+
+That only moves the limit. It also lets one slow machine delay every request beyond the 3 ms that a rejoin may add, so it
+was discarded.
+
+**No complete fix exists.** A machine that applies fewer requests per second than arrive catches up only if the others
+refuse some. But they are a majority with spare capacity, and so must refuse none. The cluster keeps that promise, and moves the
+slot to a [spare](../docs/replacement.md#spare-machines) if it has one.
+
+**Test.** `SaturatedRejoinTest.saturatedMachineRejoins` is expected to fail.

@@ -1,0 +1,60 @@
+package dev.orderpipe.simulator;
+
+import static dev.orderpipe.simulator.SingleFaultScenario.listEjectedNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
+import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SaturatedRejoinTest {
+  private static final int TIMEOUT_SECONDS = 15;
+
+  @Test
+  void machineWithSpareCapacityRejoins() throws IOException {
+    assertThat(restartMachine(50_000)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the request rate is not limited for a joining node",
+      withExceptions = AssertionError.class)
+  void saturatedMachineRejoins() throws IOException {
+    assertThat(restartMachine(400_000)).isEmpty();
+  }
+
+  /** Returns the nodes that are not readmitted within the timeout. */
+  private static List<NodeId> restartMachine(long datagramCostNs) throws IOException {
+    Simulation simulation = new Simulation(1);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            simulation,
+            ClusterSpec.createDefault(1, 3),
+            GatewaySettings.DEFAULT,
+            Scenario.drawLoadPlan(simulation.createRandom(), 5000));
+    ProgressChecker progress = new ProgressChecker(cluster);
+    progress.awaitLoadStart();
+    progress.awaitFullMembership();
+    NodeId leader = cluster.findLeader(0).orElseThrow().getConfig().id();
+    List<SimulatedNode> machine = cluster.getMachine(leader.getPeer(0).slot());
+    machine.forEach(SimulatedNode::crash);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(listEjectedNodes(cluster)).hasSameSizeAs(machine);
+
+    cluster.getHost(machine.getFirst()).getCore().setDatagramCostNs(datagramCostNs);
+    machine.forEach(SimulatedNode::startIfDown);
+    for (int i = 0; i < TIMEOUT_SECONDS && !listEjectedNodes(cluster).isEmpty(); i++) {
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    return List.copyOf(listEjectedNodes(cluster));
+  }
+}

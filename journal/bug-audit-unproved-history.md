@@ -2,8 +2,8 @@
 
 **Found by** a review of the journal and the code (a model), as the limit of an [earlier fix](bug-archive-after-restore.md).
 
-**How it showed.** A cluster archived rows, lost them in an accepted data loss, and ran on until its own files started after them. `audit` exported the
-lost deposits as accepted, and exited with 0.
+**How it showed.** On real processes, a cluster archived rows, lost them when all disks returned to an old copy, and ran on. With the newer archived files
+removed, `audit` exported 10,649 lost deposits as accepted, and exited with 0.
 
 **Cause.** Before a gap, a file counted because of its name or its directory. A data loss keeps both, and earlier releases wrote no cluster ID. The
 sequencers' own files and the archived log segments of `4346c72` were not checked at all.

@@ -5,9 +5,11 @@ dead addresses and the default `wmem_max`, and only a warning had followed.
 
 **Cause.** A datagram that waits for an ARP response counts against its socket's send buffer, and a node has one socket.
 
-**Fix.** When that buffer is full, the datagram goes through a spare socket for its target (`SpareSockets`), so a dead target fills only
-its own. A spare has the same local port, because peers and NATs know an endpoint by its address. It is connected, so that it takes no datagrams
-from the main socket. A connected `DatagramChannel` can send only to its peer, so the portable implementation also receives from its spares.
+**Fix.** When that buffer is full, the datagram goes through a spare socket that has room (`SpareSockets`). A spare has the same local port, because peers and NATs
+know an endpoint by its address. The kernel then distributes the senders over all sockets, so the node receives from each.
+
+The first version connected a spare to each target, and closed it after 10 s. An independent tester (a model) found up to 41 KB unread in one: the datagrams that had arrived
+between its bind and its connect. `DatagramChannel.connect` discards those, so draining them was no option.
 
 | Rejected option | Why |
 |---|---|
@@ -17,7 +19,6 @@ from the main socket. A connected `DatagramChannel` can send only to its peer, s
 Wrong guess: clearing `SO_REUSEPORT` on the main socket would keep the port exclusive. While a spare exists, a process of the same user that
 sets this option can bind the port. A second node does not set it, and still fails.
 
-**Cost.** Nothing until a send fails. Then two more system calls per send, and up to 256 file descriptors. A datagram that arrives while a spare is
-opened or closed can be lost.
+**Cost.** Nothing until a send fails. Then three more system calls per failed send, and up to 256 file descriptors, which are polled until the process ends.
 
 **Test.** `DeadNeighborTest`, in a network namespace. It is skipped where none can be created.

@@ -11,6 +11,9 @@ cannot send their entries either, it gives up its view as before.
 A handover on the gateway's report was rejected: the small MTU may be the gateway's own, and no leader would then stay.
 
 **Cost.** While the fault lasts, a delay of 100 ms every 5 s. A leader that is that slow to close a gap gets more datagrams, up to 8 times as many with jumbo frames.
-A path that does not pass 1,200 bytes is still left only through a relay or an ejection.
+
+**Below 1,200 bytes.** In the simulator, limits of 400 to 548 bytes still stalled the gateway, whereas those of 350 or less did not. So after 150 ms it
+uses payloads of 240 bytes. It does so only while its round trip is under 25 ms, because an overloaded leader also reports one gap for that long. With 350 and 200 ms, and without a restart
+of the backoff, the failover took over 1 s.
 
 **Test.** `SmallMtuTest`. Without the fix, none of 200 requests was decided within 1 s.

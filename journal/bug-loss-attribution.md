@@ -16,9 +16,18 @@ pause of 200 ms in the loss cleared them, and left the nodes' evidence.
 **Cost.** Two nodes of a group can be ejected for loss, and requests then wait for the faster one, with its smaller repair budget. Each
 ejected node exchanges 160 probes a second with each sequencer.
 
+## The start of general loss
+
+With those rules, 64 of 6,000 modelled periods with 0.6% general loss and a restart still made a healthy node lossy. The old rules did so in 103 of 600 half periods.
+The 49 that were inspected all fell into the first 1.2 s:
+
+- The control traffic's sums had not grown yet. Five losses within 2,250 datagrams now count as general loss too (`RecentLosses`).
+- After a short pause, the control traffic looked clean while a node still had the previous period's sums. Those are now discarded when it becomes clean.
+
+That leaves 3 of 6,000. The cost: beside 0.2% general loss, a node with 1% took over 0.96 s to find in 21 of 1,000 trials, instead of 12.
+
 ## What remains
 
-In `LossMatrixTest`, 2 of 300 periods with 0.6% general loss and a restart still make a healthy node lossy. The old rules did so in 103 of the 600 half periods.
 No detector avoids that entirely. General loss produces, with a small probability, exactly the losses that one faulty node produces in its first
 second, and that node must be ejected. Better rules could only lower the rate. `toleratesEveryPeriodOfGeneralLoss` is expected to fail.
 

@@ -9,7 +9,10 @@ first deposits got the final decision `too_many_accounts`, until that replica or
 
 **Fix.** The leader divides the memory of the logged limits anew.
 
-**Cost.** Under a ceiling of open orders that is below the memory's, the new accounts take up to half of that ceiling until all three report. Accounts beyond that
+That left nothing to divide under a low `max_open_orders`. So the memory that the ceiling leaves now goes to accounts in advance, up to half of the smallest replica's.
+A new field for the capacity would have needed a new log record.
+
+**Cost.** Under a ceiling of open orders that is below the memory's, new accounts can take up to half of that ceiling until all three report. Accounts beyond the logged limits
 still wait for the report, because nothing proves that they fit.
 
-**Test.** `OpenOrderLimitPolicyTest.addsTheAccountsOfAResizeWithoutAReportOfEveryReplica`.
+**Tests.** `OpenOrderLimitPolicyTest.addsTheAccountsOfAResizeWithoutAReportOfEveryReplica`, and its variant under a low ceiling.

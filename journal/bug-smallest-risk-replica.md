@@ -12,7 +12,6 @@ The first attempt took the logged limits' memory for the absent replica's capaci
 
 **Cost.** One small machine limits the partition, and a higher ceiling waits for all three risk replicas.
 
-**What remains.** Nothing evicts orders. Replicas that start with less memory than the existing orders take, also after an upgrade from a release without
-this limit, still run out.
+Nothing evicts orders, so a replica can still [lack the memory](bug-risk-memory-shortage.md) for the existing ones.
 
 **Tests.** `OpenOrderLimitPolicyTest`, `MemoryLimitTest`.

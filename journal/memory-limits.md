@@ -37,6 +37,6 @@ A spare's first node also kept the whole machine as its share. All figures here 
 
 ## What remains
 
-- The smallest risk replica can run out, also at its start, because the limit follows the second-largest.
 - The sessions' queues count against the heap, but not against the machine. Gateways that `resize` adds count from the next start.
-- An upgrade keeps all open orders, also above the new limit.
+
+The limit later followed the [smallest replica](bug-smallest-risk-replica.md), and one that is [too small for the state](bug-risk-memory-shortage.md) waits instead of crashing.

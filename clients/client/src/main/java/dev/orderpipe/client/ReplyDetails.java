@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
 import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.OrderStates;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Objects;
@@ -57,6 +58,7 @@ final class ReplyDetails {
   }
 
   private OrderState decodeOrderState() {
+    boolean hasNoFills = order.filledValue() == OrderStates.NO_FILLS;
     return new OrderState(
         OrderStatus.fromCode(order.status()),
         order.sequence(),
@@ -66,7 +68,8 @@ final class ReplyDetails {
         order.price(),
         order.openQuantity(),
         order.filledQuantity(),
-        order.filledValue());
+        hasNoFills ? 0 : order.filledValue(),
+        /* hasFillTotals= */ hasNoFills);
   }
 
   private Control decodeControl() {

@@ -18,10 +18,12 @@ final class Ledger {
   private final Accounts accounts;
   private final OpenOrders orders;
   private final FillTotals fills;
+  private final FillHistory fillHistory;
   private final Controls controls;
   private final MigratedOrderMatcher migratedOrderMatcher = new MigratedOrderMatcher();
 
-  Ledger(RiskTables tables) {
+  Ledger(RiskTables tables, FillHistory fillHistory) {
+    this.fillHistory = fillHistory;
     settings = tables.settings;
     accounts = tables.accounts;
     orders = tables.orders;
@@ -105,6 +107,9 @@ final class Ledger {
     if (isOfToday) {
       fills.addFill(key, fill.quantity(), value, closesOrder, sequence);
     }
+    if (fill.orderDay() >= settings.getTradingDay() - 1) {
+      fillHistory.addFill(key, fill.orderDay(), sequence, fill.quantity(), value);
+    }
     return isOpen ? Reason.OK : Reason.LATE_FILL;
   }
 
@@ -138,7 +143,8 @@ final class Ledger {
   }
 
   /** Expires all open orders. */
-  void closeDay() {
+  void closeDay(long sequence) {
+    fillHistory.closeDay(sequence);
     orders.clear();
     fills.clear();
     settings.setValue(RiskSettings.Column.HAS_KEY_COLLISION, 0);

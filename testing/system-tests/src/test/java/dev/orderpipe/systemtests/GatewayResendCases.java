@@ -46,9 +46,6 @@ import quickfix.field.TransactTime;
 abstract class GatewayResendCases extends GatewayCases {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** Exceeds a round trip to the client plus the age of an idle gateway's calendar. */
-  private static final Duration MAX_CREATION_TIME_ERROR = Duration.ofMillis(1500);
-
   private static final String AMBIGUOUS_DAY_TEXT =
       "unknown: ambiguous_day: the previous day has an equal request. For its decision, resend with"
           + " its TransactTime(60) and PossResend(97)=Y; to execute this one, use another"
@@ -146,6 +143,8 @@ abstract class GatewayResendCases extends GatewayCases {
       client.requestReport(createOrder(13, "A", 1));
       client.requestReport(createOrder(13, "B", 1));
       closeTradingDay();
+      // Only a round trip since the close proves that a reused ID is not a delayed attempt.
+      assertFields(client.requestReport(createCancel(13, "X", "A")), "35=9");
 
       Message order = createOrder(13, "A", 1);
       Message original = client.requestReport(order);
@@ -166,7 +165,7 @@ abstract class GatewayResendCases extends GatewayCases {
     Credentials daily = fixture.addClient("daily-at-close", "--accounts=47", "--reuses-ids");
     try (FixTestClient client = new FixTestClient(gateway, daily)) {
       assertFields(client.requestReport(createOrder(47, "A", 1)), "150=0");
-      closeTradingDayWithoutDelay();
+      closeTradingDay();
 
       Message order = createOrder(47, "A", 2);
       Message report = client.requestReport(order);
@@ -176,9 +175,6 @@ abstract class GatewayResendCases extends GatewayCases {
       if (isAccepted) {
         assertSameDecision(resendReport, report);
       }
-    } finally {
-      // The other cases share the cluster, and must not start just after a close.
-      Polling.sleep(MAX_CREATION_TIME_ERROR);
     }
   }
 
@@ -391,13 +387,8 @@ abstract class GatewayResendCases extends GatewayCases {
     return pids.build().toArray();
   }
 
-  /** Returns when the gateway can tell that a new request follows the close. */
+  /** Returns when the gateway knows the new day. */
   private void closeTradingDay() throws Exception {
-    closeTradingDayWithoutDelay();
-    Polling.sleep(MAX_CREATION_TIME_ERROR);
-  }
-
-  private void closeTradingDayWithoutDelay() throws Exception {
     String closedDay = treasury.getAccountField(11, "trading_day");
     fixture.getCluster().runCommand("end-of-day", "--trading-day", closedDay).assertExitCode(0);
     while (treasury.getAccountField(11, "trading_day").equals(closedDay)) {

@@ -112,7 +112,7 @@ class PrefetchGateTest {
     for (int step = 0; step < stepCount; step++) {
       // The gate ignores the confirmations beyond its window.
       long stampCount = countHeldStamps();
-      for (long endNumber = stampCount + 208; endNumber > stampCount; endNumber -= 16) {
+      for (long endNumber = stampCount + 1024; endNumber > stampCount; endNumber -= 16) {
         Buffer done = encodeDone(heldGateway.sessionNumber, endNumber, 40_000);
         cluster.chains.get(0).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);
         cluster.chains.get(1).sendFromOrderReplica(MessageType.PREFETCH_DONE, done);

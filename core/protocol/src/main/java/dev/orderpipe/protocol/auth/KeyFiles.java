@@ -46,7 +46,7 @@ public final class KeyFiles {
     }
     Key nodeKey = readNodeKey();
     for (int gatewayId = 1; gatewayId <= gatewayCount; gatewayId++) {
-      if (!Files.exists(getClientKeyFile(gatewayId))) {
+      if (isKeyMissing(getClientKeyFile(gatewayId))) {
         writeKey(getClientKeyFile(gatewayId), nodeKey.deriveClientKey(gatewayId));
       }
     }
@@ -64,14 +64,14 @@ public final class KeyFiles {
 
   /** Reads the key of the feed, or else derives it from the operator key. */
   public Key readFeedKey() throws IOException {
-    return Files.exists(getFeedKeyFile()) || !Files.exists(getClientKeyFile(Principals.OPERATOR))
+    return !isKeyMissing(getFeedKeyFile()) || !Files.exists(getClientKeyFile(Principals.OPERATOR))
         ? readKey(getFeedKeyFile())
         : readClientKey(Principals.OPERATOR).deriveFeedKey();
   }
 
   /** Adds the feed's key to the keys that an earlier release generated, if they are writable. */
   public void addMissingFeedKey() throws IOException {
-    if (!Files.exists(getFeedKeyFile())
+    if (isKeyMissing(getFeedKeyFile())
         && Files.exists(getClientKeyFile(Principals.OPERATOR))
         && Files.isWritable(directory)) {
       writeKey(getFeedKeyFile(), readFeedKey());
@@ -102,8 +102,14 @@ public final class KeyFiles {
   }
 
   private static void writeKey(Path file, Key key) throws IOException {
+    Files.deleteIfExists(file);
     Files.createFile(file, toAttribute("rw-------"));
     Files.writeString(file, key.toHex() + "\n", WRITE, SYNC);
+  }
+
+  /** An interrupted {@link #writeKey} leaves an empty file. */
+  private static boolean isKeyMissing(Path file) throws IOException {
+    return !Files.exists(file) || Files.size(file) == 0;
   }
 
   private static FileAttribute<?> toAttribute(String permissions) {

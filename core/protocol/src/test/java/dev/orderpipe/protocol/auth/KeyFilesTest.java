@@ -43,6 +43,18 @@ class KeyFilesTest {
   }
 
   @Test
+  void completesKeysThatAKilledCommandLeftEmpty() throws IOException {
+    Files.createFile(keyFiles.getClientKeyFile(3));
+    Files.writeString(keyFiles.getFeedKeyFile(), "");
+
+    keyFiles.addGatewayKeys(3);
+    keyFiles.addMissingFeedKey();
+
+    assertThat(keyFiles.getFeedKeyFile()).isNotEmptyFile();
+    assertThat(keyFiles.readClientKey(3)).isEqualTo(keyFiles.readNodeKey().deriveClientKey(3));
+  }
+
+  @Test
   void neverOverwritesKeys() throws IOException {
     Key expected = keyFiles.readNodeKey();
     assertThatThrownBy(() -> keyFiles.generateKeys(2)).isInstanceOf(IOException.class);

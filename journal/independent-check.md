@@ -569,3 +569,20 @@ A reading of the product's changes found no wrong answer, loss or leak. It did n
 | `ClusterSpec` | Most seeds dropped the sparse round interval. Fixed |
 | `PrefetchGate` | It repeated `getMajorityMark`. Fixed |
 | `GatewayStateTest`, `OverloadDetectorTest`, `OwnCoreTest` | They follow intended changes, and are as strict |
+
+## On one machine
+
+`run_schedule.py` ran the unchanged schedules at 75,000 requests/s, with the `shared` profile, which has no warm-up. All servers and the
+gateways shared 8 cores, where the earlier runs had 20. A few processes that read files ran beside them. In run 34, a build
+also ran during the last step.
+
+| Run | Build | Schedule | Longest delay from one machine's fault (ms) | Violations | Sequencers' peak, of 430 MiB |
+|--:|---|---|--:|---|--:|
+| 34 | `5851d0f4` | Fixed | 314 | P6 in the first three steps; P8 twice; P9 after `power-loss-all` | **619** |
+| 35 | `8b05683b` | Fixed | 249 | P6 in the first two steps; [P8](bug-lossy-machine-probes.md) twice; [P9](bug-slow-verification.md) six times | 339 |
+
+No fault of one machine refused a request. The delays that violate P6 also occur before the first fault, so their likely cause is the
+cold code. Only the availability and the memory of runs 34 and 35 were checked, not their answers.
+
+Three earlier trials of the injector, at 1,000 requests/s on a loaded machine, had right answers. The fixed schedule failed P6 and P9, with two
+faults injected wrongly. Random schedule 2 missed a refill after a slow start, and a schedule of three faults passed.

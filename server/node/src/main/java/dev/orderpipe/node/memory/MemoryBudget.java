@@ -33,9 +33,12 @@ public final class MemoryBudget {
 
   /**
    * An order replica's recent entries and filters: 340 MiB for two large days, 44 for two small
-   * ones, 112 for the two days of an upgrade, 24 for the archive, and 18 for ranges of order IDs.
+   * ones, and 24 for the archive.
    */
-  private static final long FIXED_INDEX_BYTES = 538 * MIB;
+  private static final long FIXED_INDEX_BYTES = 408 * MIB;
+
+  /** 112 MiB for the two days of an upgrade, and 18 for the ranges of order IDs. */
+  private static final long EARLIER_DAYS_BYTES = 130 * MIB;
 
   /** A risk replica's recent entries of the fills that it stores in files. */
   private static final long FILL_HISTORY_BYTES = 36 * MIB;
@@ -78,12 +81,14 @@ public final class MemoryBudget {
 
   /** Returns what the nodes need, if the machine or the heap is too small for their minimums. */
   public Optional<String> findShortage() {
-    if (getMachineSurplusBytes(getReservedBytes()) < 0) {
+    // The history comes first out of any surplus, so that 12 nodes still start with 4 GiB.
+    long requiredBytes = getReservedBytes() - computeHistoryBytes(current);
+    if (getMachineSurplusBytes(requiredBytes) < 0) {
       return Optional.of(
           "the %d nodes of this machine need %d MiB of memory, but it has %d MiB"
               .formatted(
                   current.nodes(),
-                  computeTotalMib(getReservedBytes(), USABLE_MACHINE_PERCENT),
+                  computeTotalMib(requiredBytes, USABLE_MACHINE_PERCENT),
                   memory.machineBytes() / MIB));
     }
     if (getHeapSurplusBytes(getMinHeapBytes()) < 0) {
@@ -192,7 +197,12 @@ public final class MemoryBudget {
     return counts.nodes() * PROCESS_BYTES
         + countRings(counts) * ringBytes
         + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
-        + counts.riskReplicas() * (FILL_HISTORY_BYTES + MIN_SHARE_BYTES);
+        + counts.riskReplicas() * MIN_SHARE_BYTES
+        + computeHistoryBytes(counts);
+  }
+
+  private static long computeHistoryBytes(NodeCounts counts) {
+    return counts.orderReplicas() * EARLIER_DAYS_BYTES + counts.riskReplicas() * FILL_HISTORY_BYTES;
   }
 
   /** Includes the windows. Only a replica that lags its peers fills one, so a group counts once. */

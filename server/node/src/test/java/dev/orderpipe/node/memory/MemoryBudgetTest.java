@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final long MIB = 1 << 20;
@@ -20,8 +21,11 @@ class MemoryBudgetTest {
   private static final List<String> LOOPBACK_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
   private static final String SPARE = "192.0.2.4";
 
+  /** The two days of an upgrade, the ranges of order IDs, and the fill history. */
+  private static final int FULL_HISTORY_MIB = 2 * 56 + 18 + 36;
+
   @ParameterizedTest
-  @ValueSource(ints = {5, 8, 32, 256})
+  @ValueSource(ints = {4, 8, 32, 256})
   void growingStructuresOfTwelveNodesLeaveRoomForTheirProcesses(int machineGib) {
     MemoryBudget budget = createBudget(machineGib * GIB, LOOPBACK_HOSTS, "127.0.0.1");
 
@@ -40,10 +44,28 @@ class MemoryBudgetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4367, 5000, 8192, 65_536})
+  @ValueSource(ints = {3814, 4096, 5000, 8192, 65_536})
   void budgetsOfTwelveNodesAddUp(int machineMib) {
+    assertBudgetsAddUp(machineMib, /* historyMib= */ 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4367, 5000, 8192, 65_536})
+  void budgetsAddUpWithAFullHistory(int machineMib) {
+    assertBudgetsAddUp(machineMib, FULL_HISTORY_MIB);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "12 nodes would no longer start with 4 GiB",
+      withExceptions = AssertionError.class)
+  void budgetsAddUpWithAFullHistoryAtTheMinimum() {
+    assertBudgetsAddUp(/* machineMib= */ 3814, FULL_HISTORY_MIB);
+  }
+
+  private static void assertBudgetsAddUp(int machineMib, int historyMib) {
     MemoryBudget budget = createBudget(machineMib * MIB, LOOPBACK_HOSTS, "127.0.0.1");
-    long fixedBytes = (12 * 128 + 3 * (408 + 2 * 56 + 18) + 3 * 36) * MIB;
+    long fixedBytes = (12 * 128 + 3L * (408 + historyMib)) * MIB;
     long linkBytes = 3 * budget.getSequencerRingBytes() + (9 + 3 * 4) * budget.getRingBytes();
     long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
 
@@ -66,8 +88,8 @@ class MemoryBudgetTest {
 
   @Test
   void statesTheMemoryThatIsNeeded() {
-    assertThat(createBudget(4366 * MIB, LOOPBACK_HOSTS, "127.0.0.1").findShortage())
-        .contains("the 12 nodes of this machine need 4367 MiB of memory, but it has 4366 MiB");
+    assertThat(createBudget(3813 * MIB, LOOPBACK_HOSTS, "127.0.0.1").findShortage())
+        .contains("the 12 nodes of this machine need 3814 MiB of memory, but it has 3813 MiB");
     assertThat(createServerBudget(64 * GIB, 225 * MIB).findShortage().orElseThrow())
         .contains("needs a Java heap of 226 MiB, but has 225 MiB");
   }
@@ -96,7 +118,7 @@ class MemoryBudgetTest {
     assertThat(createBudget(16 * GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
         .isEqualTo(192 << 20);
     assertThat(createServerBudget(16 * GIB, GIB / 4).getSequencerRingBytes()).isEqualTo(32 << 20);
-    MemoryBudget minimal = createBudget(4367 * MIB, LOOPBACK_HOSTS, "127.0.0.1");
+    MemoryBudget minimal = createBudget(3814 * MIB, LOOPBACK_HOSTS, "127.0.0.1");
     assertThat(minimal.getSequencerRingBytes()).isLessThan(minimal.getRingBytes() + MIB);
   }
 

@@ -25,7 +25,7 @@
 - Each of the first 2^22 requests has one or two more lookups and one more insert. Every dated request that moves money has them too, and reads files once the archive outgrows its memory.
 - In the first 15 s of a new cluster at 400,000/s, on one 32-core virtual machine, the p99 was 60.0, 2.1 and 2.2 ms at b0dcb810, against 1.8, 1.7 and 1.9 ms before. Nothing was refused.
   The first run had one stall of 100 ms, which is untraced.
-- The two days of an upgrade are never freed. By calculation they take up to 56 MiB each, which the memory budget does not reserve.
+- The two days of an upgrade are never freed. By calculation they take up to 56 MiB each, which the [memory budget](bug-risk-memory-shortage.md) reserves.
 
 ## What remains
 

@@ -5,30 +5,33 @@
 **Symptom:** The status of an order whose fill totals are not stored, such as any of the previous day, had CumQty and
 AvgPx 0. Only Text said that they were placeholders.
 
-**Cause:** FIX 4.4 requires both fields in an ExecutionReport, and the risk stage kept totals only for the current day
+**Cause:** FIX 4.4 requires both fields in an ExecutionReport, and the risk stage keeps totals only for the current day
 and up to a limit.
 
-**Fix:** The risk stage appends each accepted fill of both kept days to a `FillStore`: runs of 262,144 fills, grouped by
-order, that are part of its snapshot. A status query that the table of totals cannot answer sums the order's fills. A
-gateway sends one for a cancel whose acceptance lacks the totals. The store starts with the first session of the new
-rules, so an older log replays to its digests.
+**Fix:** A status request now gets a BusinessMessageReject whose Text has the status. **The bug remains** in Canceled
+reports and in rejections that name such an order: they are decisions, and need an ExecutionReport. Only totals on disk
+for both days would fix those.
 
-**No fix exists** for totals that an older release has dropped. Its orders keep the old behaviour until their day
-expires: a BusinessMessageReject for a status request, and a marked 0 in a Canceled report or a rejection.
+**Not chosen:** Omitting the fields: an engine that validates against the standard dictionary rejects the report, and
+its client never learns the decision. A negative value is a wrong number too.
 
-**Failed attempt:** A BusinessMessageReject with the decision in its Text replaced those reports too. A FIX client reads
-it as a rejection of an accepted cancel, so it was undone.
+**Failed attempt:** A BusinessMessageReject with the decision in its Text replaced those reports too. It stated no false
+quantity, but a FIX client reads it as a rejection of an accepted cancel, and it also hit every unfilled order of the
+previous day. It was undone.
 
-**Not chosen:**
+**Second failed attempt** (ac925d6c, 771d87a3): The risk stage appended every accepted fill of both days to runs of 262,144
+on disk, and a status query summed its order's fills. It matched a model, and gave the right totals on real processes after
+267,672 fills, a close and a restart. It was undone for three faults that independent testers (models) found:
 
-- Omitting the fields. An engine that validates against the standard dictionary rejects the report.
-- A second table in memory. It would cover the previous day, but not a day beyond the limit.
-- Totals in the request index. Its entries never change, and the order stage does not know whether a fill is accepted.
-- Sums per order in each run. They would include a fill that named the ID before the order had it.
+- A fill without `order_day` whose ID both days have was counted for the closed day's order, with no mark in Text. The order
+  stage encodes such an ambiguous fill as one of that day, which the risk stage cannot tell from an explicit day.
+- By reading, a failed write of a run stopped the replica, so two full risk disks would refuse cancels.
+- By reading, a query read a block of every run since its order, outside any budget, while all requests waited.
 
-**Cost:** Per risk replica, 40 bytes of disk per fill for two days, and 12 to 36 MiB of memory. Rejoins, backups and
-`accounts` transfer those files. Such a query reads a 5 KiB block of each run since its order, and the stage waits for it:
-about 40 reads after 10,000,000 fills. Runs are not merged. The effect on latency was not measured.
+A further attempt needs a mark for ambiguous fills, merged runs with a read budget, and a rule for a full disk. None can
+restore the totals that a release has dropped.
 
-**Tests:** `FillHistoryTest` and `GatewayResendCases.theStatusOfYesterdaysOrderHasItsFillTotals`. For an older release's
-order, `FixRequestTest.aRepeatedCancelStatesNoQuantityThatIsNotStored` is expected to fail.
+**Cost:** The status of such an order is only in Text, also if it had no fills.
+
+**Test:** `FixRequestTest.aStatusRequestStatesNoQuantityThatIsNotStored`.
+`aRepeatedCancelStatesNoQuantityThatIsNotStored` is expected to fail.

@@ -110,8 +110,7 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
         new TimedStage(
             Role.ORDER, OrderStateMachine.load(environment, store, settings, List.of())));
     stages.add(
-        new TimedStage(
-            Role.RISK, RiskStateMachine.load(environment, store, settings, List.of()).machine()));
+        new TimedStage(Role.RISK, RiskStateMachine.load(environment, store, List.of()).machine()));
     stages.add(
         new TimedStage(
             Role.REPLY, ReplyStateMachine.load(environment, store, settings, List.of())));

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param symbol null unless the order is open
  * @param side null unless the order is open
  * @param price 0 unless the order is open
- * @param filledQuantity the sum of the fills of the order, or 0 if it is not stored
+ * @param filledQuantity the sum of the current day's fills of the order, or 0 if it is not stored
  * @param filledValue the sum of quantity times price over the same fills
- * @param hasFillTotals false if {@code filledQuantity} is 0 although the order may have fills
  */
 public record OrderState(
     OrderStatus status,
@@ -26,39 +25,14 @@ public record OrderState(
     long price,
     long openQuantity,
     long filledQuantity,
-    long filledValue,
-    boolean hasFillTotals) {
-  /** Creates a state that has fill totals only if its other fields imply them. */
-  public OrderState(
-      OrderStatus status,
-      long sequence,
-      Reason decision,
-      @Nullable String symbol,
-      @Nullable Side side,
-      long price,
-      long openQuantity,
-      long filledQuantity,
-      long filledValue) {
-    this(
-        status,
-        sequence,
-        decision,
-        symbol,
-        side,
-        price,
-        openQuantity,
-        filledQuantity,
-        filledValue,
-        /* hasFillTotals= */ false);
-  }
-
-  public OrderState {
-    hasFillTotals |=
-        filledQuantity > 0
-            || switch (status) {
-              case OPEN, FILLED, CANCELLED -> true;
-              case PARTIALLY_FILLED, REJECTED, CLOSED -> false;
-            };
+    long filledValue) {
+  /** Returns false if {@code filledQuantity} is 0 although the order may have fills. */
+  public boolean hasFillTotals() {
+    return filledQuantity > 0
+        || switch (status) {
+          case OPEN, FILLED, CANCELLED -> true;
+          case PARTIALLY_FILLED, REJECTED, CLOSED -> false;
+        };
   }
 
   /** Returns false for an order that is open since an upgrade, and has only its value stored. */

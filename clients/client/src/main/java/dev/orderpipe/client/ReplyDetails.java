@@ -10,7 +10,6 @@ import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
 import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
-import dev.orderpipe.protocol.record.OrderStates;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Objects;
@@ -58,7 +57,6 @@ final class ReplyDetails {
   }
 
   private OrderState decodeOrderState() {
-    boolean hasNoFills = order.filledValue() == OrderStates.NO_FILLS;
     return new OrderState(
         OrderStatus.fromCode(order.status()),
         order.sequence(),
@@ -68,8 +66,7 @@ final class ReplyDetails {
         order.price(),
         order.openQuantity(),
         order.filledQuantity(),
-        hasNoFills ? 0 : order.filledValue(),
-        /* hasFillTotals= */ hasNoFills);
+        order.filledValue());
   }
 
   private Control decodeControl() {

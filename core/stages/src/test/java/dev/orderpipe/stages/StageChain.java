@@ -45,7 +45,7 @@ public final class StageChain implements AutoCloseable {
     risk =
         new StageHost(
             (environment, store, files) ->
-                RiskStateMachine.load(environment, store, settings, files).machine());
+                RiskStateMachine.load(environment, store, files).machine());
     reply =
         new StageHost(
             (environment, store, files) ->

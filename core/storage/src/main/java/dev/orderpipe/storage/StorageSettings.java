@@ -19,9 +19,6 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   /** The archive's runs are smaller, because its recent entries take memory in proportion. */
   private static final int ARCHIVE_RUN_SHIFT = 3;
 
-  /** A run of fills takes 12 MiB of a risk replica's memory. */
-  private static final int FILL_RUN_SHIFT = 2;
-
   /** Holds the locators of the archive while it takes requests of all types. */
   private static final long PREFERRED_ARCHIVE_BYTES = 16 << 20;
 
@@ -37,10 +34,6 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
 
   public int getArchiveRunBits() {
     return Math.max(MIN_BITS, runBits - ARCHIVE_RUN_SHIFT);
-  }
-
-  public int getFillRunBits() {
-    return Math.max(MIN_BITS, runBits - FILL_RUN_SHIFT);
   }
 
   /** Returns the archive's part of {@code indexMemoryCapBytes}: from a sixteenth to a quarter. */

@@ -143,7 +143,7 @@ public final class OfflineStage implements Agent, AutoCloseable {
     FileStore store = snapshots.getFileStore();
     return switch (role) {
       case ORDER -> new Stage(OrderStateMachine.load(environment, store, settings, files), null);
-      case RISK -> RiskStateMachine.load(environment, store, settings, files);
+      case RISK -> RiskStateMachine.load(environment, store, files);
       case REPLY -> new Stage(ReplyStateMachine.load(environment, store, settings, files), null);
       case SEQUENCER -> throw new IllegalStateException(role + " is not a stage");
     };

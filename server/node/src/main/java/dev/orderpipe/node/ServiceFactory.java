@@ -103,7 +103,7 @@ record ServiceFactory(
       case RISK ->
           localFiles ->
               RiskStateMachine.preload(
-                  environment, store, storage, localFiles, settings.replica().openOrderCapacity());
+                  environment, store, localFiles, settings.replica().openOrderCapacity());
       case REPLY ->
           _ ->
               files ->

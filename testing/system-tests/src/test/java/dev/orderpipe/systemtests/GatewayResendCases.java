@@ -114,18 +114,18 @@ abstract class GatewayResendCases extends GatewayCases {
   }
 
   @Test
-  void theStatusOfYesterdaysOrderHasItsFillTotals() throws Exception {
+  void theStatusOfYesterdaysOrderStatesNoFillTotals() throws Exception {
     treasury.postDeposit(20, "D", 100);
     trader.requestReport(createOrder(20, "A", 1));
     closeTradingDay();
 
-    assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).path("filled_quantity").asText())
-        .isEqualTo("0");
-    assertFields(trader.requestStatus(20, "A"), "150=I", "39=3", "55=[N/A]", "14=0");
+    assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).has("filled_quantity")).isFalse();
+    String expectedText = "58=status: closed; not stored: CumQty(14) AvgPx(6)";
+    assertFields(trader.requestStatus(20, "A"), "35=j", expectedText);
     treasury.postDeposit(20, "A", 1);
     assertThat(treasury.getJson("/v1/accounts/20/orders/A", 200).get("status").asText())
         .isEqualTo("closed");
-    assertFields(trader.requestStatus(20, "A"), "150=I", "39=3", "14=0");
+    assertFields(trader.requestStatus(20, "A"), "35=j", expectedText);
     Result status = submitThroughLibrary(new Request().setOrderStatusQuery(20, "A"));
     Result order =
         submitThroughLibrary(

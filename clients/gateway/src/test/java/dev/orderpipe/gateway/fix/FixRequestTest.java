@@ -134,17 +134,13 @@ class FixRequestTest {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1");
     pipeline.answerStatusQuery(status, Reason.OK);
-    if (status == OrderStatus.CLOSED) {
-      assertThat(pipeline.calls.element().tradingDay()).isEqualTo(2);
-      pipeline.answerStatusQuery(status, Reason.OK);
-    }
     assertThat(connection.expectMessage("35=j", "379=A"))
         .contains("58=status: " + expectedName + "; not stored:", "CumQty(14)");
   }
 
   @Test
   @ExpectedToFail(
-      value = "a Canceled report must have CumQty(14), but an older release has not stored it",
+      value = "a Canceled report must have CumQty(14), but the cluster has not stored it",
       withExceptions = AssertionError.class)
   void aRepeatedCancelStatesNoQuantityThatIsNotStored() {
     TestConnection connection = fixture.logOn();

@@ -11,7 +11,7 @@ import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The sums of the current day's fills, by order. They are only reported, so a full table omits
- * further orders and affects no decision. {@link FillHistory} has those.
+ * further orders and affects no decision.
  */
 final class FillTotals {
   private static final int QUANTITY = 1;
@@ -81,16 +81,14 @@ final class FillTotals {
         output);
   }
 
-  /** Returns whether the table counts every fill of an order of the current day, if it has any. */
-  boolean hasTotals(OrderKey key, long orderSequence) {
-    return key.findRow(table, cursor).isAbsent()
-        ? settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
-        : startsAfter(orderSequence);
-  }
-
   /** Returns the status of an order that was accepted on the current day, and is not open. */
   OrderStatus getClosedStatus(OrderKey key, long orderSequence) {
-    if (!hasTotals(key, orderSequence)) {
+    key.findRow(table, cursor);
+    boolean hasTotals =
+        cursor.isAbsent()
+            ? settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
+            : startsAfter(orderSequence);
+    if (!hasTotals) {
       return OrderStatus.CLOSED;
     }
     return (cursor.getValue(FIRST_SEQUENCE) & COMPLETE_FLAG) != 0

@@ -18,12 +18,10 @@ final class Ledger {
   private final Accounts accounts;
   private final OpenOrders orders;
   private final FillTotals fills;
-  private final FillHistory fillHistory;
   private final Controls controls;
   private final MigratedOrderMatcher migratedOrderMatcher = new MigratedOrderMatcher();
 
-  Ledger(RiskTables tables, FillHistory fillHistory) {
-    this.fillHistory = fillHistory;
+  Ledger(RiskTables tables) {
     settings = tables.settings;
     accounts = tables.accounts;
     orders = tables.orders;
@@ -107,9 +105,6 @@ final class Ledger {
     if (isOfToday) {
       fills.addFill(key, fill.quantity(), value, closesOrder, sequence);
     }
-    if (fill.orderDay() >= settings.getTradingDay() - 1) {
-      fillHistory.addFill(key, fill.orderDay(), sequence, fill.quantity(), value);
-    }
     return isOpen ? Reason.OK : Reason.LATE_FILL;
   }
 
@@ -143,8 +138,7 @@ final class Ledger {
   }
 
   /** Expires all open orders. */
-  void closeDay(long sequence) {
-    fillHistory.closeDay(sequence);
+  void closeDay() {
     orders.clear();
     fills.clear();
     settings.setValue(RiskSettings.Column.HAS_KEY_COLLISION, 0);

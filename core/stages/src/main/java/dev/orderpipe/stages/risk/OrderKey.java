@@ -48,15 +48,6 @@ final class OrderKey {
     return (int) (tag >> Integer.SIZE);
   }
 
-  long getHigh() {
-    return high;
-  }
-
-  /** Returns the account and the rest of the key. */
-  long getTag() {
-    return tag;
-  }
-
   /** Moves {@code cursor} to this key's row, and returns it. Requires an account that exists. */
   RowCursor findRow(LongTable table, RowCursor cursor) {
     if (cursor.moveTo(table.findRow(high)).getValue(TAG) == tag) {

@@ -12,13 +12,8 @@ import dev.orderpipe.protocol.record.ControlStateEncoder;
 import dev.orderpipe.protocol.record.Instruments;
 import dev.orderpipe.protocol.record.OrderLookupDecoder;
 import dev.orderpipe.protocol.record.OrderStateEncoder;
-import dev.orderpipe.protocol.record.OrderStates;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
-import dev.orderpipe.storage.fill.FillQuery;
-import dev.orderpipe.storage.fill.FillStore;
-import dev.orderpipe.storage.fill.FillSum;
-import java.io.IOException;
 
 /** Answers the queries that the risk stage receives. They change no state. */
 final class RiskQueries {
@@ -28,10 +23,8 @@ final class RiskQueries {
   private final ControlStateEncoder controlState = new ControlStateEncoder();
   private final OrderKey key;
   private final RiskTables tables;
-  private final FillHistory fillHistory;
 
-  RiskQueries(RiskTables tables, FillHistory fillHistory) {
-    this.fillHistory = fillHistory;
+  RiskQueries(RiskTables tables) {
     this.tables = tables;
     key = new OrderKey(tables.settings);
   }
@@ -76,38 +69,13 @@ final class RiskQueries {
     }
   }
 
-  /** Starts the reads of the fills that the batch's lookups need. Returns whether all are done. */
-  boolean prepareLookups(BatchReader batch) throws IOException {
-    FillStore store = fillHistory.getStore();
-    store.beginBatch(batch.getFirstSequence());
-    boolean hasStartedAll = true;
-    boolean followsClose = false;
-    while (hasStartedAll && batch.next()) {
-      followsClose |= batch.getRecordType() == RecordType.END_OF_DAY;
-      if (batch.getRecordType() == RecordType.ORDER_LOOKUP) {
-        readLookup(batch);
-        // If the table loses an order's totals within a day, that order had no earlier fill.
-        if (fillHistory.coversOrder(lookup.orderSequence())
-            && (followsClose || !tableHasTotals())) {
-          hasStartedAll = store.tryRequest(createFillQuery());
-        }
-      }
-    }
-    batch.reset();
-    return store.isReady() && hasStartedAll;
-  }
-
-  private void readLookup(BatchReader input) {
+  void answerOrderLookup(BatchReader input, BatchWriter output) {
     lookup.wrap(
         input.getBuffer(),
         input.getBodyOffset(),
         OrderLookupDecoder.BLOCK_LENGTH,
         OrderLookupDecoder.SCHEMA_VERSION);
     key.read(input);
-  }
-
-  void answerOrderLookup(BatchReader input, BatchWriter output) {
-    readLookup(input);
     orderState
         .wrap(output.getBuffer(), output.getBodyOffset())
         .sequence(lookup.orderSequence())
@@ -121,29 +89,11 @@ final class RiskQueries {
         .openQuantity(0)
         .filledQuantity(0)
         .filledValue(0);
-    if (isOrderOfToday()) {
+    if (lookup.orderDay() == tables.settings.getTradingDay()
+        && tables.settings.hasAccount(key.getAccount())) {
       encodeOrderOfToday();
     }
-    if (fillHistory.coversOrder(lookup.orderSequence()) && !tableHasTotals()) {
-      FillSum sum = fillHistory.getStore().sumFills(createFillQuery());
-      orderState
-          .filledQuantity(sum.getQuantity())
-          .filledValue(sum.getQuantity() == 0 ? OrderStates.NO_FILLS : sum.getValue());
-    }
     output.endRecord(RecordType.ORDER_STATE);
-  }
-
-  private boolean isOrderOfToday() {
-    return lookup.orderDay() == tables.settings.getTradingDay()
-        && tables.settings.hasAccount(key.getAccount());
-  }
-
-  private boolean tableHasTotals() {
-    return isOrderOfToday() && tables.fills.hasTotals(key, lookup.orderSequence());
-  }
-
-  private FillQuery createFillQuery() {
-    return FillHistory.createQuery(key, lookup.orderDay(), lookup.orderSequence());
   }
 
   private void encodeOrderOfToday() {

@@ -15,12 +15,12 @@ import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
 import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.protocol.record.OrderLimitDecoder;
 import dev.orderpipe.protocol.record.ResizeDecoder;
+import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.stages.risk.RiskSettings.Column;
 import dev.orderpipe.stages.table.TableSet;
 import dev.orderpipe.storage.FileStore;
-import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
@@ -51,8 +51,6 @@ public final class RiskStateMachine implements StateMachine {
   private final KillSwitchDecoder killSwitch = new KillSwitchDecoder();
   private final OrderLimitDecoder orderLimit = new OrderLimitDecoder();
 
-  private final FileStore store;
-  private final FillHistory fillHistory;
   private final TableSet tableSet;
   private final RiskTables tables;
   private final RiskSettings settings;
@@ -61,29 +59,20 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskQueries queries;
   private final RiskGauges gauges;
 
-  private RiskStateMachine(
-      Environment environment,
-      FileStore store,
-      TableSet tableSet,
-      RiskTables tables,
-      FillHistory fillHistory) {
-    this.store = store;
+  private RiskStateMachine(Environment environment, TableSet tableSet) {
     this.tableSet = tableSet;
-    this.tables = tables;
-    this.fillHistory = fillHistory;
+    tables = new RiskTables(tableSet);
     settings = tables.settings;
     key = new OrderKey(settings);
-    ledger = new Ledger(tables, fillHistory);
-    queries = new RiskQueries(tables, fillHistory);
+    ledger = new Ledger(tables);
+    queries = new RiskQueries(tables);
     gauges = new RiskGauges(environment.getMetrics());
   }
 
   /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
-  public static Stage load(
-      Environment environment, FileStore store, StorageSettings storage, List<StoredFile> files)
+  public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
-    return createLoader(environment, store, storage, new TableSet(environment, store), List.of())
-        .load(files);
+    return completeLoad(new RiskStateMachine(environment, new TableSet(environment, store)), files);
   }
 
   /**
@@ -94,35 +83,21 @@ public final class RiskStateMachine implements StateMachine {
   public static Stage.Loader preload(
       Environment environment,
       FileStore store,
-      StorageSettings storage,
       List<StoredFile> localFiles,
       LongSupplier openOrderCapacity) {
     LongSupplier memoryLimit = () -> openOrderCapacity.getAsLong() * MAX_BYTES_PER_OPEN_ORDER;
-    return createLoader(
-        environment, store, storage, new TableSet(environment, store, memoryLimit), localFiles);
+    RiskStateMachine machine =
+        new RiskStateMachine(environment, new TableSet(environment, store, memoryLimit));
+    machine.tableSet.preload(localFiles);
+    return files -> completeLoad(machine, files);
   }
 
-  private static Stage.Loader createLoader(
-      Environment environment,
-      FileStore store,
-      StorageSettings storage,
-      TableSet tableSet,
-      List<StoredFile> localFiles) {
-    RiskTables tables = new RiskTables(tableSet);
-    tableSet.preload(FillHistory.listOtherFiles(localFiles));
-    return files -> {
-      FillHistory fillHistory = new FillHistory(environment, store, storage, files);
-      try {
-        tableSet.load(FillHistory.listOtherFiles(files));
-      } catch (IOException e) {
-        fillHistory.close();
-        throw e;
-      }
-      tables.settings.readValues();
-      tables.controls.countEngagedSwitches();
-      return new Stage(
-          new RiskStateMachine(environment, store, tableSet, tables, fillHistory), null);
-    };
+  private static Stage completeLoad(RiskStateMachine machine, List<StoredFile> files)
+      throws IOException {
+    machine.tableSet.load(files);
+    machine.settings.readValues();
+    machine.tables.controls.countEngagedSwitches();
+    return new Stage(machine, null);
   }
 
   /** Returns the account of a record of the order stage, each of which starts with it. */
@@ -138,11 +113,8 @@ public final class RiskStateMachine implements StateMachine {
   }
 
   @Override
-  public boolean prepareBatch(BatchReader batch) throws IOException {
+  public boolean prepareBatch(BatchReader batch) throws InsufficientMemoryException {
     if (!tableSet.tryReserveMemory()) {
-      return false;
-    }
-    if (!queries.prepareLookups(batch)) {
       return false;
     }
     tables.prefetchRows(batch);
@@ -178,16 +150,13 @@ public final class RiskStateMachine implements StateMachine {
         output.copyRecord(input);
       }
       case END_OF_DAY -> {
-        ledger.closeDay(input.getSequence());
-        output.copyRecord(input);
-      }
-      case SESSION_OPENED -> {
-        fillHistory.applySessionOpened(input);
+        ledger.closeDay();
         output.copyRecord(input);
       }
       case RETRY,
           DATED_DECISION,
           DECISION,
+          SESSION_OPENED,
           SESSION_CLOSED,
           MEMBERSHIP_CHANGED,
           CHECKPOINT_STABLE,
@@ -218,13 +187,12 @@ public final class RiskStateMachine implements StateMachine {
 
   @Override
   public long getStateHash() {
-    return tableSet.getContentHash() + fillHistory.getStateHash();
+    return tableSet.getContentHash();
   }
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    new SnapshotJoin(store, onSuccess, onFailure)
-        .writeParts(tableSet::writeSnapshot, fillHistory::writeSnapshot);
+    tableSet.writeSnapshot(onSuccess, onFailure);
   }
 
   @Override
@@ -241,7 +209,6 @@ public final class RiskStateMachine implements StateMachine {
   @Override
   public void close() {
     tableSet.close();
-    fillHistory.close();
   }
 
   private Reason decideOrder(BatchReader input) {

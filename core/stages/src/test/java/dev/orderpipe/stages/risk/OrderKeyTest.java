@@ -14,7 +14,6 @@ import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.SingleRecordBatch;
 import dev.orderpipe.storage.FileStore;
-import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +23,7 @@ class OrderKeyTest {
   private final Simulation simulation = new Simulation(1);
   private final StateMachine machine =
       RiskStateMachine.load(
-              simulation.createProcess("risk"),
-              new FileStore(simulation.createDisk()),
-              new StorageSettings(8, 8, 0),
-              List.of())
+              simulation.createProcess("risk"), new FileStore(simulation.createDisk()), List.of())
           .machine();
   private long sequence;
 

@@ -1,2 +1,2 @@
-/** The internals that the request index, the decision store and the fill store share. */
+/** The internals that the request index and the decision store share. */
 package dev.orderpipe.storage.block;

@@ -463,10 +463,10 @@ final class DecisionSearch {
     finishSearch();
   }
 
-  /** Only the first acceptance of a cancel can carry its order's fill totals. */
+  /** Only the first acceptance of a cancel carries its order's fill totals. */
   private void finishSearch() {
     if (request.type == RequestType.CANCEL
-        && (answer.isDuplicate || answer.filledQuantity == Result.NOT_STORED)
+        && answer.isDuplicate
         && answer.pendingText == null
         && !answer.isRejected()) {
       submitRequest(

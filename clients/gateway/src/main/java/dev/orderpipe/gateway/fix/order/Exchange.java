@@ -48,16 +48,12 @@ final class Exchange {
     return mayNameAnotherOrder && FieldRules.isValidId(request.getOrderClOrdId());
   }
 
-  int selectStatusDay(@Nullable TradingCalendar calendar) {
+  Request createStatusQuery(@Nullable TradingCalendar calendar) {
     int day = request.orderDay;
     // An order collides only with an ID of its own day.
     if (request.type == RequestType.ORDER && calendar != null) {
       day = answer.error == null ? answer.tradingDay : calendar.currentDay();
     }
-    return day;
-  }
-
-  Request createStatusQuery(int day) {
     return new Request()
         .setOrderStatusQuery(request.account, request.getOrderClOrdId())
         .setTradingDay(day);

@@ -1,8 +1,5 @@
 package dev.orderpipe.gateway.fix.order;
 
-import dev.orderpipe.client.OrderState;
-import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.PermissionException;
@@ -12,7 +9,6 @@ import dev.orderpipe.gateway.fix.session.Application;
 import dev.orderpipe.gateway.fix.session.ClientClock;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.io.Clock;
-import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -225,33 +221,17 @@ public final class OrderApplication implements Application {
   }
 
   private void queryOrderStatus(Exchange exchange) {
-    submitStatusQuery(exchange, exchange.selectStatusDay(pipeline.getCalendar(exchange.partition)));
-  }
-
-  private void submitStatusQuery(Exchange exchange, int day) {
     Reason refusal =
         pipeline.submitRequest(
-            exchange.createStatusQuery(day),
+            exchange.createStatusQuery(pipeline.getCalendar(exchange.partition)),
             result -> {
-              if (day == Request.CURRENT_TRADING_DAY && needsDatedQuery(result)) {
-                submitStatusQuery(exchange, result.getTradingDay());
-              } else {
-                exchange.applyStatus(result);
-                finishExchange(exchange);
-              }
+              exchange.applyStatus(result);
+              finishExchange(exchange);
             });
     if (refusal != null) {
       exchange.applyStatusFailure(refusal);
       finishExchange(exchange);
     }
-  }
-
-  /**
-   * An undated query lacks the totals of yesterday's order if today has its ID for another type.
-   */
-  private static boolean needsDatedQuery(Result result) {
-    OrderState order = result.getOrderState();
-    return order != null && order.status() == OrderStatus.CLOSED && !order.hasFillTotals();
   }
 
   private void finishExchange(Exchange exchange) {

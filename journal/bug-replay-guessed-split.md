@@ -3,19 +3,20 @@
 **Found by** an independent tester (a model), after [the first fix](bug-replay-split-number.md).
 
 **Cause.** That fix guessed from the kind of the next column, and from a value in the last one. It never asked whether the
-joined number gives a request at all. It also rejected a well-formed file with a numeric note after an amount.
+joined number gives a request at all.
 
-**Fix.** `SplitNumberCheck` parses the row again with the cells joined, and rejects it only if both readings are valid. A
-row with the header's cell count is read as it is, unless the file has a shorter row: only then can its writer have omitted
-a trailing cell. Quoted cells are never joined.
+**Fix.** `SplitNumberCheck` parses the row again with the cells joined, and rejects it if both readings are valid. Quoted
+cells are never joined. A decimal comma counts only with a surplus cell or a fraction in an ignored column, because
+otherwise every `amount,trading_day` would be ambiguous.
 
-**No fix exists** for `price,order_id,note` over `1,250.75,A-1` in a file without a short row. These are the bytes that a
-spreadsheet writes for the price 1, the order `250.75` and the note `A-1`, which must give their result. The same holds for
-`amount,note` over `1,250.00`, which the first fix rejected together with the valid file.
+**Failed attempt** (a424c01d). A row with the header's cell count was read literally unless the file had a shorter row, so
+that every well-formed file gave its result. A tester (a model) then deposited 25 for `25,000.00` under `amount,note`. That
+version also missed a leading plus sign.
 
-**Not chosen.** Rejecting every row with another cell count than the header: earlier releases read such files.
+**No rule serves both.** `amount,note` over `1,250.00` are the bytes of a well-formed file with the note `250.00`, and of a
+typed one without a note. An error loses nothing, so it is preferred.
 
-**Cost.** A file with uneven rows is rejected if one has two readings, even if the literal one was meant.
+**Cost.** A well-formed row with two readings needs quotes or a decimal point. Examples are a whole amount before a numeric
+note, and one below 1,000 directly before a trading day of three digits.
 
-**Tests.** In `RequestFileTest`: `rejectsARowWithTwoReadings`, `readsARowWithOneReadingOrTheCellCountOfItsHeader` and
-`trustsNoCellCountInAFileThatOmitsTrailingCells`.
+**Tests.** `RequestFileTest.rejectsARowWithTwoReadings` and `readsARowWithOneReading`.

@@ -90,9 +90,16 @@ final class CsvTable {
     return indexesByColumn.containsKey(column);
   }
 
-  /** Returns how many more cells the row has than the header; negative if it has fewer. */
-  int getSurplusCellCount() {
-    return cells.size() - columnCount;
+  boolean hasSurplusCell() {
+    return cells.size() > columnCount;
+  }
+
+  /**
+   * Returns whether no request field comes from the cell {@code offset} cells after {@code column}.
+   */
+  boolean isIgnored(Column column, int offset) {
+    return !indexesByColumn.containsValue(
+        Objects.requireNonNull(indexesByColumn.get(column)) + offset);
   }
 
   /**

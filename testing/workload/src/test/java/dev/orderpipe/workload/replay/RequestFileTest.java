@@ -247,6 +247,10 @@ class RequestFileTest {
           fill    | quantity,price,order_id,note             | 1,500,2.5,A-1,   | 1,500
           fill    | quantity,price,order_id,note             | 5,1.412,50,A-1,  | 1.412,50
           deposit | amount,note,memo,comment                 | 1,250,000.00     | 1,250
+          fill    | quantity,price,order_id,note             | 5,1,250.75,A-1   | 1,250.75
+          deposit | amount,note                              | 25,000.00        | 25,000.00
+          deposit | amount,note                              | +1,250.00,       | +1,250.00
+          deposit | amount,note                              | 12,50            | 12,50
           deposit | amount,trading_desk                      | 1,250.00,        | 1,250.00
           """)
   void rejectsARowWithTwoReadings(String type, String columns, String cells, String number) {
@@ -262,25 +266,15 @@ class RequestFileTest {
           order   | symbol,side,quantity,price,note  | IBM,buy,10,412.50,7, | 4125000
           order   | symbol,side,quantity,price,note  | IBM,buy,10,412.50    | 4125000
           fill    | quantity,price,order_id          | 10,412,500,          | 4120000
-          fill    | quantity,price,order_id,note     | 5,1,250.75,A-1       | 10000
           fill    | quantity,price,order_id,note     | 5,1,"250.75",A-1,    | 10000
           cancel  | quantity,price,order_id,note     | 10,412.50,A-1,late,  | 0
-          deposit | amount,note                      | 12,50                | 120000
+          deposit | amount,note                      | "12",50              | 120000
           deposit | amount,trading_day,note          | 12,2                 | 120000
           """)
-  void readsARowWithOneReadingOrTheCellCountOfItsHeader(
-      String type, String columns, String cells, long expectedMoney) throws IOException {
+  void readsARowWithOneReading(String type, String columns, String cells, long expectedMoney)
+      throws IOException {
     assertThat(readRows(formatFile(type, columns, cells)).getFirst().money)
         .isEqualTo(expectedMoney);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"5, '1,250.00', 3", "'1,250.00', 5, 2"})
-  void trustsNoCellCountInAFileThatOmitsTrailingCells(
-      String firstAmount, String secondAmount, int expectedLine) {
-    rejectsUnusableFile(
-        formatFile("deposit", "amount,note", firstAmount) + "0,1,deposit,1,b," + secondAmount,
-        "line " + expectedLine + ", column amount: '1,250.00' may be one number");
   }
 
   private static String formatFile(String type, String columns, String cells) {

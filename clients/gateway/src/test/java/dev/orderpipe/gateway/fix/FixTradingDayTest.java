@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixTradingDayTest {
   private static final int UNDATED = Request.CURRENT_TRADING_DAY;
@@ -507,6 +508,45 @@ class FixTradingDayTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the step moves the order's earliest creation after the close",
+      withExceptions = AssertionError.class)
+  void aForwardStepOfTheClustersClockDoesNotRepeatADelayedOrder() throws IOException {
+    declareReusedIds();
+    SingleIdCluster cluster = createClusterWithExecutedOrder(1, 2);
+    Instant now = FixFixture.START;
+    pipeline.calendar =
+        new TradingCalendar(
+            2,
+            now.minusSeconds(10),
+            Instant.EPOCH,
+            pipeline.calendar.currentDate(),
+            now.plusSeconds(30));
+    connection.sendFields(TestConnection.addHeader('D', 2, ORDER).replace("12:00:00", "12:00:45"));
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, "20270108-12:01:00");
+    cluster.answerCalls(pipeline);
+
+    assertThat(cluster.executionCount).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the clock's present error hides that the order preceded the kept days",
+      withExceptions = AssertionError.class)
+  void aClockThatWasJustSetBackDoesNotRejectAnOrderOfAForgottenDay() {
+    SingleIdCluster cluster = createClusterWithExecutedOrder(3, 5);
+    Instant now = FixFixture.START;
+    pipeline.calendar =
+        new TradingCalendar(
+            5, now.minusSeconds(300), now.minusSeconds(600), pipeline.calendar.currentDate(), now);
+    connection.sendMessage('D', 2, "97=Y|" + ORDER.replace("12:00:00", "11:51:00"));
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+    cluster.answerCalls(pipeline);
+
+    assertThat(connection.expectMessage("11=A")).doesNotContain("|150=8|");
+  }
+
+  @Test
   void aLateStartDoesNotRejectAnOrderInFlight() {
     SingleIdCluster cluster = new SingleIdCluster();
     cluster.currentDay = 2;
@@ -584,6 +624,14 @@ class FixTradingDayTest {
   private void setUnconfirmedCalendar(Instant clusterTime) {
     Instant lowerBound = pipeline.calendar.previousDayStart();
     pipeline.calendar = new TradingCalendar(2, lowerBound, lowerBound, null, clusterTime);
+  }
+
+  private static SingleIdCluster createClusterWithExecutedOrder(int orderDay, int currentDay) {
+    SingleIdCluster cluster = new SingleIdCluster();
+    cluster.currentDay = orderDay;
+    cluster.answerCall(new FakePipeline.Call(orderDay, 1, /* isQuery= */ false, "", _ -> {}));
+    cluster.currentDay = currentDay;
+    return cluster;
   }
 
   private void markStartUncertain() {

@@ -16,8 +16,8 @@ two builds rejoined.
 That only moves the limit. It also lets one slow machine delay every request beyond the 3 ms that a rejoin may add, so it
 was discarded.
 
-**No complete fix exists.** A machine that applies fewer requests per second than arrive catches up only if the others
-refuse some. But they are a majority with spare capacity, and so must refuse none. The cluster keeps that promise, and moves the
-slot to a [spare](../docs/replacement.md#spare-machines) if it has one.
+**No complete fix exists.** Larger rounds can only lower the cost per datagram, which the test models. A machine that applies fewer requests per second than arrive catches up only if the others
+refuse some. But they are a majority with spare capacity, and so must refuse none. The cluster keeps that promise, and an operator
+can [`replace`](../docs/replacement.md) the machine.
 
 **Test.** `SaturatedRejoinTest.saturatedMachineRejoins` is expected to fail.

@@ -13,6 +13,7 @@ import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -44,6 +45,7 @@ class LossyMachineSimulationTest {
       }
     }
 
+    long startNs = simulation.getNowNs();
     // One node at a time is probed.
     for (int count = 1; count <= expectedNodes.size(); count++) {
       int minCount = count;
@@ -52,6 +54,7 @@ class LossyMachineSimulationTest {
           () -> listEjectedNodes(cluster).size() >= minCount,
           EJECTION_LIMIT);
     }
+    assertThat(Duration.ofNanos(simulation.getNowNs() - startNs)).isLessThan(Duration.ofSeconds(8));
     assertThat(listEjectedNodes(cluster)).containsExactlyInAnyOrderElementsOf(expectedNodes);
   }
 }

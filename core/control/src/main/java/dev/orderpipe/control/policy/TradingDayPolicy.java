@@ -74,8 +74,12 @@ public final class TradingDayPolicy implements Policy {
         sharedClock ? day.plan().withSteps(updateSteps(day.plan().steps())) : day.plan();
     if (!day.confirmed()) {
       long observedMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(nowNs - observedSinceNs);
-      Dating dating = createDating(day, selectStartMicros(day, observedMicros), day.epochDay());
-      return createRecord(day, dating, plan.withClosedEpochDay(day.epochDay()), nowMicros);
+      long startMicros = selectStartMicros(day, observedMicros);
+      // A close in a log without dates may have been a command for any date.
+      int closedEpochDay =
+          hasUndatedStart && startMicros == day.startMicros() ? Integer.MAX_VALUE : day.epochDay();
+      Dating dating = createDating(day, startMicros, closedEpochDay);
+      return createRecord(day, dating, plan.withClosedEpochDay(closedEpochDay), nowMicros);
     }
     if (!plan.equals(day.plan())) {
       return new DayStarted(
@@ -147,9 +151,11 @@ public final class TradingDayPolicy implements Policy {
     long closeMicros = calendar.getCloseMicros(day.epochDay());
     if (plan.scheduleId() != calendar.getScheduleId()
         || (closeMicros != CloseCalendar.NEVER && closeMicros - nowMicros > MAX_REMAINING_MICROS)) {
-      // Without a schedule, only a command can have closed the previous day.
+      // Without a schedule, only a command can have closed the previous day. An older log may have
+      // had none.
       int closedEpochDay =
           plan.scheduleId() == ClosePlan.NO_SCHEDULE
+                  || plan.scheduleId() == ClosePlan.UNKNOWN.scheduleId()
               ? Integer.MAX_VALUE
               : Math.max(plan.closedEpochDay(), day.epochDay() - 1);
       Dating dating = createDating(day, day.startMicros(), closedEpochDay);

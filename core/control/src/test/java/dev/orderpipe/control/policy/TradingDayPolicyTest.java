@@ -278,6 +278,20 @@ class TradingDayPolicyTest implements Clock {
     expectCloseAt(Instant.parse("2027-03-15T10:00:00-04:00"), 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closeByCommandBeforeAnUpgradeReplacesTheScheduledOne(boolean hasDates) {
+    runner.log.appendRecord(new EndOfDay(1));
+    runner.log.appendStableCheckpoint();
+    if (hasDates) {
+      int epochDay = (int) LocalDate.of(2027, 3, 13).toEpochDay();
+      runner.log.appendRecord(new DayStarted(2, epochDay, trueMicros, 0, ClosePlan.UNKNOWN));
+    }
+    startView(SCHEDULE, /* sharedClock= */ false);
+
+    expectCloseAt(Instant.parse("2027-03-14T17:00:00-04:00"), 2);
+  }
+
   @Test
   void makesUpACloseOfALogWithoutDates() {
     runner.log.appendStableCheckpoint();

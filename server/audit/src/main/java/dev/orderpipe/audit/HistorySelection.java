@@ -14,9 +14,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ final class HistorySelection {
 
   /** The files that are not selected as a whole, newest first. */
   private final Set<Part> candidates = new LinkedHashSet<>();
+
+  /** The last sequence number of each selected part that no other contains, by its first. */
+  private final NavigableMap<Long, Long> coveredRanges = new TreeMap<>();
 
   private final Set<Part> contradicted = new LinkedHashSet<>();
   private final List<UnprovedRows> unprovedRows = new ArrayList<>();
@@ -135,16 +140,31 @@ final class HistorySelection {
 
   private boolean startsInGap(Part file) {
     long sequence = file.file().firstSequence();
-    return !contradicted.contains(file)
-        && getParts().stream()
-            .map(Part::file)
-            .noneMatch(part -> part.firstSequence() <= sequence && sequence <= part.lastSequence());
+    return !contradicted.contains(file) && getCoveredEnd(sequence) < sequence;
   }
 
   private boolean followsAllParts(Part file) {
-    return !selected.isEmpty()
-        && getParts().stream()
-            .allMatch(part -> part.file().lastSequence() < file.file().firstSequence());
+    return !selected.isEmpty() && getCoveredEnd(Long.MAX_VALUE) < file.file().firstSequence();
+  }
+
+  /** Returns the highest end of the selected parts that start by {@code sequence}, or 0. */
+  private long getCoveredEnd(long sequence) {
+    Map.Entry<Long, Long> range = coveredRanges.floorEntry(sequence);
+    return range == null ? 0 : range.getValue();
+  }
+
+  private void addCoveredRange(long firstSequence, long lastSequence) {
+    if (getCoveredEnd(firstSequence) < lastSequence) {
+      coveredRanges
+          .subMap(firstSequence, lastSequence + 1)
+          .values()
+          .removeIf(end -> end <= lastSequence);
+      coveredRanges.put(firstSequence, lastSequence);
+    }
+  }
+
+  private List<Part> listCandidatesReaching(long sequence) {
+    return candidates.stream().takeWhile(part -> part.file().lastSequence() >= sequence).toList();
   }
 
   /** Selects {@code file}, and every part whose hash chain leads to it. */
@@ -152,15 +172,13 @@ final class HistorySelection {
     selectPart(file, file.file());
     while (!pending.isEmpty()) {
       Part known = pending.remove();
-      for (Part candidate : List.copyOf(candidates)) {
+      long precedingSequence = known.file().firstSequence() - 1;
+      for (Part candidate : listCandidatesReaching(precedingSequence)) {
         long commonEnd = Math.min(candidate.file().lastSequence(), known.file().lastSequence());
-        long precedingSequence = known.file().firstSequence() - 1;
         if (commonEnd > precedingSequence) {
           selectIfLinked(candidate, commonEnd, known);
         }
-        if (commonEnd >= precedingSequence) {
-          selectIfLinked(candidate, precedingSequence, known);
-        }
+        selectIfLinked(candidate, precedingSequence, known);
       }
     }
   }
@@ -192,6 +210,7 @@ final class HistorySelection {
     candidates.remove(part);
     selected.put(file, part);
     pending.add(part);
+    addCoveredRange(prefix.firstSequence(), prefix.lastSequence());
   }
 
   /** Tests the digest of the entry with {@code sequence}. Returns null for a damaged block. */

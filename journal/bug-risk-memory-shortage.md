@@ -15,13 +15,13 @@ Beyond the share, the replica stays up without a state, says what it needs in it
 
 The first version sized a table by the largest file of its chain, and the replica had not rejoined 30 s after the close. A load now skips the segments that the newest file no longer has.
 
-The budget also lacked the two days of an upgrade (112 MiB per order replica). It now has them, the ranges of order IDs (18) and the fill history (36 per risk replica).
-Adding them to the minimum raised that of 12 nodes from 3,814 to 4,367 MiB, so existing clusters with 4 GiB would not have started. They now come first out of the surplus.
+The budget also lacked the two days of an upgrade (112 MiB per order replica), and the ranges of order IDs (18). They now come out of the index's share, down to its minimum.
+Adding them to a machine's minimum was undone, because existing clusters of 12 nodes with 4 GiB no longer started. Taking them from the whole surplus lowered the documented limits of open orders.
 
-**What remains.** Below 4,367 MiB for 12 nodes, or 1,598 for 4, they are not fully reserved. By calculation an upgraded cluster whose structures are all full then exceeds its budget,
-at the minimum by 166 MiB per row of nodes. `budgetsAddUpWithAFullHistoryAtTheMinimum` is expected to fail.
+**What remains.** Below about 6 GiB for 12 nodes, or 2.1 GiB for 4, that share cannot cover them. By calculation an upgraded cluster whose structures are all full then exceeds its budget,
+by up to 130 MiB per order replica. `budgetsAddUpWithAFullHistoryAtTheMinimum` is expected to fail.
 
-**Cost.** A small machine holds about 650,000 fewer open orders. Replicas whose state exceeds their share now refuse it, even if it would have fitted into memory
+**Cost.** An order replica indexes about 50,000,000 fewer IDs in memory. Replicas whose state exceeds their share now refuse it, even if it would have fitted into memory
 that other nodes happen not to use. No spare takes such a slot by itself, because its node is not silent.
 
 **Tests.** `MemoryLimitTest.replicaThatIsTooSmallSaysSoAndRejoinsAfterTheClose`, `TableSetTest` and `MemoryBudgetTest`.

@@ -37,11 +37,13 @@ public final class MemoryBudget {
    */
   private static final long FIXED_INDEX_BYTES = 408 * MIB;
 
+  /**
+   * The part of {@link #FIXED_INDEX_BYTES} by which only the index's share of a surplus shrinks.
+   */
+  private static final long ARCHIVE_BYTES = 36 * MIB;
+
   /** 112 MiB for the two days of an upgrade, and 18 for the ranges of order IDs. */
   private static final long EARLIER_DAYS_BYTES = 130 * MIB;
-
-  /** A risk replica's recent entries of the fills that it stores in files. */
-  private static final long FILL_HISTORY_BYTES = 36 * MIB;
 
   /** The least that a request index gets for its locators. */
   private static final long MIN_INDEX_SHARE_BYTES = 32 * MIB;
@@ -81,14 +83,12 @@ public final class MemoryBudget {
 
   /** Returns what the nodes need, if the machine or the heap is too small for their minimums. */
   public Optional<String> findShortage() {
-    // The history comes first out of any surplus, so that 12 nodes still start with 4 GiB.
-    long requiredBytes = getReservedBytes() - computeHistoryBytes(current);
-    if (getMachineSurplusBytes(requiredBytes) < 0) {
+    if (getMachineSurplusBytes(getReservedBytes()) < 0) {
       return Optional.of(
           "the %d nodes of this machine need %d MiB of memory, but it has %d MiB"
               .formatted(
                   current.nodes(),
-                  computeTotalMib(requiredBytes, USABLE_MACHINE_PERCENT),
+                  computeTotalMib(getReservedBytes(), USABLE_MACHINE_PERCENT),
                   memory.machineBytes() / MIB));
     }
     if (getHeapSurplusBytes(getMinHeapBytes()) < 0) {
@@ -134,9 +134,17 @@ public final class MemoryBudget {
     return Math.clamp(extendedBytes, ringBytes, 3 * ringBytes);
   }
 
-  /** Returns the memory cap of each order replica's index. */
+  /** Returns the memory cap of each order replica's index: its share, less the earlier days. */
   public long getIndexMemoryBytes() {
-    long totalBytes = current.riskReplicas() == 0 ? getFreeBytes() : getFreeBytes() / 2;
+    long shareBytes = getIndexShareBytes();
+    return Math.max(shareBytes - EARLIER_DAYS_BYTES, Math.min(shareBytes, MIN_INDEX_SHARE_BYTES));
+  }
+
+  private long getIndexShareBytes() {
+    long totalBytes =
+        current.riskReplicas() == 0
+            ? getFreeBytes()
+            : Math.max(0, getFreeBytes() - current.orderReplicas() * ARCHIVE_BYTES) / 2;
 
     return Math.min(
         MIN_INDEX_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
@@ -146,7 +154,7 @@ public final class MemoryBudget {
   /** Returns how many open orders each risk replica can hold if it holds no account. */
   public long getOpenOrderCapacity() {
     long totalBytes =
-        getFreeBytes() - current.orderReplicas() * (getIndexMemoryBytes() - MIN_INDEX_SHARE_BYTES);
+        getFreeBytes() - current.orderReplicas() * (getIndexShareBytes() - MIN_INDEX_SHARE_BYTES);
     long shareBytes = MIN_SHARE_BYTES + totalBytes / Math.max(1, current.riskReplicas());
     long heapBytes = getHeapSurplusBytes(computeFixedHeapBytes(getRingBytes()));
 
@@ -197,12 +205,7 @@ public final class MemoryBudget {
     return counts.nodes() * PROCESS_BYTES
         + countRings(counts) * ringBytes
         + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
-        + counts.riskReplicas() * MIN_SHARE_BYTES
-        + computeHistoryBytes(counts);
-  }
-
-  private static long computeHistoryBytes(NodeCounts counts) {
-    return counts.orderReplicas() * EARLIER_DAYS_BYTES + counts.riskReplicas() * FILL_HISTORY_BYTES;
+        + counts.riskReplicas() * MIN_SHARE_BYTES;
   }
 
   /** Includes the windows. Only a replica that lags its peers fills one, so a group counts once. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -21,8 +22,8 @@ class MemoryBudgetTest {
   private static final List<String> LOOPBACK_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
   private static final String SPARE = "192.0.2.4";
 
-  /** The two days of an upgrade, the ranges of order IDs, and the fill history. */
-  private static final int FULL_HISTORY_MIB = 2 * 56 + 18 + 36;
+  /** The two days of an upgrade, and the ranges of order IDs. */
+  private static final int FULL_HISTORY_MIB = 2 * 56 + 18;
 
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 32, 256})
@@ -33,6 +34,16 @@ class MemoryBudgetTest {
 
     assertThat(3 * (tableBytes + budget.getIndexMemoryBytes())).isLessThan((machineGib - 3) * GIB);
     assertThat(budget.getOpenOrderCapacity()).isGreaterThan(300_000);
+  }
+
+  /** docs/storage.md rounds these to two digits. The accounts take the room of 320,000 orders. */
+  @ParameterizedTest
+  @CsvSource({"4, 4, 5150000", "4, 16, 41500000", "12, 8, 2950000", "12, 32, 26500000"})
+  void holdsTheDocumentedOpenOrders(int nodeCount, int machineGib, long expectedCount) {
+    List<String> hosts = nodeCount == 4 ? SERVERS : LOOPBACK_HOSTS;
+    MemoryBudget budget = createBudget(machineGib * GIB, hosts, hosts.getFirst());
+
+    assertThat(budget.getOpenOrderCapacity() - 320_000).isGreaterThanOrEqualTo(expectedCount);
   }
 
   @Test
@@ -50,7 +61,7 @@ class MemoryBudgetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4367, 5000, 8192, 65_536})
+  @ValueSource(ints = {6144, 8192, 65_536})
   void budgetsAddUpWithAFullHistory(int machineMib) {
     assertBudgetsAddUp(machineMib, FULL_HISTORY_MIB);
   }

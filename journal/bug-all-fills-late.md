@@ -20,7 +20,7 @@ of an open order with a unique ID must be `ok`.
 | **A range per account and prefix, preferring short prefixes** | A counter takes one entry at any volume. A random ID is its own long prefix, and displaces none |
 
 **Cost.** An order replica takes 18 MiB more heap and writes up to 11 MB more per snapshot, by calculation. It copies 9 MiB at each checkpoint, and hashes each order's prefix.
-An unused number between two forgotten ones counts as used, so short random IDs that end in digits need `order_day`.
+An unused number between two forgotten ones counts as used, so unique IDs whose numbers do not ascend, such as random ones or a block per gateway, still need `order_day`.
 
 ## What remains
 
@@ -30,4 +30,4 @@ a prefix beyond the bounds, such as a reused UUID. Every release with fills has 
 No rule avoids it and keeps the other fills right. A bounded state is equal after two different sets of order IDs, and an older release's state is equal after any two. Take an ID
 that only the first set has, and an order and a fill with it today. After the second set the fill must release the order, so it does after the first too.
 
-**Tests.** `EarlierRequestsTest`, with both remaining cases as expected failures, and `PartitionModelTest.rejectsLateFillOfAnOpenOrderWithAUniqueId`.
+**Tests.** `EarlierRequestsTest`, with both remaining cases and the unused number as expected failures, and `PartitionModelTest.rejectsLateFillOfAnOpenOrderWithAUniqueId`.

@@ -104,25 +104,33 @@ class AccountChecker:
             raise Violation(f"P5: {attempt} must have the reason {expected}")
         self.originals[attempt.day, attempt.request_id] = attempt
 
-    def check_ambiguous_day(self, attempt, decisions):
-        """Requires that all decisions have been checked. `decisions` are those of the same ID."""
+    def check_ambiguous_day(self, attempt, same_id_attempts):
+        """Requires that all decisions have been checked."""
         is_assumed = attempt.requested_day in (0, -(attempt.day + 1))
         is_repeated = self._was_decided_on(attempt.day, attempt) or self._may_be_conflict(attempt)
         if not is_assumed or attempt.is_duplicate or not is_repeated:
             raise Violation(f"P5: {attempt} is not ambiguous")
-        self._check_precedes_next_day(attempt, decisions)
+        if not any(
+            other.get_content() == attempt.get_content()
+            and other.outcome != "refused"
+            and other.reason != "ambiguous_day"
+            and other.get_send_time() <= attempt.get_answer_time()
+            for other in same_id_attempts
+        ):
+            raise Violation(f"P5: {attempt} precedes every equal request of its day")
+        self._check_precedes_next_day(attempt, same_id_attempts)
 
-    def check_day_change(self, attempt, decisions):
-        """Requires that all decisions have been checked. `decisions` are those of the same ID."""
+    def check_day_change(self, attempt, same_id_attempts):
+        """Requires that all decisions have been checked."""
         if self._was_decided_on(attempt.day, attempt):
             raise Violation(f"P2: {attempt} must have the decision of its assumed day")
         if attempt.requested_day < 0:
-            self._check_precedes_next_day(attempt, decisions)
+            self._check_precedes_next_day(attempt, same_id_attempts)
 
-    def _check_precedes_next_day(self, attempt, decisions):
+    def _check_precedes_next_day(self, attempt, same_id_attempts):
         if self._was_decided_on(attempt.day + 1, attempt):
             sequence = self.originals[attempt.day + 1, attempt.request_id].sequence
-            for other in decisions:
+            for other in same_id_attempts:
                 if other.sequence == sequence and other.get_answer_time() < attempt.get_send_time():
                     raise Violation(f"P2: {attempt} must have the decision of {other}")
 
@@ -161,12 +169,12 @@ def check_day_changes(checker, attempts):
     day_changes = [attempt for attempt in attempts if attempt.reason in checks]
     if not day_changes:
         return
-    decisions_by_id = {attempt.request_id: [] for attempt in day_changes}
+    attempts_by_id = {attempt.request_id: [] for attempt in day_changes}
     for attempt in attempts:
-        if attempt.request_id in decisions_by_id and attempt.sequence is not None:
-            decisions_by_id[attempt.request_id].append(attempt)
+        if attempt.request_id in attempts_by_id:
+            attempts_by_id[attempt.request_id].append(attempt)
     for attempt in day_changes:
-        checks[attempt.reason](attempt, decisions_by_id[attempt.request_id])
+        checks[attempt.reason](attempt, attempts_by_id[attempt.request_id])
 
 
 def check_shard(directory, days, shard_count, shard_index):

@@ -5,6 +5,7 @@ import io
 import itertools
 import json
 import tempfile
+import types
 import unittest
 from pathlib import Path
 
@@ -259,6 +260,17 @@ class CheckTest(unittest.TestCase):
                 )
                 violations = check_files(CORRECT_RECORD | files)
                 self.assertEqual(expected, [text.split(":")[0] for text in violations])
+
+    def test_accepts_ambiguous_day_only_after_its_original_was_sent(self):
+        for original_time_us, is_accepted in ((900, True), (901, False)):
+            with self.subTest(original_time_us):
+                request, result = format_deposit(1, ("A", 1, 1, 10), ("ok", 10, 1))
+                original = parse_attempt(1, request, result)._replace(time_us=original_time_us)
+                request, result = format_deposit(2, ("A", 1, "", 50), ("ambiguous_day", 50, 1))
+                attempts = [original, parse_attempt(2, request, result)]
+                days = types.SimpleNamespace(get_possible_days=lambda _: (1, 1))
+                with contextlib.nullcontext() if is_accepted else self.assertRaises(Violation):
+                    check_account(7, attempts, [], days)
 
     def test_retries_an_unknown_row_with_its_assumed_day_and_then_dated(self):
         with tempfile.TemporaryDirectory() as path:

@@ -24,9 +24,10 @@ DECISION_DAY_COUNT = 2
 MAX_CLIENT_CLOCK_ERROR_SECONDS = 15
 
 
-def is_definite(answer: Answer) -> bool:
+def is_definite(submission: Submission) -> bool:
+    answer = submission.answer
     if answer.reason in ("ambiguous_day", "day_changed"):
-        return answer.trading_day is not None  # FIX also reports them after a query, without a day.
+        return submission.interface != "fix"  # FIX also reports them after a query.
     return answer.outcome in ("accepted", "rejected") or answer.reason == "day_expired"
 
 
@@ -83,7 +84,7 @@ class AnswerChecker:
         for submission in sorted(self._timeline.submissions, key=lambda item: item.end_time):
             key = submission.message.request, submission.gateway
             attempts[key].append(submission)
-            if is_definite(submission.answer):
+            if is_definite(submission):
                 yield from self._match_answer(submission, self._unmatched[key])
             elif submission.answer.reason == "day_unproven":
                 yield from self._check_unproven_day(submission)
@@ -147,7 +148,7 @@ class AnswerChecker:
             return True
         if submission.answer.reason == "day_unproven":
             return False
-        is_unknown = submission.answer.outcome == "unknown" and not is_definite(submission.answer)
+        is_unknown = submission.answer.outcome == "unknown" and not is_definite(submission)
         return is_unknown and bool(get_expected_answers(submission, entry))
 
 

@@ -122,7 +122,7 @@ class PartitionModel:
         if is_executed(row) or answer.reason == "day_closed":
             key = answer.trading_day or day, request.account, request.id
             self.originals.setdefault(key, Original(request, answer, key in self._fill_targets))
-        # Only the conflict of a request that is dated on a closed day, or assumes it, is not recorded.
+        # A conflict with a closed day is not recorded.
         if answer.reason == "id_conflict" and answer.trading_day == self.day:
             self._record_conflict(request)
         return Entry(row, request, self.day, *possible_answers)

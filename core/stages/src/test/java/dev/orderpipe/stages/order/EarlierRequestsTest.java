@@ -271,7 +271,7 @@ class EarlierRequestsTest {
   @ParameterizedTest
   @CsvSource({
     "1, A-10, late_fill",
-    "1, A-15, late_fill",
+    "1, A-14, late_fill",
     "1, A-20, late_fill",
     "1, 9999999999, late_fill",
     "1, 8999999999, ok",
@@ -287,7 +287,7 @@ class EarlierRequestsTest {
       throws IOException {
     startCurrentRules();
     exceedLimitOfAllTypes();
-    submitOrders(1, List.of("A-20", "A-10", "9999999999"));
+    submitOrders(1, List.of("A-20", "A-10", "A-14", "9999999999"));
     closeDays(4, 1);
     // The previous day's IDs are known exactly, and widen no range yet.
     submitOrders(1, List.of("A-1", "A-30"));
@@ -295,6 +295,14 @@ class EarlierRequestsTest {
     chain.reloadFromSnapshots();
 
     assertFillOfNewOrder(account, id, expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A range also covers the unused numbers between its ends",
+      withExceptions = AssertionError.class)
+  void fillOfAnUnusedNumberWithinAForgottenRangeReleasesItsOrder() throws IOException {
+    forgottenDayMakesOnlyTheRangeOfItsOrderIdsAmbiguous(1, "A-15", "ok");
   }
 
   @Test

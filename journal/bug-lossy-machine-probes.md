@@ -12,5 +12,6 @@ over 8. A bucket of 200 rounds did as well, but would also be spent on a single 
 
 **Cost.** Up to 3,200 more probes per sequencer and ejection.
 
-**Test.** `LossyMachineSimulationTest` allows each of the four ejections the 3 s of one node. Its first draft allowed 3 s for
+**Test.** `LossyMachineSimulationTest` allows each of the four ejections the 3 s of one node, and all the schedule's 8 s. Without
+the fix, seeds 1, 4 and 13 fail. Its first draft allowed 3 s for
 all four, which 6 of 15 seeds missed with the fix, and 13 without it.

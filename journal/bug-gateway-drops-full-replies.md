@@ -10,6 +10,10 @@ repeat the same full one.
 
 **Fix.** If a client asks for the same resent reply for 100 ms, a replica sends it datagrams of at most 1,200 bytes for 5 s.
 
+**Second fix.** An independent tester (a model) showed that the probes and statuses of 20 sessions that share a connection
+still filled a datagram, so that `replay` refused rows. A shared connection now packs its control messages into at most 1,200
+bytes, which costs more datagrams. `SharedConnectionMtuTest` shows it.
+
 **Not chosen.** Small datagrams for every resend. All full first transmissions would still be lost, and NAKs are rate-limited.
 
 **Cost.** While the fault lasts, a further delay of at least 100 ms every 5 s.

@@ -68,7 +68,14 @@ final class DatagramBuilder implements Outbox {
 
   @Override
   public void avoidFragmentation(int length) {
-    if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > datagramBytes) {
+    flushUnlessFits(length, datagramBytes);
+  }
+
+  /**
+   * Ends the current packet if a message of {@code length} would take it above {@code maxBytes}.
+   */
+  void flushUnlessFits(int length, int maxBytes) {
+    if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > maxBytes) {
       flush();
     }
   }

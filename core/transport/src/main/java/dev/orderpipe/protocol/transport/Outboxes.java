@@ -81,7 +81,7 @@ final class Outboxes {
     return outbox.selectGateway(selectedGatewayId);
   }
 
-  private Outbox getBuilder(int endpoint) {
+  private DatagramBuilder getBuilder(int endpoint) {
     DatagramBuilder builder = builders[endpoint];
     if (builder == null) {
       builder = createBuilder(endpoint);

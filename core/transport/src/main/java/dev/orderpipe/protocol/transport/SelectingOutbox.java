@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.transport.codec.FrameEncoder;
 
 /** Precedes each message in a datagram of several gateways by the ID of the one it concerns. */
@@ -8,10 +9,10 @@ final class SelectingOutbox implements Outbox {
   static final int SELECTOR_BYTES = Character.BYTES;
   static final int OVERHEAD_BYTES = FrameEncoder.BLOCK_LENGTH + SELECTOR_BYTES;
 
-  private final Outbox target;
+  private final DatagramBuilder target;
   private int gatewayId;
 
-  SelectingOutbox(Outbox target) {
+  SelectingOutbox(DatagramBuilder target) {
     this.target = target;
   }
 
@@ -29,6 +30,13 @@ final class SelectingOutbox implements Outbox {
 
   @Override
   public int claim(MessageType type, int length) {
+    if (type == MessageType.SESSION_PROBE
+        || type == MessageType.SESSION_STATUS
+        || type == MessageType.OPEN_SESSION
+        || type == MessageType.REPLY_NAK) {
+      // The fallbacks for a small MTU depend on these, so many sessions must not fill a datagram.
+      target.flushUnlessFits(OVERHEAD_BYTES + length, Limits.MIN_DATAGRAM_BYTES);
+    }
     appendSelector(FrameEncoder.BLOCK_LENGTH + length);
     return target.claim(type, length);
   }

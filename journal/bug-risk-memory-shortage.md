@@ -2,6 +2,9 @@
 
 **Found by** a review of the journal and the code (a model).
 
+**How it showed.** With 3,500,000 open orders and `-Xmx230m`, all three risk replicas of `5851d0f4` exited with 137. On the same data, the fixed build stayed up and stated a need of 247 MiB,
+and served with the default heap. Each ran once.
+
 **Cause.** A lowered limit evicts nothing, and a load allocated whatever its snapshot held. So a replica with less memory than the existing orders
 take crashed in a loop: after a restart on a smaller machine, on a small spare, or after an upgrade from a release without the limit.
 
@@ -22,6 +25,6 @@ Adding them to a machine's minimum was undone, because existing clusters of 12 n
 by up to 130 MiB per order replica. `budgetsAddUpWithAFullHistoryAtTheMinimum` is expected to fail.
 
 **Cost.** An order replica indexes about 50,000,000 fewer IDs in memory. Replicas whose state exceeds their share now refuse it, even if it would have fitted into memory
-that other nodes happen not to use. No spare takes such a slot by itself, because its node is not silent.
+that other nodes happen not to use. No spare takes such a slot by itself, because its node is not silent. While two lack memory, the leader keeps rewinding, and a replica that overflows in the replay states only its need so far.
 
 **Tests.** `MemoryLimitTest.replicaThatIsTooSmallSaysSoAndRejoinsAfterTheClose`, `TableSetTest` and `MemoryBudgetTest`.

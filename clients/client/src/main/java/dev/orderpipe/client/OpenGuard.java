@@ -30,6 +30,9 @@ final class OpenGuard {
   /** A holder that has served for this long is a successor, even if its clock is behind. */
   private static final long ESTABLISHED_AGE_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Lets a process that was paused learn from its other partitions whether it is fenced. */
+  private static final long TAKE_OVER_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long NONE = -1;
 
   private final Environment environment;
@@ -37,12 +40,15 @@ final class OpenGuard {
   private final boolean testClusterOnly;
   private final long holderTimeoutNs;
   private final boolean isOperator;
+  private final boolean hasOtherPartitions;
   private final long startNs;
   private final long nonce;
   private final Set<Long> predecessorNonces;
   private @Nullable Kind refusal;
   private boolean isSuperseded;
   private boolean hasRunningHolder;
+  private long takeOverDelayNs;
+  private long lastDelayNs;
   private long initialSessionNumber;
   private long vacantSessionNumber = NONE;
 
@@ -59,6 +65,8 @@ final class OpenGuard {
     isOperator = context.access().principal() == Principals.OPERATOR;
     takeOver = context.settings().takeOver() || isOperator;
     startNs = environment.getClock().getMonotonicNs();
+    lastDelayNs = startNs;
+    hasOtherPartitions = context.access().config().getPartitionCount() > 1;
     nonce = context.gatewayNonce();
     predecessorNonces = context.predecessorNonces();
     testClusterOnly = context.settings().testClusterOnly();
@@ -83,6 +91,9 @@ final class OpenGuard {
         refusal = Kind.NOT_A_TEST_CLUSTER;
       }
     } else if (status.nonce() == 0 || (takeOver && !isSuccessor(status, nowNs))) {
+      if (delaysTakeOver(status, nowNs)) {
+        return;
+      }
       vacantSessionNumber = status.sessionNumber();
       predecessorNonces.add(status.nonce());
     } else {
@@ -123,6 +134,20 @@ final class OpenGuard {
 
   @Nullable Kind getRefusal() {
     return refusal;
+  }
+
+  /** A holder that opened after this process started may have fenced it in another partition. */
+  private boolean delaysTakeOver(SessionStatusDecoder status, long nowNs) {
+    boolean mayHoldOtherSession = hasOtherPartitions && !predecessorNonces.isEmpty();
+    if (!mayHoldOtherSession
+        || status.nonce() == 0
+        || predecessorNonces.contains(status.nonce())
+        || status.holderAgeNanos() >= nowNs - startNs) {
+      return false;
+    }
+    takeOverDelayNs += Math.min(nowNs - lastDelayNs, MAX_SAMPLE_INTERVAL_NS);
+    lastDelayNs = nowNs;
+    return takeOverDelayNs < TAKE_OVER_DELAY_NS;
   }
 
   private boolean isSuccessor(SessionStatusDecoder status, long nowNs) {

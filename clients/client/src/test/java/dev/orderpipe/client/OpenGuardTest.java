@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
@@ -295,6 +296,19 @@ class OpenGuardTest {
   }
 
   @Test
+  void aProcessThatWasFencedInAPauseDoesNotFenceTheSurvivor() throws IOException {
+    assertSurvivorStays(/* statusDelayMillis= */ 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the process cannot learn that it is fenced",
+      withExceptions = AssertionError.class)
+  void aFencedProcessThatStaysCutOffDoesNotFenceTheSurvivor() throws IOException {
+    assertSurvivorStays(/* statusDelayMillis= */ 3000);
+  }
+
+  @Test
   void doesNotConnectWithoutTakeOverUntilALeaderHasNamedTheHolder() throws IOException {
     simulation.getNetwork().isolate("p0-sequencer-1");
     partition.relaysProbes = false;
@@ -305,6 +319,36 @@ class OpenGuardTest {
 
     simulation.runFor(ofSeconds(3));
     assertThatThrownBy(tool::finishConnect).hasMessageContaining("no leader");
+  }
+
+  private void assertSurvivorStays(int statusDelayMillis) throws IOException {
+    ClusterAccess twoPartitions =
+        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+    holder.gateway.close();
+    SimulatedProcess olderProcess = simulation.createProcess("older");
+    Gateway older = new Gateway(olderProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    olderProcess.start(older);
+    olderProcess.pause();
+    simulation.runFor(ofSeconds(2));
+    SimulatedProcess newerProcess = simulation.createProcess("newer");
+    disconnectFromPartition("newer", 0);
+    Gateway newer = new Gateway(newerProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    newerProcess.start(newer);
+    simulation.runFor(ofSeconds(1));
+    newerProcess.pause();
+    disconnectFromPartition("newer", 1);
+    olderProcess.resume();
+    simulation.runFor(ofSeconds(3));
+
+    simulation.getNetwork().heal();
+    disconnectFromPartition("newer", 1);
+    newerProcess.resume();
+    simulation.runFor(ofMillis(statusDelayMillis));
+    simulation.getNetwork().heal();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(newer.isFenced()).isTrue();
+    assertThat(older.isAvailable()).as("whether the survivor serves").isTrue();
   }
 
   private void disconnectFromPartition(String processName, int partitionIndex) {

@@ -24,6 +24,15 @@ Adding them to a machine's minimum was undone, because existing clusters of 12 n
 **What remains.** Below about 6 GiB for 12 nodes, or 2.1 GiB for 4, that share cannot cover them. By calculation an upgraded cluster whose structures are all full then exceeds its budget,
 by up to 130 MiB per order replica. `budgetsAddUpWithAFullHistoryAtTheMinimum` is expected to fail.
 
+The budget can also be exceeded without an upgrade. Twelve nodes ran twice under an enforced limit, with `open-orders` traffic and a killed row. Every checked answer was right.
+
+| Limit | Load | Result |
+|---|---|---|
+| 4,367 MiB | 100,000/s for 75 s | A peak of 2,835 MiB |
+| 3,814 MiB | 120,000/s for 110 s, with two closes and paused rows, at a load average near 120 | The kernel killed one order replica, which rejoined |
+
+The cause was not traced, and no fix was tried. A suspect is the garbage of up to 192 MiB per replica that `CollectionSchedule` permits, and the budget lacks.
+
 **Cost.** An order replica indexes about 50,000,000 fewer IDs in memory. Replicas whose state exceeds their share now refuse it, even if it would have fitted into memory
 that other nodes happen not to use. No spare takes such a slot by itself, because its node is not silent. While two lack memory, the leader keeps rewinding, and a replica that overflows in the replay states only its need so far.
 

@@ -10,9 +10,12 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedHandler;
+import dev.orderpipe.subscriber.FeedPosition;
 import dev.orderpipe.subscriber.FeedSubscriber;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The streams of up-to-date subscribers, which the simulated network does not have. */
 @Timeout(300)
@@ -99,6 +103,42 @@ class LiveFeedTest {
       assertThat(events.tryAcquire(subscriberCount, 60, TimeUnit.SECONDS)).isTrue();
     } finally {
       threads.shutdownNow();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a position names no digest, and a data loss keeps the cluster ID",
+      withExceptions = AssertionError.class)
+  void rejectsAPositionOfALostHistory(@TempDir Path directory) throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    Path clusterPath = fixture.openCluster().directory().path();
+    FeedAccess access = FeedAccess.read(clusterPath);
+    FileTrees.copyTree(clusterPath.resolve("data"), directory.resolve("old-data"));
+    startNodes();
+    FeedPosition lostPosition;
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1);
+        FeedSubscriber feed = FeedSubscriber.openAtOldest(access, 0)) {
+      followDeposits(client, feed);
+      lostPosition = feed.getPosition();
+    }
+    fixture.stopProcesses();
+    FileTrees.deleteTree(clusterPath.resolve("data"));
+    Files.move(directory.resolve("old-data"), clusterPath.resolve("data"));
+    startNodes();
+
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1);
+        FeedSubscriber feed = FeedSubscriber.openAfter(access, lostPosition)) {
+      submitDeposits(client, 3 * DEPOSITS_PER_STEP);
+
+      assertThatThrownBy(
+              () -> {
+                while (feed.getPosition().sequence() < expectedSequences.getLast()) {
+                  feed.poll(recorder);
+                }
+              })
+          .isInstanceOf(IOException.class);
     }
   }
 

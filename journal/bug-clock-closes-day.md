@@ -30,7 +30,7 @@ hypervisor's pause while the cluster is stopped, and so delay the close. One clo
 
 A third tester (a model) showed the reverse: after a reboot, a small step before the first view made the whole change of
 the boot time count. That change now counts only if the process has seen the logged boot time, and otherwise only the
-steps that it has seen do.
+steps that it has seen do. At first, steps below 1 s that added up were taken for a reboot, as a fourth tester (a model) read.
 
 **Tests.** In `TradingDayPolicyTest`: the `sharedClock` tests, the `closesOnTime` tests,
 `laterLeaderRestoresTheDayAfterAllClocksWereBehind`

@@ -32,7 +32,7 @@ public final class ClusterClock implements Clock {
 
   private final long[] sampleTimesMicros = new long[NodeId.GROUP_SIZE];
 
-  /** The values that {@link #getBootMicros} had before the latest steps. */
+  /** The latest distinct values of {@link #getBootMicros}. */
   private final ArrayDeque<Long> earlierBootsMicros = new ArrayDeque<>();
 
   private final int ownSlot;
@@ -75,7 +75,11 @@ public final class ClusterClock implements Clock {
   private void updateBootTime(long newBootMicros) {
     if (bootMicros != NO_TIME && !isClose(newBootMicros, bootMicros)) {
       totalStepMicros += newBootMicros - bootMicros;
-      earlierBootsMicros.addLast(bootMicros);
+    }
+    // Steps below the tolerance can add up.
+    if (earlierBootsMicros.isEmpty()
+        || Math.abs(newBootMicros - earlierBootsMicros.getLast()) > TOLERANCE_MICROS / 2) {
+      earlierBootsMicros.addLast(newBootMicros);
       if (earlierBootsMicros.size() > MAX_EARLIER_BOOT_COUNT) {
         earlierBootsMicros.removeFirst();
       }

@@ -395,6 +395,23 @@ class TradingDayPolicyTest implements Clock {
   }
 
   @Test
+  void smallStepsDoNotReviveThePreviousDaysStep() {
+    Arrays.fill(errorsMicros, -TimeUnit.HOURS.toMicros(1));
+    startView(SCHEDULE, /* sharedClock= */ true);
+    runForSeconds(1);
+    Arrays.fill(errorsMicros, 0);
+    runForSeconds(5);
+    runner.log.appendRecord(new EndOfDay(1));
+    runForSeconds(1);
+    for (long errorMicros : new long[] {600_000, 1_200_000, 600_000, 0}) {
+      Arrays.fill(errorsMicros, errorMicros);
+      runForSeconds(1);
+    }
+
+    expectCloseAt(Instant.parse("2027-03-14T17:00:00-04:00"), 2);
+  }
+
+  @Test
   void closesOnTimeAfterASingleMachineWasSuspended() {
     startView(SCHEDULE, /* sharedClock= */ true);
     runForSeconds(1);

@@ -18,6 +18,9 @@ original may not have archived yet, so it leaves no gap itself. Its `restored-fr
 | Compare times or views across the gap | Wrong: lost rows are older than what follows the gap, as valid ones are |
 | A list of archived digests in each data directory | Not built: it is lost with the disk, whose loss causes the gap |
 
+**A regression of the fix.** An independent tester (a model) found that a file which moved to the archive during the selection broke the chain, so valid rows
+gave exit code 1. The selection is now repeated after a new listing, and keeps what it has proved. `RecordCursorTest` checks that.
+
 **Cost.** Valid rows before a gap need the option, or a copy of the missing files. Each `audit` reads a few blocks of the sequencers' own files too, and
 with a gap also the stopped logs. A restore copies up to `log_retention_mib` more per sequencer.
 

@@ -56,7 +56,12 @@ final class HistorySelection {
   private final List<UnprovedRows> unprovedRows = new ArrayList<>();
   private int omittedFileCount;
 
-  HistorySelection(List<Part> files, LoggedDigests logs, UnprovedFiles unprovedFiles)
+  /**
+   * @param provedDigests the last digests of the parts that earlier selections have proved, through
+   *     files that may be gone. This selection adds its own.
+   */
+  HistorySelection(
+      List<Part> files, Set<Long> provedDigests, LoggedDigests logs, UnprovedFiles unprovedFiles)
       throws IOException {
     files.stream().sorted(pending.comparator()).forEach(candidates::add);
     Optional<Part> newest = candidates.stream().filter(file -> !file.isArchived()).findFirst();
@@ -65,7 +70,13 @@ final class HistorySelection {
       selectChain(newest.get());
       selectsOwnFiles = unprovedFiles != UnprovedFiles.REQUIRED || !hasRequiredDays(newest.get());
     }
+    for (Part file : List.copyOf(candidates)) {
+      if (provedDigests.contains(file.file().lastDigest())) {
+        selectChain(file);
+      }
+    }
     selectLoggedFiles(logs);
+    getParts().forEach(part -> provedDigests.add(part.file().lastDigest()));
     Set<Part> provedFiles = Set.copyOf(selected.keySet());
     selectUnprovedFiles(selectsOwnFiles, unprovedFiles == UnprovedFiles.ALL);
     collectUnprovedRows(provedFiles);

@@ -39,6 +39,7 @@ final class RecordCursor implements Closeable {
   private final BlockCursor entries = new BlockCursor();
   private final List<Part> listedFiles = new ArrayList<>();
   private final Set<Part> selectedFiles = new HashSet<>();
+  private final Set<Long> provedDigests = new HashSet<>();
   private final FileLister lister;
   private final LoggedDigests logs;
   private final UnprovedFiles unprovedFiles;
@@ -136,12 +137,13 @@ final class RecordCursor implements Closeable {
   private HistorySelection selectHistory() throws IOException {
     int previousCount = Integer.MAX_VALUE;
     while (true) {
-      HistorySelection selection = new HistorySelection(listedFiles, logs, unprovedFiles);
-      int omittedCount = selection.getOmittedFileCount();
-      if (omittedCount == 0 || omittedCount == previousCount || !tryListNewFiles()) {
+      HistorySelection selection =
+          new HistorySelection(listedFiles, provedDigests, logs, unprovedFiles);
+      int unprovedCount = selection.getOmittedFileCount() + selection.getUnprovedRows().size();
+      if (unprovedCount == 0 || unprovedCount == previousCount || !tryListNewFiles()) {
         return selection;
       }
-      previousCount = omittedCount;
+      previousCount = unprovedCount;
     }
   }
 

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,34 @@ class RecordCursorTest {
     try (WorkDirectory work = new WorkDirectory();
         RecordCursor cursor = openCursor(work)) {
       assertThat(readSequences(cursor)).containsExactly(1L, 2L);
+    }
+  }
+
+  @Test
+  void provesTheChainAlthoughFilesMoveDuringEverySelection() throws IOException {
+    List<Path> files = writeFiles("data", 1, 12, /* maxFileBytes= */ 1);
+    Iterator<Path> movingFiles = files.subList(0, 10).iterator();
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    try (WorkDirectory work = new WorkDirectory()) {
+      RecordCursor.FileLister lister =
+          isArchived -> {
+            List<Path> listed =
+                FileTrees.listFiles(isArchived ? archive : directory.resolve("data"), "*.record");
+            for (int count = 0; isArchived && count < 2 && movingFiles.hasNext(); count++) {
+              Path file = movingFiles.next();
+              Files.move(file, archive.resolve(file.getFileName()));
+            }
+            return List.of(work.createDisk(listed.stream().filter(listedFiles::add).toList()));
+          };
+      try (RecordCursor cursor =
+          new RecordCursor(
+              lister,
+              new LoggedDigests(List.of(), warnings::add),
+              UnprovedFiles.OWN,
+              warnings::add)) {
+        assertThat(readSequences(cursor)).hasSize(12);
+        assertThat(cursor.getUnprovedRows()).isEmpty();
+      }
     }
   }
 

@@ -108,6 +108,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A full temporary directory stopped all replicas of a stage](bug-late-zstd-load.md)
 - [A gateway behind NAT, or with a new address, got no replies](bug-reply-address.md)
 - [A gateway kept a route that lost its requests](bug-lossy-route.md)
+- [A gateway process that was fenced during a pause fenced the survivor](bug-fenced-gateway-fences-survivor.md)
 - [A gateway that received no full datagram never got its replies](bug-gateway-drops-full-replies.md)
 - [A gateway's old retries made it refuse its new orders and cancels](bug-old-retries-refuse-orders.md)
 - [A host that no node can reach was accepted](bug-unreachable-host.md)
@@ -147,9 +148,11 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A reused ClOrdID was pending for 0.5 s after a close, and a refusal overtook a burst](bug-fix-late-reuse-and-refusal-order.md)
 - [A rewind just after an upgrade changed decisions](bug-upgrade-fallback.md)
 - [A saturated machine does not rejoin](bug-saturated-rejoin.md)
+- [A schedule closed a second day after an upgrade](bug-upgrade-closes-twice.md)
 - [A scheduled close just after an upgrade let a deposit execute twice](bug-close-before-first-session.md)
 - [A slow archive stopped refills, and never took a file](bug-slow-archive.md)
 - [A slow leader stayed for a minute while requests were refused](bug-slow-leader-stays.md)
+- [A subscriber resumes at a position of a lost history](bug-feed-lost-position.md)
 - [A subscriber without a position could not start](bug-feed-oldest-position.md)
 - [A waiting `replace` starved another](bug-concurrent-replace.md)
 - [A witness that returned late was not compared](bug-late-witness.md)

@@ -126,6 +126,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A move could discard a stage's last intact checkpoint](bug-unverified-peers.md)
 - [A new FIX order got a false `id_conflict`](bug-fix-conflict-with-closed-day.md)
 - [A new cancel of an old order stayed pending for good](bug-fix-cancel-of-expired-order.md)
+- [A new cluster stalls at peak load](bug-index-write-stalls.md)
 - [A new schedule closed the open day](bug-new-schedule.md)
 - [A ninth subscriber got no sequencer](bug-ninth-subscriber.md)
 - [A paused gateway executed an order that another had rejected](bug-fix-rejected-order-executed.md)

@@ -10,6 +10,8 @@
 1.8 s, against 1.0 to 5.2 before. Just after a start, when the threshold is higher, that took 2.2 to 3.8 s, against 2.3 to
 over 8. A bucket of 200 rounds did as well, but would also be spent on a single lost datagram.
 
+**What remains.** That did not help on real processes: the rerun kept two nodes, and then one. The further cause is untraced.
+
 **Cost.** Up to 3,200 more probes per sequencer and ejection.
 
 **Test.** `LossyMachineSimulationTest` allows each of the four ejections the 3 s of one node, and all the schedule's 8 s. Without

@@ -10,6 +10,8 @@ complete. That work still had the pace of a background task: at most 32 MB/s for
 **Fix.** A replica reads 252 KiB per millisecond of pause, and in an outage it starts before it has caught up. The audit
 record's steps are 4 ms apart instead of 20, unless they take more than half of that time.
 
+**What remains.** In the rerun, three faults still violated P9.
+
 **Cost.** These periods take up to eight times the disk bandwidth, and five times that of the network, for a shorter time.
 
 **Tests.** `FileScrubberTest.firstPassReadsOver200KilobytesPerPause` and `RecordMaintenanceTest`. A first version of the former

@@ -580,6 +580,7 @@ also ran during the last step.
 |--:|---|---|--:|---|--:|
 | 34 | `5851d0f4` | Fixed | 314 | P6 in the first three steps; P8 twice; P9 after `power-loss-all` | **619** |
 | 35 | `8b05683b` | Fixed | 249 | P6 in the first two steps; [P8](bug-lossy-machine-probes.md) twice; [P9](bug-slow-verification.md) six times | 339 |
+| 36 | `e88ffcc3` | Fixed | | By its status samples alone: P8 twice; P9 after `power-loss-all` and both empty disks | 315 |
 
 No fault of one machine refused a request. The delays that violate P6 also occur before the first fault, so their likely cause is the
 cold code. Only the availability and the memory of runs 34 and 35 were checked, not their answers.

@@ -27,6 +27,8 @@ public final class LossProbes implements MessageHandler {
     int offset = outbox.claim(MessageType.LOSS_PROBE, LossProbeEncoder.BLOCK_LENGTH);
     encoder.wrap(outbox.getBuffer(), offset).answerCount((short) datagramCount);
     outbox.flush();
+    // Joined probes would be lost together, and so be one sample of the loss rate.
+    transport.flushSocket();
   }
 
   /** Ignores everything but probes from nodes. */

@@ -20,6 +20,7 @@ public final class Transport {
   /** The most gateways that can share datagrams. */
   public static final int MAX_RANGE_SIZE = 255;
 
+  private final DatagramSocket socket;
   private final SlotChannel slotChannel;
   private final PeerTags tags;
   private final DatagramVerifier verifier;
@@ -29,6 +30,7 @@ public final class Transport {
   private final Identity identity;
 
   private Transport(Environment environment, DatagramSocket socket, Identity identity) {
+    this.socket = socket;
     this.identity = identity;
     NodeDirectory directory = identity.directory();
     slotChannel =
@@ -134,6 +136,11 @@ public final class Transport {
   /** Sends the messages of all outboxes. */
   public void flush() {
     outboxes.flush();
+  }
+
+  /** Keeps segmentation offload from joining the datagrams so far with the next one. */
+  void flushSocket() {
+    socket.flush();
   }
 
   /** Returns the largest message between nodes. */

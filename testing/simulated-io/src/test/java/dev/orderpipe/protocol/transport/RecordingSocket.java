@@ -11,6 +11,10 @@ final class RecordingSocket implements DatagramSocket {
   final List<byte[]> sentDatagrams = new ArrayList<>();
   final List<InetSocketAddress> targets = new ArrayList<>();
   final List<byte[]> waitingDatagrams = new ArrayList<>();
+
+  /** The number of sent datagrams at each flush. */
+  final List<Integer> flushedCounts = new ArrayList<>();
+
   int overflowCount;
   InetSocketAddress source;
   private final InetSocketAddress address;
@@ -45,7 +49,9 @@ final class RecordingSocket implements DatagramSocket {
   }
 
   @Override
-  public void flush() {}
+  public void flush() {
+    flushedCounts.add(sentDatagrams.size());
+  }
 
   @Override
   public void close() {}

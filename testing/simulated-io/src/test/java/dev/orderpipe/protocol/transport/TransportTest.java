@@ -126,6 +126,13 @@ class TransportTest {
     assertThat(order.socket.sentDatagrams).hasSize(1);
   }
 
+  /** A socket joins the datagrams between two flushes into one packet, which is lost as a whole. */
+  @Test
+  void flushesSocketAfterEachLossProbe() {
+    new LossProbes(order.transport).sendProbes(RISK, 4);
+    assertThat(order.socket.flushedCounts).containsExactly(1, 2, 3, 4);
+  }
+
   @Test
   void countsNoLossForReorderingOutageOrRestart() {
     transferInReversedGroups(order);

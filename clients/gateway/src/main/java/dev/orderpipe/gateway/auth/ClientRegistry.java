@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,17 +46,32 @@ public final class ClientRegistry {
     directory = clusterDirectory.resolve("clients");
   }
 
-  /** Returns the number of clients. Fails, with the file's name, if a file is malformed. */
+  /**
+   * Returns the number of valid files, and logs a warning for each other one.
+   *
+   * @throws IOException with a file's name, if there are files and none is valid
+   */
   public int checkFiles() throws IOException {
     if (!Files.exists(directory)) {
       return 0;
     }
     int clientCount = 0;
+    List<IOException> errors = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[!.]*" + SUFFIX)) {
       for (Path file : files) {
-        checkFile(file);
-        clientCount++;
+        try {
+          checkFile(file);
+          clientCount++;
+        } catch (IOException e) {
+          errors.add(e);
+        }
       }
+    }
+    if (clientCount == 0 && !errors.isEmpty()) {
+      throw errors.getFirst();
+    }
+    for (IOException error : errors) {
+      LOG.warn("a client has no access until its file is repaired: {}", error.getMessage());
     }
     return clientCount;
   }
@@ -158,6 +175,8 @@ public final class ClientRegistry {
       Client.parseJson(name, Files.readAllBytes(file));
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
+    } catch (IOException e) {
+      throw new IOException("cannot read " + file + ": " + e, e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.gateway.CapturedLog;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -95,6 +96,22 @@ class ClientRegistryTest {
     new ClientRegistry(directory).addClient("desk", PERMISSIONS);
     assertThatThrownBy(() -> new ClientRegistry(directory).addClient("desk", PERMISSIONS))
         .isInstanceOf(FileAlreadyExistsException.class);
+  }
+
+  @Test
+  void anInvalidFileDoesNotKeepOtherClientsFromStarting() throws IOException {
+    String password = new ClientRegistry(directory).addClient("desk", PERMISSIONS);
+    Files.writeString(directory.resolve("clients/malformed.json"), "{");
+    Files.createDirectory(directory.resolve("clients/unreadable.json"));
+    Files.copy(directory.resolve("clients/desk.json"), directory.resolve("clients/desk copy.json"));
+    ClientRegistry clients = new ClientRegistry(directory);
+
+    try (CapturedLog log = new CapturedLog()) {
+      assertThat(clients.checkFiles()).isOne();
+      assertThat(log.isEmpty()).isFalse();
+    }
+    assertThat(clients.authenticateClient("desk", password)).isPresent();
+    assertThat(clients.authenticateClient("desk copy", password)).isEmpty();
   }
 
   @Test

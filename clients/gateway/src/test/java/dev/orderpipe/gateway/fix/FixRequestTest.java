@@ -202,6 +202,25 @@ class FixRequestTest {
     connection.expectMessage("150=4", "55=[N/A]", "54=7");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTransmittedCancelIsNotRefusedWithItsStatusQuery(boolean isQueryQueued) {
+    TestConnection connection = fixture.logOn();
+    connection.sendMessage('F', 2, "97=Y|" + CANCEL);
+    pipeline.answerCall(-2, Reason.OK, 2, true);
+    pipeline.refusal = isQueryQueued ? null : Reason.UNAVAILABLE;
+    pipeline.answerCall(0, Reason.OK, 2, true);
+    if (isQueryQueued) {
+      pipeline.answerQuery(2, Reason.UNAVAILABLE, 2, false);
+    }
+    connection.expectMessage("150=6", "58=unknown: unavailable");
+
+    pipeline.refusal = null;
+    connection.sendMessage('D', 3, ORDER);
+    pipeline.answerCall(-2, Reason.UNAVAILABLE, 2, false);
+    connection.expectMessage("150=A", "58=refused: unavailable");
+  }
+
   @Test
   void reportsEveryUndecidedRequestAsPending() {
     TestConnection connection = fixture.logOn();

@@ -4,6 +4,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -35,7 +36,8 @@ final class DecisionSearch {
           + " still be executed. No attempt has been so far";
   private static final String OTHER_ID_ADVICE = "use another ClOrdID(11)";
 
-  private final Pipeline.Listener firstResultListener = this::onFirstResult;
+  private final Pipeline.Listener firstResultListener =
+      addTransmissionTracking(this::onFirstResult);
   private final Pipeline pipeline;
   private final FixRequest request;
   private final FixAnswer answer;
@@ -203,7 +205,7 @@ final class DecisionSearch {
     } else if (submittedDay < 0 && DayRules.mayPrecedeConfirmedStart(request, calendar)) {
       searchBeforePending(DAY_CHANGED);
     } else {
-      submitContent(submittedDay, firstResultListener);
+      submitRequest(request.content.setTradingDay(submittedDay), firstResultListener);
     }
   }
 
@@ -439,7 +441,14 @@ final class DecisionSearch {
   }
 
   private void submitContent(int day, Pipeline.Listener listener) {
-    submitRequest(request.content.setTradingDay(day), listener);
+    submitRequest(request.content.setTradingDay(day), addTransmissionTracking(listener));
+  }
+
+  private Pipeline.Listener addTransmissionTracking(Pipeline.Listener listener) {
+    return result -> {
+      answer.wasTransmitted |= result.getOutcome() != Outcome.REFUSED;
+      listener.onResult(result);
+    };
   }
 
   private void submitRequest(Request content, Pipeline.Listener listener) {

@@ -40,7 +40,15 @@ final class FixAnswer {
   /** Whether the order's day has expired, so that the order is certainly not open. */
   boolean isOrderExpired;
 
+  /** Whether the request itself has left for the cluster, so that it cannot be called refused. */
+  boolean wasTransmitted;
+
   void reset() {
+    wasTransmitted = false;
+    clearResult();
+  }
+
+  private void clearResult() {
     isInconclusive = false;
     isOverloaded = false;
     isOrderExpired = false;
@@ -54,7 +62,7 @@ final class FixAnswer {
   }
 
   void setResult(Result result) {
-    reset();
+    clearResult();
     if (result.getOutcome().isDecision()) {
       reason = result.getReason();
       partition = result.getPartition();
@@ -78,12 +86,12 @@ final class FixAnswer {
 
   /** A refusal is pending too, because an earlier attempt may have been accepted. */
   void setUndecided(Reason cause) {
-    pendingText = cause.outcome() + ": " + cause;
+    pendingText = (wasTransmitted ? Outcome.UNKNOWN : cause.outcome()) + ": " + cause;
     isOverloaded = cause == Reason.OVERLOADED;
   }
 
   void setExpiredOrder() {
-    reset();
+    clearResult();
     reason = Reason.DAY_CLOSED;
     isOrderExpired = true;
   }

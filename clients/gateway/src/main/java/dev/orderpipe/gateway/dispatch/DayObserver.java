@@ -5,7 +5,8 @@ import java.util.function.IntUnaryOperator;
 
 /** Measures for how long each partition's trading day has been known, which needs no wall clock. */
 final class DayObserver {
-  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Bounds the cost of polling many partitions. A single one is polled in every cycle. */
+  private static final long POLL_INTERVAL_PER_PARTITION_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
   private final IntUnaryOperator dayByPartition;
   private final int[] days;
@@ -20,7 +21,7 @@ final class DayObserver {
 
   void pollDays(long nowNs) {
     if (nowNs >= nextPollNs) {
-      nextPollNs = nowNs + POLL_INTERVAL_NS;
+      nextPollNs = nowNs + (days.length - 1) * POLL_INTERVAL_PER_PARTITION_NS;
       for (int partition = 0; partition < days.length; partition++) {
         observeDay(partition, nowNs);
       }

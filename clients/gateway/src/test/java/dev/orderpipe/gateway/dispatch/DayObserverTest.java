@@ -17,4 +17,15 @@ class DayObserverTest {
     assertThat(observer.getMinAgeMillis(0, SECONDS.toNanos(5))).isEqualTo(4000);
     assertThat(observer.getMinAgeMillis(1, SECONDS.toNanos(5))).isZero();
   }
+
+  @Test
+  void observesASinglePartitionInEveryCycle() {
+    int[] days = {2};
+    DayObserver observer = new DayObserver(days.length, partition -> days[partition]);
+    observer.pollDays(0);
+    days[0]++;
+    observer.pollDays(0);
+
+    assertThat(observer.getMinAgeMillis(0, SECONDS.toNanos(1))).isEqualTo(1000);
+  }
 }

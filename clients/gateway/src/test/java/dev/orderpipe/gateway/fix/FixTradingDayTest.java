@@ -507,12 +507,13 @@ class FixTradingDayTest {
     connection.expectMessage(expectedType);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the step moves the order's earliest creation after the close",
-      withExceptions = AssertionError.class)
-  void aForwardStepOfTheClustersClockDoesNotRepeatADelayedOrder() throws IOException {
+  /** The day closed 10 s ago, and the gateway saw that or has just started. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 0})
+  void aForwardStepOfTheClustersClockDoesNotRepeatADelayedOrder(int minDayAgeSeconds)
+      throws IOException {
     declareReusedIds();
+    pipeline.minDayAge = Duration.ofSeconds(minDayAgeSeconds);
     SingleIdCluster cluster = createClusterWithExecutedOrder(1, 2);
     Instant now = FixFixture.START;
     pipeline.calendar =
@@ -530,9 +531,81 @@ class FixTradingDayTest {
   }
 
   @Test
+  void anOpenSessionCanRepeatYesterdaysOrderAfterTheTestRequestOfTheClose() throws IOException {
+    declareReusedIds();
+    SingleIdCluster cluster = createClusterWithExecutedOrder(4, 5);
+    setRecentCloses(Duration.ofDays(1), Duration.ofSeconds(10));
+    connection.checkTimers();
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 2, FixFixture.NOW);
+    connection.sendMessage('D', 3, ORDER);
+    cluster.answerCalls(pipeline);
+
+    connection.expectMessage("150=0", "37=5-1-A");
+  }
+
+  @Test
+  void aNewGatewayMeasuresTheClockToDateAReusedId() throws IOException {
+    declareReusedIds();
+    fixture.setDayAge(Duration.ofMinutes(10));
+    pipeline.minDayAge = Duration.ofSeconds(1);
+    connection.sendMessage('D', 2, ORDER);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    connection.expectMessage("150=0");
+  }
+
+  @Test
+  void aNewGatewayDatesAnOlderOrderThatThePreviousDayCannotHaveAccepted() throws IOException {
+    declareReusedIds();
+    pipeline.minDayAge = Duration.ofSeconds(1);
+    connection.sendMessage('D', 2, ORDER.replace("-12:00", "-11:50"));
+
+    pipeline.answerCall(2, Reason.OK, 2, false);
+    connection.expectMessage("150=0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1000000, 150=8", "10, 5000000, 150=A", "1440, 5000000, 150=8"})
+  void aLostOrderIsRejectedUnlessAForgottenDayCanHaveAcceptedIt(
+      int previousDayAgeMinutes, long sequence, String expectedType) {
+    setRecentCloses(Duration.ofMinutes(previousDayAgeMinutes), Duration.ofMinutes(5));
+    pipeline.calendarSequence = sequence;
+    connection.sendMessage('D', 2, "97=Y|" + ORDER.replace("12:00:00", "11:54:00"));
+    new SingleIdCluster().answerCalls(pipeline);
+
+    connection.expectMessage(expectedType);
+  }
+
+  /** The client's clock was 100 s ahead at 11:58:10, which exceeds the length of day 4. */
+  @Test
   @ExpectedToFail(
-      value = "the clock's present error hides that the order preceded the kept days",
+      value = "the resend equals that of a lost order of the current day",
       withExceptions = AssertionError.class)
+  void aClockStepLongerThanThePreviousDayDoesNotRepeatAnOrderOfAForgottenDay() {
+    SingleIdCluster cluster = createClusterWithExecutedOrder(3, 5);
+    setRecentCloses(Duration.ofSeconds(90), Duration.ofSeconds(60));
+    connection.sendMessage('D', 2, "97=Y|" + ORDER.replace("12:00:00", "11:59:50"));
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+    cluster.answerCalls(pipeline);
+
+    assertThat(cluster.executionCount).isOne();
+  }
+
+  /** The client's clock was 15 s ahead only while it stamped the order, which took 15 s. */
+  @Test
+  void twoOppositeStepsOfTheClientsClockDoNotRepeatADelayedOrder() throws IOException {
+    declareReusedIds();
+    SingleIdCluster cluster = createClusterWithExecutedOrder(4, 5);
+    setRecentCloses(Duration.ofDays(1), Duration.ofSeconds(10));
+    connection.sendMessage('D', 2, ORDER);
+    connection.sendHeartbeat(connection.expectMessage("35=1"), 3, FixFixture.NOW);
+    cluster.answerCalls(pipeline);
+
+    assertThat(cluster.executionCount).isOne();
+  }
+
+  @Test
   void aClockThatWasJustSetBackDoesNotRejectAnOrderOfAForgottenDay() {
     SingleIdCluster cluster = createClusterWithExecutedOrder(3, 5);
     Instant now = FixFixture.START;
@@ -619,6 +692,19 @@ class FixTradingDayTest {
     Files.writeString(file, Files.readString(file).replace("{", "{\"reuses_ids\":true,"));
     fixture.clients.reloadClients();
     connection.checkTimers();
+  }
+
+  /** Sets the times since the starts of day 4 and of the current day 5. */
+  private void setRecentCloses(Duration previousDayAge, Duration currentDayAge) {
+    Instant now = FixFixture.START;
+    pipeline.minDayAge = currentDayAge;
+    pipeline.calendar =
+        new TradingCalendar(
+            5,
+            now.minus(currentDayAge),
+            now.minus(previousDayAge),
+            pipeline.calendar.currentDate(),
+            now);
   }
 
   private void setUnconfirmedCalendar(Instant clusterTime) {

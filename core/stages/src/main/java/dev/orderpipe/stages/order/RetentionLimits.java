@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.Limits;
+
 /**
  * The bounds of what {@link EarlierRequests} keeps. Decisions depend on them, so only tests change
  * them.
@@ -10,7 +12,8 @@ package dev.orderpipe.stages.order;
  * @param maxArchiveEntries from this size on, a new undated request that needs it is rejected
  */
 record RetentionLimits(long largeDayEntries, long maxEntriesOfAllTypes, long maxArchiveEntries) {
-  static final RetentionLimits DEFAULT = new RetentionLimits(3L << 20, 1L << 22, 1L << 29);
+  static final RetentionLimits DEFAULT =
+      new RetentionLimits(3L << 20, Limits.MAX_ARCHIVED_ORDERS, 1L << 29);
 
   /** The days before the previous one. Each has a hash table in memory. */
   static final int MAX_EARLIER_DAYS = 2;

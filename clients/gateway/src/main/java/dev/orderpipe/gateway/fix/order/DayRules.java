@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.fix.order;
 
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.Limits;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class DayRules {
   private static final Duration MAX_TRANSACT_TIME_ERROR = Duration.ofMinutes(30);
 
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** No shorter log has filled the archive. On the day of an upgrade, a request counts twice. */
+  private static final long MIN_SEQUENCE_WITH_FORGOTTEN_DAY = Limits.MAX_ARCHIVED_ORDERS / 2;
 
   private DayRules() {}
 
@@ -41,6 +45,9 @@ final class DayRules {
       return mayPrecedeToday(request, calendar, earliestMillis);
     }
     int earliestDay = findDay(calendar, earliestMillis);
+    if (earliestDay == calendar.currentDay()) {
+      return request.mayReuseId() && mayPrecedeClockStep(request, calendar);
+    }
     return earliestDay < findTransactDay(request, calendar)
         && earliestDay
             < findLatestCreationDay(request, calendar, computeArrivalMillis(calendar, nowMillis));
@@ -84,9 +91,9 @@ final class DayRules {
       return day;
     }
     boolean isNew =
-        request.reusesIds
-            && !request.isMarkedAsResend
-            && !mayPrecedeToday(request, calendar, earliestMillis);
+        request.mayReuseId()
+            && !mayPrecedeToday(request, calendar, earliestMillis)
+            && !mayPrecedeClockStep(request, calendar);
     return isNew ? today : -today;
   }
 
@@ -120,12 +127,18 @@ final class DayRules {
       FixRequest request, TradingCalendar calendar, long earliestMillis) {
     // The present error of the client's clock says nothing about its error long ago.
     boolean isOld = request.maxAgeMillis > MAX_TRANSACT_TIME_ERROR.toMillis();
-    return isExpired(calendar, earliestMillis) || (isOld && isNearExpiredDay(request, calendar));
+    // A clock may have stepped since an earlier attempt, which the cluster no longer recognizes.
+    boolean mayBeForgotten =
+        request.calendarSequence >= MIN_SEQUENCE_WITH_FORGOTTEN_DAY
+            && (request.isMarkedAsResend
+                || findTransactDay(request, calendar) < calendar.currentDay());
+    return isExpired(calendar, earliestMillis)
+        || ((isOld || mayBeForgotten) && isNearExpiredDay(request, calendar));
   }
 
   /** Returns whether an expired day could have accepted the request's TransactTime(60). */
   static boolean isNearExpiredDay(FixRequest request, TradingCalendar calendar) {
-    return isExpired(calendar, request.transactMillis - MAX_TRANSACT_TIME_ERROR.toMillis());
+    return isExpired(calendar, computeEarliestAcceptanceMillis(request));
   }
 
   /** Returns whether the day has just begun, so that its start should soon be confirmed. */
@@ -152,6 +165,21 @@ final class DayRules {
     return !request.isMarkedAsResend
         && !mayPrecedeKeptDays(request, calendar, earliestMillis)
         && findDay(calendar, earliestMillis) > day;
+  }
+
+  /**
+   * Returns whether the request may precede today if a clock has stepped. No step of the cluster's
+   * clock changes the two ages, and no step of any clock changes the day of sending.
+   */
+  private static boolean mayPrecedeClockStep(FixRequest request, TradingCalendar calendar) {
+    return (request.maxAgeMillis > request.minDayAgeMillis
+            || request.earliestSendDay < calendar.currentDay())
+        && findDay(calendar, computeEarliestAcceptanceMillis(request)) < calendar.currentDay();
+  }
+
+  /** Returns the cluster's time before which {@link #findClockError} stops every attempt. */
+  private static long computeEarliestAcceptanceMillis(FixRequest request) {
+    return request.transactMillis - MAX_TRANSACT_TIME_ERROR.toMillis();
   }
 
   private static boolean hasUnconfirmedClose(TradingCalendar calendar) {

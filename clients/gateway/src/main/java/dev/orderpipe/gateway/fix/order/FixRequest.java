@@ -46,6 +46,12 @@ final class FixRequest {
   /** A lower bound on the age of the calendar at the start of the search. */
   long calendarAgeMillis;
 
+  /** The sequence number through which the calendar is current at the start of the search. */
+  long calendarSequence;
+
+  /** See {@link SendDayTracker#pollSendDay}. It is 0 unless the client {@link #reusesIds}. */
+  int earliestSendDay;
+
   /** The start of the search, on the gateway's clock. */
   long searchMillis;
 
@@ -119,6 +125,11 @@ final class FixRequest {
   /** Returns whether an earlier attempt may have applied to another account. */
   boolean isResendWithoutAccount() {
     return isMarkedAsResend && accountText.isEmpty();
+  }
+
+  /** Returns whether this request is new if it was created today, whatever earlier days have. */
+  boolean mayReuseId() {
+    return reusesIds && !isMarkedAsResend;
   }
 
   boolean needsDecision() {

@@ -36,6 +36,7 @@ public final class OrderApplication implements Application {
   private final Clock clock;
   private final SessionOutput output;
   private final ClientClock clientClock;
+  private final SendDayTracker sendDays;
   private final ReportWriter reports;
 
   public OrderApplication(
@@ -49,6 +50,7 @@ public final class OrderApplication implements Application {
     this.clock = clock;
     this.output = output;
     this.clientClock = clientClock;
+    sendDays = new SendDayTracker(pipeline, clientClock);
     reports = new ReportWriter(output, pipeline.getClusterId());
     unansweredCounts = new int[pipeline.getPartitionCount()];
     searchesByPartition = createQueues(unansweredCounts.length);
@@ -76,6 +78,15 @@ public final class OrderApplication implements Application {
       }
       reportCompleteSearches(searchesByPartition.get(partition));
       startDeferredExchanges(partition);
+    }
+  }
+
+  @Override
+  public void probeAfterClose(Client client) {
+    if (client.reusesIds()) {
+      for (int partition = 0; partition < unansweredCounts.length; partition++) {
+        sendDays.pollSendDay(partition);
+      }
     }
   }
 
@@ -117,6 +128,8 @@ public final class OrderApplication implements Application {
 
   private void admitExchange(Exchange exchange) {
     exchange.partition = pipeline.getPartition(exchange.request.account);
+    exchange.request.earliestSendDay =
+        exchange.request.reusesIds ? sendDays.pollSendDay(exchange.partition) : 0;
     boolean isAvailable = pipeline.isAvailable(exchange.partition);
     if (++unansweredCounts[exchange.partition] > MAX_UNANSWERED_REQUESTS
         || (isBlocked(exchange.partition) && !isAvailable)) {
@@ -154,6 +167,7 @@ public final class OrderApplication implements Application {
     request.maxAgeMillis =
         clientClock.computeMaxAgeMillis(Math.min(request.transactMillis, request.sendingMillis));
     request.searchMillis = clock.getEpochMicros() / 1000;
+    request.calendarSequence = pipeline.getCalendarSequence(exchange.partition);
     TradingCalendar calendar = pipeline.getCalendar(exchange.partition);
     return calendar == null
         || !request.needsDecision()

@@ -15,6 +15,11 @@ public interface Application {
   /** Continues the requests that wait, for example for {@link ClientClock#pollMeasurement}. */
   void startDeferredRequests();
 
+  /**
+   * Sends a TestRequest if a day has closed, and the requests of {@code client} need its answer.
+   */
+  void probeAfterClose(Client client);
+
   /** Returns whether a request still lacks its report. */
   boolean hasUnansweredRequests();
 

@@ -27,6 +27,7 @@ public final class ClientClock {
   private long probeMillis;
   private long waitDeadlineMillis;
   private long probeCount;
+  private long answeredProbeNumber;
   private @Nullable String unansweredProbeId;
 
   ClientClock(SessionContext context, SessionOutput output) {
@@ -60,16 +61,26 @@ public final class ClientClock {
     if ((isRecent && unansweredProbeId == null) || output.isClosed()) {
       return true;
     }
-    if (unansweredProbeId == null) {
-      // A client that ignores TestRequests waits only once.
-      waitDeadlineMillis = nowMillis + PROBE_TIMEOUT_MILLIS;
-    }
     if (unansweredProbeId == null || nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
-      probeMillis = nowMillis;
-      unansweredProbeId = "clock-" + ++probeCount;
-      output.sendTestRequest(unansweredProbeId);
+      sendProbe(nowMillis);
     }
     return nowMillis >= waitDeadlineMillis;
+  }
+
+  public long getNextProbeNumber() {
+    return probeCount + 1;
+  }
+
+  /**
+   * Returns whether TestRequest {@code probeNumber} or a later one has been answered. If not, it
+   * sends one unless one is unanswered.
+   */
+  public boolean pollProbe(long probeNumber) {
+    boolean isAnswered = answeredProbeNumber >= probeNumber;
+    if (!isAnswered && unansweredProbeId == null) {
+      sendProbe(getMonotonicMillis());
+    }
+    return isAnswered;
   }
 
   boolean awaitsHeartbeat() {
@@ -87,11 +98,22 @@ public final class ClientClock {
       return;
     }
     unansweredProbeId = null;
+    answeredProbeNumber = probeCount;
     long resolutionMillis =
         heartbeat.getValue(FIX44Tags.SendingTime).length() == WHOLE_SECONDS_LENGTH ? 1_000 : 1;
     measuredOffsetMillis =
         heartbeat.getEpochMillis(FIX44Tags.SendingTime) + resolutionMillis - probeMillis;
     measurementExpiryMillis = getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+  }
+
+  private void sendProbe(long nowMillis) {
+    if (unansweredProbeId == null) {
+      // A client that ignores TestRequests waits only once.
+      waitDeadlineMillis = nowMillis + PROBE_TIMEOUT_MILLIS;
+    }
+    probeMillis = nowMillis;
+    unansweredProbeId = "clock-" + ++probeCount;
+    output.sendTestRequest(unansweredProbeId);
   }
 
   private long getMonotonicMillis() {

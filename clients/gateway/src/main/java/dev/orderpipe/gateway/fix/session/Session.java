@@ -18,6 +18,10 @@ final class Session {
   private static final int MAX_SEQUENCE_GAP = 16_384;
   private static final long NO_LOGOUT = -1;
   private static final long LOGOUT_GAP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CLIENT_RELOAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A pause of this process does not count towards {@link #CLIENT_RELOAD_TIMEOUT_NS}. */
+  private static final long MAX_TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final GapQueue gapQueue = new GapQueue();
   private final SessionContext context;
@@ -28,6 +32,8 @@ final class Session {
   private final long heartbeatSeconds;
   private Client client;
   private long clientExpiryNs;
+  private long reloadWaitNs;
+  private long lastReloadCheckNs;
   private long expectedNumber = 2;
   private long resendDeadlineNs;
   private long logoutNumber = NO_LOGOUT;
@@ -48,6 +54,7 @@ final class Session {
     this.heartbeatSeconds = heartbeatSeconds;
     this.clientClock = clientClock;
     application = context.applicationFactory.apply(output, clientClock);
+    lastReloadCheckNs = context.clock.getMonotonicNs();
     heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
   }
 
@@ -99,6 +106,22 @@ final class Session {
     }
     heartbeats.checkDeadlines(nowNs);
     updateClient();
+    checkReloadTimeout(nowNs);
+    if (!isLoggingOut) {
+      application.probeAfterClose(client);
+    }
+  }
+
+  /** Heartbeats of a session that reads no input would keep its client from failing over. */
+  private void checkReloadTimeout(long nowNs) {
+    long elapsedNs = Math.min(nowNs - lastReloadCheckNs, MAX_TIMER_INTERVAL_NS);
+    lastReloadCheckNs = nowNs;
+    reloadWaitNs = nowNs < context.getClientsExpiryNs() ? 0 : reloadWaitNs + elapsedNs;
+    if (reloadWaitNs >= CLIENT_RELOAD_TIMEOUT_NS && !application.hasUnansweredRequests()) {
+      output.logOut(
+          "this gateway cannot read its clients/ directory in time; resend through another"
+              + " gateway");
+    }
   }
 
   private void updateClient() {

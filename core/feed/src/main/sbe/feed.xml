@@ -89,6 +89,8 @@
   </sbe:message>
 
   <!-- With FOUND and without a wait, nextSequence is the start of the record's next gap, or 0.
+       With NOT_DECIDED, it is lastSequence + 1 if the sequencer's log had no later committed record
+       when the request arrived, and 0 if that is unknown.
        lastSequence is the sequencer's newest confirmed decision. The addresses are the sequencers'
        in the slot table of slotTableVersion. -->
   <sbe:message name="FetchResponse" id="204">

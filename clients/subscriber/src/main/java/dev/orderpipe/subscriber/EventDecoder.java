@@ -1,5 +1,6 @@
 package dev.orderpipe.subscriber;
 
+import dev.orderpipe.feed.exchange.FeedReader;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.ScratchAccounts;
@@ -23,9 +24,15 @@ public final class EventDecoder {
     this.partition = partition;
   }
 
-  /** Returns null for queries, the cluster's own records and warm-up traffic. */
+  /** Decodes an event whose position has no digest. */
   public @Nullable FeedEvent decodeEvent(
       BatchReader record, byte reasonCode, long originalSequence) {
+    return decodeEvent(record, reasonCode, originalSequence, FeedReader.UNKNOWN_DIGEST);
+  }
+
+  /** Returns null for queries, the cluster's own records and warm-up traffic. */
+  @Nullable FeedEvent decodeEvent(
+      BatchReader record, byte reasonCode, long originalSequence, long entryDigest) {
     EventType type =
         validator.validate(record) == Reason.OK
             ? findEventType(record.getRecordType())
@@ -36,7 +43,7 @@ public final class EventDecoder {
     Reason reason = Objects.requireNonNull(Reason.fromCode(reasonCode), "the reason is unknown");
     FeedEvent event =
         new FeedEvent(
-            new FeedPosition(clusterId, partition, record.getSequence()),
+            new FeedPosition(clusterId, partition, record.getSequence(), entryDigest),
             type,
             reason,
             originalSequence);

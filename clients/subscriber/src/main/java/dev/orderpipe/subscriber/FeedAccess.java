@@ -1,5 +1,6 @@
 package dev.orderpipe.subscriber;
 
+import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -14,8 +15,23 @@ public record FeedAccess(ClusterConfig config, Key feedKey) {
     return new FeedAccess(directory.readConfig(), directory.getKeyFiles().readFeedKey());
   }
 
-  /** Returns the position after {@code sequence} in this cluster. */
+  /**
+   * Returns the position after {@code sequence} in this cluster. It has no digest, so it detects no
+   * earlier data loss: resume from a position that the subscriber has returned.
+   */
   public FeedPosition getPosition(int partition, long sequence) {
     return new FeedPosition(config.clusterId(), partition, sequence);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code position} is in a partition of this
+   * cluster.
+   */
+  public void checkPosition(FeedPosition position) {
+    if (position.clusterId() != config.clusterId()) {
+      throw new IllegalArgumentException(
+          "position %s does not belong to cluster %016x".formatted(position, config.clusterId()));
+    }
+    Ranges.checkRange("partition", position.partition(), 0, config.getPartitionCount() - 1);
   }
 }

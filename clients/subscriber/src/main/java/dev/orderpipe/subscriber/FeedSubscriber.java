@@ -6,7 +6,6 @@ import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,11 +32,7 @@ public final class FeedSubscriber implements AutoCloseable {
 
   private FeedSubscriber(FeedAccess access, FeedPosition start) throws IOException {
     ClusterConfig config = access.config();
-    if (start.clusterId() != config.clusterId()) {
-      throw new IllegalArgumentException(
-          "position %s does not belong to cluster %016x".formatted(start, config.clusterId()));
-    }
-    Ranges.checkRange("partition", start.partition(), 0, config.getPartitionCount() - 1);
+    access.checkPosition(start);
     this.start = start;
     decoder = new EventDecoder(start.clusterId(), start.partition());
     environment = new SystemEnvironment(PollingSettings.PORTABLE);
@@ -46,7 +41,10 @@ public final class FeedSubscriber implements AutoCloseable {
             environment, config.getTransportSettings(start.partition()), access.feedKey());
     reader =
         new FeedReader(
-            client, start.sequence() + 1, environment.getRandom().nextInt(NodeId.GROUP_SIZE));
+            client,
+            start.sequence() + 1,
+            start.digest(),
+            environment.getRandom().nextInt(NodeId.GROUP_SIZE));
     reader.enableLiveReceivers();
   }
 
@@ -89,6 +87,8 @@ public final class FeedSubscriber implements AutoCloseable {
    *
    * @throws dev.orderpipe.feed.PositionGoneException if the cluster no longer retains the next
    *     event
+   * @throws dev.orderpipe.feed.PositionLostException if the cluster has lost the history that leads
+   *     to this position
    */
   public int poll(FeedHandler handler) throws IOException {
     eventCount = 0;
@@ -101,7 +101,11 @@ public final class FeedSubscriber implements AutoCloseable {
 
   /** Returns where to resume. It also advances over records that are no events, such as queries. */
   public FeedPosition getPosition() {
-    return new FeedPosition(start.clusterId(), start.partition(), reader.getNextSequence() - 1);
+    return new FeedPosition(
+        start.clusterId(),
+        start.partition(),
+        reader.getNextSequence() - 1,
+        reader.getPreviousDigest());
   }
 
   /** Returns how many sequence numbers were known to be waiting at the end of the last poll. */
@@ -125,7 +129,11 @@ public final class FeedSubscriber implements AutoCloseable {
 
   private void passEvent(DecidedEntry entry, FeedHandler handler) throws IOException {
     FeedEvent event =
-        decoder.decodeEvent(entry.getRecord(), entry.getReasonCode(), entry.getOriginalSequence());
+        decoder.decodeEvent(
+            entry.getRecord(),
+            entry.getReasonCode(),
+            entry.getOriginalSequence(),
+            entry.getDigest());
     if (event != null) {
       handler.onEvent(event);
       eventCount++;

@@ -34,6 +34,7 @@ final class EntryJoiner {
   private long progressNs;
 
   private long decisionBytes;
+  private long lastJoinedIndex;
 
   EntryJoiner(LogCursor log, DecisionCollector decisions, TradingDayIndex days, EntryRing ring) {
     this.log = log;
@@ -57,6 +58,11 @@ final class EntryJoiner {
       skipUnavailableEntries(nowNs);
     }
     return entryCount;
+  }
+
+  /** Returns the index of the ring's last entry, or 0. */
+  long getLastJoinedIndex() {
+    return lastJoinedIndex;
   }
 
   /** Returns about how much of a reply replica's memory all joined entries have taken. */
@@ -89,6 +95,7 @@ final class EntryJoiner {
             batch.getFirstSequence(),
             retainedNumber);
     if (isJoined) {
+      lastJoinedIndex = index;
       decisionBytes += ChunkHeaderDecoder.BLOCK_LENGTH + confirmed.getDecisionBytes();
     }
     return isJoined;

@@ -21,6 +21,13 @@ final class FeedProgress {
   private volatile long idleFromNs;
   private volatile boolean isLive;
 
+  /** The ring has reached the end that the log had at this time. */
+  private volatile long coveredNs = Long.MIN_VALUE;
+
+  // The polling thread's sample of the log's end, which the ring has not reached yet.
+  private long sampledIndex = Long.MAX_VALUE;
+  private long sampledNs;
+
   FeedProgress(Environment environment) {
     this.environment = environment;
   }
@@ -34,6 +41,28 @@ final class FeedProgress {
       idleFromNs = nowNs + IDLE_DELAY_NS;
       progress.arrive();
     }
+  }
+
+  /** Requires an active log, which has every committed entry that it has ever acknowledged. */
+  void publishLogEnd(long logIndex, long ringIndex, long nowNs) {
+    if (ringIndex >= sampledIndex) {
+      coveredNs = sampledNs;
+      sampledIndex = Long.MAX_VALUE;
+    }
+    if (ringIndex >= logIndex) {
+      coveredNs = nowNs;
+    } else if (logIndex < sampledIndex) {
+      sampledIndex = logIndex;
+      sampledNs = nowNs;
+    }
+  }
+
+  /**
+   * Returns whether the ring has reached the end that the log had at some time after {@code
+   * timeNs}.
+   */
+  boolean coversLogAfter(long timeNs) {
+    return coveredNs > timeNs;
   }
 
   /** Returns whether a subscriber has recently waited for a decision. */

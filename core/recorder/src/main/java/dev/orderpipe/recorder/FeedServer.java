@@ -94,12 +94,10 @@ final class FeedServer implements Network.BulkHandler {
     if (files == null) {
       throw new IOException("this sequencer has not opened its audit record yet");
     }
+    long arrivalNs = environment.getClock().getMonotonicNs();
     SubscriberTable.Subscriber subscriber =
         subscribers.admitSubscriber(
-            request.subscriberId(),
-            request.maxWaitMs() > 0,
-            request.redundant() != 0,
-            environment.getClock().getMonotonicNs());
+            request.subscriberId(), request.maxWaitMs() > 0, request.redundant() != 0, arrivalNs);
     long sequence = request.sequence();
     int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);
     MessageSink sink = response.getInterimSink();
@@ -108,7 +106,8 @@ final class FeedServer implements Network.BulkHandler {
     if (sink != null && maxWaitMs > 0 && backlog > 0 && backlog <= MAX_LIVE_BACKLOG) {
       sequence = streamEntries(sink, sequence, maxWaitMs);
     }
-    encodeResponse(files, sequence, subscriber, /* namesNextGap= */ maxWaitMs == 0, response);
+    encodeResponse(
+        files, sequence, subscriber, /* namesNextGap= */ maxWaitMs == 0, arrivalNs, response);
   }
 
   private FetchRequestDecoder openRequest(byte[] bytes) throws IOException {
@@ -151,10 +150,13 @@ final class FeedServer implements Network.BulkHandler {
       long sequence,
       SubscriberTable.Subscriber subscriber,
       boolean namesNextGap,
+      long arrivalNs,
       BulkMessage response)
       throws IOException {
     ResponseEncoder encoder = scratch.get().encoder;
     encoder.beginAnswer(response);
+    // This read must precede that of the last sequence number.
+    boolean coversLog = progress.coversLogAfter(arrivalNs);
     FetchStatus status;
     if (sequence > getLastSequence(files)) {
       status = progress.isLive() ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
@@ -164,13 +166,16 @@ final class FeedServer implements Network.BulkHandler {
     } else {
       status = FetchStatus.ABSENT;
     }
+    long lastSequence = getLastSequence(files);
     long nextSequence = 0;
     if (status == FetchStatus.ABSENT) {
       nextSequence = findNextSequence(files, sequence);
     } else if (status == FetchStatus.FOUND && namesNextGap) {
       nextSequence = findNextGap(files, sequence);
+    } else if (status == FetchStatus.NOT_DECIDED && coversLog) {
+      nextSequence = lastSequence + 1;
     }
-    encoder.finishAnswer(response, status, nextSequence, getLastSequence(files));
+    encoder.finishAnswer(response, status, nextSequence, lastSequence);
   }
 
   private static long findNextGap(RecordStore files, long sequence) {

@@ -2,6 +2,7 @@ package dev.orderpipe.recorder;
 
 import dev.orderpipe.consensus.LogCursor;
 import dev.orderpipe.consensus.LogMember;
+import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.feed.decisions.DecisionCollector;
 import dev.orderpipe.feed.exchange.FeedClient;
@@ -167,6 +168,9 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
     progress.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
     decisions.setDemand(log.getCommitIndex(), progress.hasLiveSubscriber(nowNs));
+    if (progress.hasLiveSubscriber(nowNs) && log.getState() == MemberState.ACTIVE) {
+      progress.publishLogEnd(log.getLastIndex(), joiner.getLastJoinedIndex(), nowNs);
+    }
     requestSyncIfDue(writer);
     if (entryCount > 0) {
       // Requests do not wait for the streams.

@@ -12,7 +12,7 @@ public enum ExportFormat {
   public RowWriter createWriter(OutputStream output) throws IOException {
     return switch (this) {
       case CSV -> new CsvRowWriter(output);
-      case JSONL -> new JsonRowWriter(output);
+      case JSONL -> new JsonRowWriter(output, /* includesPositions= */ false);
     };
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.audit;
 
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
+import dev.orderpipe.subscriber.FeedPosition;
 import dev.orderpipe.subscriber.FeedSubscriber;
 import dev.orderpipe.subscriber.FeedUnavailableException;
 import java.io.IOException;
@@ -14,10 +15,19 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
-/** Writes the feeds of some partitions as rows, with one thread for each partition. */
+/**
+ * Writes the feeds of some partitions as rows, with one thread for each partition.
+ *
+ * @param start replaces the start of {@code range}, and requires that only its partition is printed
+ */
 public record FeedPrinter(
-    FeedAccess access, AuditRange range, RowWriter output, PrintWriter report) {
+    FeedAccess access,
+    AuditRange range,
+    @Nullable FeedPosition start,
+    RowWriter output,
+    PrintWriter report) {
   /** Shorter outages, such as a failover, are not reported. */
   private static final Duration WARNING_DELAY = Duration.ofSeconds(2);
 
@@ -45,11 +55,7 @@ public record FeedPrinter(
   }
 
   private int printPartition(int partition) throws IOException {
-    try (FeedSubscriber feed =
-        range.fromSequence().isPresent()
-            ? FeedSubscriber.openAfter(
-                access, access.getPosition(partition, range.getFirstSequence() - 1))
-            : openWhenAvailable(partition)) {
+    try (FeedSubscriber feed = openFeed(partition)) {
       while (feed.getPosition().sequence() < range.getLastSequence()) {
         pollUntilServed(feed);
         synchronized (output) {
@@ -58,6 +64,16 @@ public record FeedPrinter(
       }
     }
     return partition;
+  }
+
+  private FeedSubscriber openFeed(int partition) throws IOException {
+    if (start != null) {
+      return FeedSubscriber.openAfter(access, start);
+    }
+    return range.fromSequence().isPresent()
+        ? FeedSubscriber.openAfter(
+            access, access.getPosition(partition, range.getFirstSequence() - 1))
+        : openWhenAvailable(partition);
   }
 
   private FeedSubscriber openWhenAvailable(int partition) throws IOException {

@@ -11,14 +11,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one JSON object per line, with the columns that have a value. */
-final class JsonRowWriter implements RowWriter {
+public final class JsonRowWriter implements RowWriter {
   private static final List<SerializedString> NAMES =
       AuditColumn.ALL.stream().map(column -> new SerializedString(column.toString())).toList();
 
   private final RowValues row = new RowValues();
   private final JsonGenerator json;
+  private final boolean includesPositions;
 
-  JsonRowWriter(OutputStream output) throws IOException {
+  /** With {@code includesPositions}, each row ends with its event's feed position. */
+  public JsonRowWriter(OutputStream output, boolean includesPositions) throws IOException {
+    this.includesPositions = includesPositions;
     json =
         new JsonFactory()
             .createGenerator(new BufferedOutputStream(output, 1 << 16))
@@ -39,6 +42,9 @@ final class JsonRowWriter implements RowWriter {
           json.writeString(value.toString());
         }
       }
+    }
+    if (includesPositions) {
+      json.writeStringField("position", event.getPosition().toString());
     }
     json.writeEndObject();
     json.writeRaw('\n');

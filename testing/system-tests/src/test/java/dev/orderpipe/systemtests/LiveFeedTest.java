@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.feed.PositionLostException;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.subscriber.FeedAccess;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The streams of up-to-date subscribers, which the simulated network does not have. */
 @Timeout(300)
@@ -107,9 +107,6 @@ class LiveFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a position names no digest, and a data loss keeps the cluster ID",
-      withExceptions = AssertionError.class)
   void rejectsAPositionOfALostHistory(@TempDir Path directory) throws Exception {
     fixture = new ClusterFixture(directory);
     fixture.initializeCluster("--accounts=100");
@@ -138,8 +135,53 @@ class LiveFeedTest {
                   feed.poll(recorder);
                 }
               })
-          .isInstanceOf(IOException.class);
+          .isInstanceOf(PositionLostException.class);
     }
+  }
+
+  /** The new history stays shorter than the lost one. */
+  @Test
+  void followContinuesOnlyFromAPositionThatSurvivedADataLoss(@TempDir Path directory)
+      throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    Cluster cluster = fixture.openCluster();
+    Path data = cluster.directory().getDataRoot();
+    String survivingPosition = startAndSubmitDeposits(1);
+    fixture.runCommand("down").assertExitCode(0);
+    FileTrees.copyTree(data, directory.resolve("old-data"));
+    String lostPosition = startAndSubmitDeposits(10 * DEPOSITS_PER_STEP);
+    fixture.stopProcesses();
+    FileTrees.deleteTree(data);
+    Files.move(directory.resolve("old-data"), data);
+    String newPosition = startAndSubmitDeposits(1);
+
+    assertThat(
+            fixture.runCommand("follow", "--after=" + lostPosition).assertExitCode(1).errorOutput())
+        .contains("a history that the cluster has lost");
+    String withoutDigest = survivingPosition.substring(0, survivingPosition.lastIndexOf(':'));
+    for (String position : List.of(survivingPosition, withoutDigest)) {
+      assertThat(readFirstPosition("--after=" + position)).isEqualTo(newPosition);
+    }
+    FeedPosition foreign = new FeedPosition(cluster.config().clusterId() + 1, 0, 1);
+    fixture.runCommand("follow", "--after=" + foreign).assertExitCode(2);
+  }
+
+  /** Returns the position of the last deposit. */
+  private String startAndSubmitDeposits(int count) throws Exception {
+    startNodes();
+    try (GatewayClient client =
+        GatewayClient.connect(fixture.openCluster().directory().path(), 1)) {
+      submitDeposits(client, count);
+    }
+    return readFirstPosition("--from=" + expectedSequences.getLast());
+  }
+
+  private String readFirstPosition(String startOption) throws Exception {
+    return fixture
+        .readJson("follow", "--positions", startOption, "--to=" + expectedSequences.getLast())
+        .get("position")
+        .asText();
   }
 
   private static void followUntilInterrupted(FeedAccess access, Semaphore events) {

@@ -31,12 +31,17 @@ public final class FeedClient {
    * One sequencer's answer.
    *
    * @param nextSequence where its record resumes, if the status is {@code ABSENT}. With {@code
-   *     FOUND} and without a wait, where its next gap starts, or 0.
+   *     FOUND} and without a wait, where its next gap starts, or 0. See also {@link #coversLog}.
    * @param lastSequence its newest confirmed decision
    * @param entries may start before the requested sequence number; valid until the next fetch
    */
   public record Answer(
-      FetchStatus status, long nextSequence, long lastSequence, BlockCursor entries) {}
+      FetchStatus status, long nextSequence, long lastSequence, BlockCursor entries) {
+    /** Returns whether its log ended by {@code lastSequence} when the request arrived. */
+    boolean coversLog() {
+      return status == FetchStatus.NOT_DECIDED && nextSequence != 0;
+    }
+  }
 
   private record SequencerAddresses(int slotTableVersion, List<InetSocketAddress> bySlot) {}
 

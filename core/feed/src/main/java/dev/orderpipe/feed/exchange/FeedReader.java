@@ -1,6 +1,7 @@
 package dev.orderpipe.feed.exchange;
 
 import dev.orderpipe.feed.PositionGoneException;
+import dev.orderpipe.feed.PositionLostException;
 import dev.orderpipe.feed.exchange.FeedClient.Answer;
 import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
@@ -28,6 +29,9 @@ public final class FeedReader implements Closeable {
     void onRecord(DecidedEntry entry) throws IOException;
   }
 
+  /** Stands for the digest of an entry that was not read. */
+  public static final long UNKNOWN_DIGEST = 0;
+
   /**
    * A sequencer that is silent for this long beyond the requested wait is left for the next one.
    */
@@ -41,6 +45,7 @@ public final class FeedReader implements Closeable {
 
   private final FeedClient client;
   private long nextSequence;
+  private long previousDigest;
   private long lastKnownSequence;
   private int slot;
 
@@ -54,7 +59,13 @@ public final class FeedReader implements Closeable {
 
   /** Starts at {@code firstSequence}, with the sequencer in {@code slot}. */
   public FeedReader(FeedClient client, long firstSequence, int slot) {
+    this(client, firstSequence, UNKNOWN_DIGEST, slot);
+  }
+
+  /** Continues only the history in which {@code firstSequence - 1} has {@code previousDigest}. */
+  public FeedReader(FeedClient client, long firstSequence, long previousDigest, int slot) {
     this.client = client;
+    this.previousDigest = previousDigest;
     this.slot = slot;
     nextSequence = firstSequence;
   }
@@ -69,6 +80,11 @@ public final class FeedReader implements Closeable {
 
   public long getNextSequence() {
     return nextSequence;
+  }
+
+  /** Returns the digest of the entry with the record before {@link #getNextSequence}. */
+  public long getPreviousDigest() {
+    return previousDigest;
   }
 
   /** Returns the newest confirmed sequence number that any sequencer has named. */
@@ -86,6 +102,7 @@ public final class FeedReader implements Closeable {
    * first. A record for which {@code handler} throws is passed again by the next call.
    *
    * @throws PositionGoneException if all three sequencers lack the next record
+   * @throws PositionLostException if the previous record is not of the sequencers' history
    */
   public void pollRecords(int maxWaitMs, RecordHandler handler) throws IOException {
     if (receivers != null && tryPollQueue(receivers.getQueue(), maxWaitMs, handler)) {
@@ -101,6 +118,7 @@ public final class FeedReader implements Closeable {
     } while (nextSequence < endSequence && client.hasWaitingAnswer());
     if (usesLiveReceivers
         && outageCause == null
+        && lastKnownSequence >= nextSequence - 1
         && lastKnownSequence < nextSequence + MAX_LIVE_BACKLOG) {
       client.closeStream();
       receivers = new LiveReceivers(client, slot, nextSequence, maxWaitMs);
@@ -140,10 +158,15 @@ public final class FeedReader implements Closeable {
           "the feed has no gap",
           entry.getFirstSequence(),
           nextSequence);
+      if (previousDigest != UNKNOWN_DIGEST
+          && entry.contradictsDigest(nextSequence - 1, previousDigest)) {
+        throw new PositionLostException(nextSequence - 1);
+      }
       while (entry.nextRecord()) {
         if (entry.getRecord().getSequence() == nextSequence) {
           handler.onRecord(entry);
           nextSequence++;
+          previousDigest = entry.getDigest();
         }
       }
     }
@@ -199,15 +222,22 @@ public final class FeedReader implements Closeable {
         .summaryStatistics();
   }
 
-  private @Nullable BlockCursor fetchEntries(int maxWaitMs) throws PositionGoneException {
+  private @Nullable BlockCursor fetchEntries(int maxWaitMs)
+      throws PositionGoneException, PositionLostException {
     List<String> causes = new ArrayList<>();
     List<Long> retainedSequences = new ArrayList<>();
+    int shorterLogCount = 0;
     // After an outage the timeout is long, because the cause may be a slow network or disk.
     client.setTimeoutMs(
         outageCause == null ? maxWaitMs + FAILOVER_TIMEOUT_MS : Network.BULK_TIMEOUT_MS);
     for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
       Answer answer = tryFetch(nextSequence, maxWaitMs, causes);
       if (answer == null) {
+        continue;
+      }
+      if (previousDigest != UNKNOWN_DIGEST && answer.lastSequence() < nextSequence - 1) {
+        shorterLogCount += answer.coversLog() ? 1 : 0;
+        causes.add(describeCause("has decisions only through " + answer.lastSequence()));
         continue;
       }
       if (answer.status() != FetchStatus.ABSENT) {
@@ -218,6 +248,10 @@ public final class FeedReader implements Closeable {
       causes.add(
           describeCause(
               "lacks sequence numbers " + nextSequence + " to " + (answer.nextSequence() - 1)));
+    }
+    // The previous record was committed, so any majority has it unless it was lost.
+    if (shorterLogCount >= NodeId.MAJORITY) {
+      throw new PositionLostException(nextSequence - 1);
     }
     if (retainedSequences.size() == NodeId.GROUP_SIZE) {
       long retainedSequence = Collections.min(retainedSequences);

@@ -54,7 +54,10 @@ final class FirstCopyQueue {
         nextSequence = entry.getLastSequence() + 1;
       }
     }
-    isUpToDate |= answer.status() == FetchStatus.NOT_DECIDED && lastKnownSequence < nextSequence;
+    isUpToDate |=
+        answer.status() == FetchStatus.NOT_DECIDED
+            && answer.lastSequence() == nextSequence - 1
+            && lastKnownSequence < nextSequence;
     isClosed = queuedEntries.getLength() >= MAX_QUEUED_BYTES;
     if (hasResult()) {
       notifyAll();

@@ -78,6 +78,16 @@ public final class DecidedEntry {
                 header.payloadBytes());
   }
 
+  /**
+   * Returns whether this entry proves that the one with {@code sequence} has another digest than
+   * {@code digest}. Only that entry and its successor can.
+   */
+  public boolean contradictsDigest(long sequence, long digest) {
+    return getFirstSequence() == sequence + 1
+        ? !isSuccessorOf(digest)
+        : getFirstSequence() <= sequence && sequence <= getLastSequence() && getDigest() != digest;
+  }
+
   public void appendTo(BulkMessage target) {
     int offset = target.claim(getLength());
     header.buffer().getBytes(header.offset(), target.getArray(), offset, getLength());

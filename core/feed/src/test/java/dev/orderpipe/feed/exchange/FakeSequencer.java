@@ -9,12 +9,17 @@ import dev.orderpipe.feed.message.FetchResponseEncoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Network;
+import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -29,8 +34,15 @@ final class FakeSequencer implements Network.BulkHandler {
   /** It also has the sequence numbers through this one, which a gap follows. */
   volatile long lastOldSequence;
 
+  /** The entries from this sequence number on are those of a second history. */
+  volatile long forkSequence = Long.MAX_VALUE;
+
+  /** Whether it has confirmed that its log ends at {@link #lastSequence}. */
+  volatile boolean coversLog;
+
   volatile TicketTable tickets = new TicketTable(1);
 
+  private final Map<Long, List<Long>> digestsByFork = new HashMap<>();
   private final Key key;
   private final TransportSettings settings;
 
@@ -86,6 +98,8 @@ final class FakeSequencer implements Network.BulkHandler {
     } else if (sequence < firstSequence) {
       status = FetchStatus.ABSENT;
       nextSequence = firstSequence;
+    } else if (status == FetchStatus.NOT_DECIDED && coversLog) {
+      nextSequence = decidedSequence + 1;
     }
     envelope.beginMessage(message, nonce);
     int offset = message.claim(FetchResponseEncoder.BLOCK_LENGTH);
@@ -105,18 +119,38 @@ final class FakeSequencer implements Network.BulkHandler {
     return sequence - (sequence - 1) % ENTRY_RECORD_COUNT;
   }
 
-  private static byte[] createBlock(long sequence) {
+  private BatchWriter createBatch(long sequence) {
     BatchWriter batch = new BatchWriter(16 * ENTRY_RECORD_COUNT);
-    batch.beginBatch(sequence, 0);
+    batch.beginBatch(sequence, sequence < forkSequence ? 0 : 1);
     batch.beginRun(1, sequence, sequence);
     for (int index = 0; index < ENTRY_RECORD_COUNT; index++) {
       batch.appendDecision(Reason.OK);
     }
+    return batch;
+  }
+
+  private synchronized long computeDigest(int entryIndex) {
+    List<Long> digests =
+        digestsByFork.computeIfAbsent(forkSequence, _ -> new ArrayList<>(List.of(0L)));
+    for (long index = digests.size(); index <= entryIndex; index++) {
+      BatchWriter batch = createBatch((index - 1) * ENTRY_RECORD_COUNT + 1);
+      digests.add(
+          BatchDigest.chain(
+              digests.getLast(), index, 0, 0, batch.getBuffer(), 0, batch.getLength()));
+    }
+    return digests.get(entryIndex);
+  }
+
+  private byte[] createBlock(long sequence) {
+    BatchWriter batch = createBatch(sequence);
+    int entryIndex = (int) (sequence / ENTRY_RECORD_COUNT) + 1;
     int entryBytes = DecidedEntry.HEADER_BYTES + batch.getLength() + ENTRY_RECORD_COUNT;
     Buffer block = new Buffer(RecordBlocks.HEADER_BYTES + entryBytes);
     var header =
         new DecidedEntryHeaderEncoder()
             .wrap(block, RecordBlocks.HEADER_BYTES)
+            .index(entryIndex)
+            .digest(computeDigest(entryIndex))
             .recordCount(ENTRY_RECORD_COUNT)
             .payloadBytes(batch.getLength())
             .decisionBytes(ENTRY_RECORD_COUNT);

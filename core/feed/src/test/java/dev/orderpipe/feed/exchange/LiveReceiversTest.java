@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.orderpipe.feed.PositionGoneException;
+import dev.orderpipe.feed.PositionLostException;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.system.PollingSettings;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class LiveReceiversTest {
@@ -170,6 +173,57 @@ class LiveReceiversTest {
     sequencers.forEach(sequencer -> sequencer.firstSequence = 5001);
     assertThatThrownBy(() -> oldest.pollRecords(0, _ -> {}))
         .isInstanceOf(PositionGoneException.class);
+  }
+
+  @Test
+  void rejectsANewHistoryWhileItIsConnected() throws IOException {
+    readThrough(decideEntries(2, sequencers));
+    sequencers.forEach(sequencer -> sequencer.forkSequence = 2001);
+    long lastSequence = decideEntries(2, sequencers);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> readThrough(lastSequence)).isInstanceOf(PositionLostException.class);
+    }
+    assertThat(receivedSequence).isEqualTo(3000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1001, 1500, 2000})
+  void resumesOnlyIfTheEntryOfItsPositionHasSurvived(long sequence) throws IOException {
+    readThrough(decideEntries(1, sequencers));
+    long digest = reader.getPreviousDigest();
+    reader.close();
+    long lastSequence = decideEntries(2, sequencers);
+
+    sequencers.forEach(sequencer -> sequencer.forkSequence = 2001);
+    resumeReader(sequence, digest);
+    readThrough(lastSequence);
+
+    sequencers.forEach(sequencer -> sequencer.forkSequence = 1001);
+    resumeReader(sequence, digest);
+    assertThatThrownBy(() -> readThrough(lastSequence)).isInstanceOf(PositionLostException.class);
+    assertThat(receivedSequence).isEqualTo(sequence);
+  }
+
+  @Test
+  void waitsForLaggingRecordsButRejectsAPositionBeyondTwoLogs() throws IOException {
+    readThrough(decideEntries(1, sequencers));
+    resumeReader(receivedSequence, reader.getPreviousDigest());
+    sequencers.forEach(sequencer -> sequencer.lastSequence = 1000);
+    sequencers.getFirst().coversLog = true;
+
+    reader.pollRecords(maxWaitMs, this::checkRecord);
+    assertThat(reader.getOutageCause()).contains("only through 1000");
+
+    sequencers.getLast().coversLog = true;
+    assertThatThrownBy(() -> reader.pollRecords(maxWaitMs, this::checkRecord))
+        .isInstanceOf(PositionLostException.class);
+  }
+
+  private void resumeReader(long sequence, long digest) throws IOException {
+    reader.close();
+    reader = new FeedReader(client, sequence + 1, digest, 0);
+    receivedSequence = sequence;
   }
 
   private FeedReader openAtOldest() {

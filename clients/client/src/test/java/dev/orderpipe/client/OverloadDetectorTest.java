@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadDetectorTest {
   private final OverloadDetector detector = new OverloadDetector(Duration.ofNanos(1000));
@@ -43,13 +44,21 @@ class OverloadDetectorTest {
 
   /** The cluster serves half of the load for 80% of the delay limit, and then recovers. */
   @Test
-  @ExpectedToFail(
-      value = "a short slowdown looks like the start of an overload",
-      withExceptions = AssertionError.class)
   void slowdownWithinTheDelayLimitRefusesNothing() {
     for (int timeNs = 0; timeNs < 800; timeNs++) {
       assertThat(detector.checkOverload(timeNs, timeNs / 2, timeNs / 2)).isFalse();
     }
+  }
+
+  /** A request that arrives at time t is served at t / servedFraction. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.4, 0.5, 0.7, 0.9})
+  void lastingOverloadIsRefusedOnceANewRequestWouldExceedTheDelayLimit(double servedFraction) {
+    int timeNs = 0;
+    while (!detector.checkOverload(timeNs, Math.round(timeNs * (1 - servedFraction)), timeNs)) {
+      timeNs++;
+    }
+    assertThat(timeNs / servedFraction - timeNs).isBetween(990.0, 1050.0);
   }
 
   /** The oldest request was queued at time 0. */

@@ -2,7 +2,9 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.auth.Principals;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -12,6 +14,7 @@ import java.util.function.IntConsumer;
  *
  * @param messageListener gets the partition after each of its messages
  * @param predecessorNonces of the holders that this gateway may fence in some partition
+ * @param leases one per partition
  */
 record GatewayContext(
     Environment environment,
@@ -22,7 +25,8 @@ record GatewayContext(
     ResultHandler handler,
     IntConsumer messageListener,
     long gatewayNonce,
-    Set<Long> predecessorNonces) {
+    Set<Long> predecessorNonces,
+    List<SessionLease> leases) {
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int RETRY_INTERVALS_PER_IDLE_PROBE = 4;
@@ -47,7 +51,8 @@ record GatewayContext(
         handler,
         messageListener,
         GatewayNonces.createNonce(environment),
-        new HashSet<>());
+        new HashSet<>(),
+        new ArrayList<>());
   }
 
   /** The random part of the probe interval keeps the partitions from probing at the same time. */

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ final class OpenGuard {
   private final long startNs;
   private final long nonce;
   private final Set<Long> predecessorNonces;
+  private final SessionLease lease;
+  private final List<SessionLease> allLeases;
   private @Nullable Kind refusal;
   private boolean isSuperseded;
   private boolean hasRunningHolder;
@@ -71,6 +74,19 @@ final class OpenGuard {
     predecessorNonces = context.predecessorNonces();
     testClusterOnly = context.settings().testClusterOnly();
     holderTimeoutNs = context.getHolderTimeoutNs();
+    lease = new SessionLease(holderTimeoutNs, startNs);
+    allLeases = context.leases();
+    allLeases.add(lease);
+  }
+
+  /** Takes every status of the partition. */
+  void updateLease(SessionStatusDecoder status, boolean isSessionOpen, long nowNs) {
+    if (status.fromLeader() != 0) {
+      lease.recordLeaderStatus(nowNs);
+    }
+    if (isSessionOpen) {
+      lease.markAcquired();
+    }
   }
 
   /** Takes a status that arrived while the session was not open. */
@@ -91,13 +107,15 @@ final class OpenGuard {
         refusal = Kind.NOT_A_TEST_CLUSTER;
       }
     } else if (status.nonce() == 0 || (takeOver && !isSuccessor(status, nowNs))) {
-      if (delaysTakeOver(status, nowNs)) {
-        return;
+      boolean isDelayed = delaysTakeOver(status, nowNs);
+      if (mayBeFencedBy(status.nonce(), nowNs)) {
+        // A running holder may be the survivor, so only a silent one is replaced.
+        observeHolder(status, /* yieldsToHolder= */ false, nowNs);
+      } else if (!isDelayed) {
+        permitReplacement(status);
       }
-      vacantSessionNumber = status.sessionNumber();
-      predecessorNonces.add(status.nonce());
     } else {
-      observeHolder(status, nowNs);
+      observeHolder(status, /* yieldsToHolder= */ true, nowNs);
     }
   }
 
@@ -150,6 +168,19 @@ final class OpenGuard {
     return takeOverDelayNs < TAKE_OVER_DELAY_NS;
   }
 
+  /** Returns whether that holder may have replaced this process in a partition that is silent. */
+  private boolean mayBeFencedBy(long holderNonce, long nowNs) {
+    return holderNonce != 0
+        && !predecessorNonces.contains(holderNonce)
+        && allLeases.stream().anyMatch(other -> other != lease && other.isExpired(nowNs));
+  }
+
+  private void permitReplacement(SessionStatusDecoder status) {
+    vacantSessionNumber = status.sessionNumber();
+    predecessorNonces.add(status.nonce());
+    lease.markAcquired();
+  }
+
   private boolean isSuccessor(SessionStatusDecoder status, long nowNs) {
     return status.sessionNumber() > initialSessionNumber
         && !predecessorNonces.contains(status.nonce())
@@ -158,7 +189,7 @@ final class OpenGuard {
             || status.holderAgeNanos() >= ESTABLISHED_AGE_NS);
   }
 
-  private void observeHolder(SessionStatusDecoder status, long nowNs) {
+  private void observeHolder(SessionStatusDecoder status, boolean yieldsToHolder, long nowNs) {
     if (status.sessionNumber() == vacantSessionNumber) {
       return;
     }
@@ -169,7 +200,12 @@ final class OpenGuard {
       silenceNs = 0;
       portProbeCount = 0;
     } else if (status.holderMessageCount() - firstMessageCount > 0) {
-      recordRunningHolder();
+      if (yieldsToHolder) {
+        recordRunningHolder();
+      } else {
+        firstMessageCount = status.holderMessageCount();
+        silenceNs = 0;
+      }
     } else {
       silenceNs += Math.min(nowNs - lastSampleNs, MAX_SAMPLE_INTERVAL_NS);
     }
@@ -191,8 +227,7 @@ final class OpenGuard {
   private void probeHolderPort(SessionStatusDecoder status) {
     if (takeOver) {
       // A silent successor serves nobody, and may have exited.
-      vacantSessionNumber = sessionNumber;
-      predecessorNonces.add(status.nonce());
+      permitReplacement(status);
       return;
     }
     int hostOffset = status.offset() + SessionStatusDecoder.holderHostEncodingOffset();

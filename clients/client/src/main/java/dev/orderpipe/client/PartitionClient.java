@@ -226,6 +226,7 @@ final class PartitionClient {
     updateTradingDay();
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
+    openGuard.updateLease(status, session.isOpen(), nowNs);
     if (session.isOpening()) {
       openGuard.applyStatus(status, nowNs);
     }

@@ -19,6 +19,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
+  private record Contenders(SimulatedProcess olderProcess, Gateway older, Gateway newer) {}
+
   private static final GatewaySettings NO_TAKE_OVER = GatewaySettings.DEFAULT.withTakeOver(false);
 
   private final Simulation simulation = new Simulation(1);
@@ -301,11 +303,58 @@ class OpenGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the process cannot learn that it is fenced",
-      withExceptions = AssertionError.class)
   void aFencedProcessThatStaysCutOffDoesNotFenceTheSurvivor() throws IOException {
     assertSurvivorStays(/* statusDelayMillis= */ 3000);
+  }
+
+  @Test
+  void aFencedProcessDoesNotFenceASurvivorThatOpenedBeforeItsStart() throws IOException {
+    Contenders contenders = startContendersInSeparatePartitions();
+    fenceNewerContender();
+    simulation.runFor(ofSeconds(10));
+    simulation.getNetwork().heal();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(contenders.newer.isFenced()).isTrue();
+    assertThat(contenders.older.isAvailable()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a paused survivor looks like a process that has exited",
+      withExceptions = AssertionError.class)
+  void aFencedProcessDoesNotFenceAPausedSurvivor() throws IOException {
+    Contenders contenders = startContendersInSeparatePartitions();
+    fenceNewerContender();
+    contenders.olderProcess.pause();
+    simulation.runFor(ofSeconds(3));
+    contenders.olderProcess.resume();
+    simulation.getNetwork().heal();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(contenders.older.isAvailable()).isTrue();
+  }
+
+  @Test
+  void anUnreachablePartitionDoesNotPreventReplacingAKilledHolder() throws IOException {
+    Contenders contenders = startContendersInSeparatePartitions();
+    contenders.olderProcess.crash();
+    simulation.getNetwork().heal();
+    disconnectFromPartition("newer", 1);
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(contenders.newer.isAvailable(0)).isTrue();
+  }
+
+  @Test
+  void aProcessReplacesARunningHolderOnceItsOtherSessionIsConfirmed() throws IOException {
+    Contenders contenders = startContendersInSeparatePartitions();
+    simulation.getNetwork().heal();
+    disconnectFromPartition("older", 1);
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(contenders.newer.isAvailable()).isTrue();
+    assertThat(contenders.older.isFenced()).isTrue();
   }
 
   @Test
@@ -319,6 +368,36 @@ class OpenGuardTest {
 
     simulation.runFor(ofSeconds(3));
     assertThatThrownBy(tool::finishConnect).hasMessageContaining("no leader");
+  }
+
+  /** The older process holds partition 0. The newer one holds partition 1, and reaches neither. */
+  private Contenders startContendersInSeparatePartitions() throws IOException {
+    ClusterAccess twoPartitions =
+        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+    holder.gateway.close();
+    SimulatedProcess olderProcess = simulation.createProcess("older");
+    disconnectFromPartition("older", 1);
+    Gateway older = new Gateway(olderProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    olderProcess.start(older);
+    simulation.runFor(ofSeconds(2));
+    SimulatedProcess newerProcess = simulation.createProcess("newer");
+    disconnectFromPartition("newer", 0);
+    Gateway newer = new Gateway(newerProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
+    newerProcess.start(newer);
+    simulation.runFor(ofSeconds(2));
+    disconnectFromPartition("newer", 1);
+    simulation.runFor(ofSeconds(2));
+    return new Contenders(olderProcess, older, newer);
+  }
+
+  /** The older process takes partition 1. The newer one then reaches only partition 0. */
+  private void fenceNewerContender() {
+    simulation.getNetwork().heal();
+    disconnectFromPartition("newer", 0);
+    disconnectFromPartition("newer", 1);
+    simulation.runFor(ofSeconds(3));
+    simulation.getNetwork().heal();
+    disconnectFromPartition("newer", 1);
   }
 
   private void assertSurvivorStays(int statusDelayMillis) throws IOException {

@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverloadDetectorTest {
   private final OverloadDetector detector = new OverloadDetector(Duration.ofNanos(1000));
@@ -47,6 +48,17 @@ class OverloadDetectorTest {
   void slowdownWithinTheDelayLimitRefusesNothing() {
     for (int timeNs = 0; timeNs < 800; timeNs++) {
       assertThat(detector.checkOverload(timeNs, timeNs / 2, timeNs / 2)).isFalse();
+    }
+  }
+
+  /** The cluster serves a tenth of the load for half of the delay limit, and then recovers. */
+  @Test
+  @ExpectedToFail(
+      value = "until it ends, it equals an overload in which a new request would wait too long",
+      withExceptions = AssertionError.class)
+  void severeSlowdownWithinTheDelayLimitRefusesNothing() {
+    for (int timeNs = 0; timeNs < 500; timeNs++) {
+      assertThat(detector.checkOverload(timeNs, timeNs * 9L / 10, timeNs * 9 / 10)).isFalse();
     }
   }
 

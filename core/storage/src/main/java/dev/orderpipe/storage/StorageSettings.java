@@ -19,6 +19,9 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   /** The archive's runs are smaller, because its recent entries take memory in proportion. */
   private static final int ARCHIVE_RUN_SHIFT = 3;
 
+  /** The writer may lag by as many entries of the archive as of a day: one run of the day. */
+  public static final int MAX_PENDING_ARCHIVE_FLUSHES = 1 + (1 << ARCHIVE_RUN_SHIFT);
+
   /** Holds the locators of the archive while it takes requests of all types. */
   private static final long PREFERRED_ARCHIVE_BYTES = 16 << 20;
 

@@ -36,6 +36,9 @@ final class DayIndex {
   /** The full runs that have no file yet, oldest first. */
   private final ArrayDeque<MemoryRun> flushingRuns = new ArrayDeque<>();
 
+  /** The runs before {@link #firstRecentRun} whose pages a worker has yet to discard. */
+  private int pendingReleaseCount;
+
   private MemoryRun activeRun;
   private long fullRunsHashSum;
   private long populatedPosition;
@@ -106,8 +109,12 @@ final class DayIndex {
     return (fullRunsHashSum + activeRun.getHashSum()) * (2L * getDay() + 1);
   }
 
-  int getPendingFlushCount() {
-    return flushingRuns.size();
+  /** Returns whether inserts must wait, for a flush or for {@link #releaseOldRuns}. */
+  boolean isWriteStalled(int pendingFlushLimit) {
+    int residentRunCount = activeRun.getNumber() - firstRecentRun + pendingReleaseCount;
+    int residentRunLimit = Math.min(pendingFlushLimit + 1, context.layout().maxPendingFlushes());
+    return flushingRuns.size() >= pendingFlushLimit
+        || (pendingReleaseCount > 0 && residentRunCount >= residentRunLimit);
   }
 
   /**
@@ -176,6 +183,14 @@ final class DayIndex {
     }
   }
 
+  /** Releases the memory of the runs that have files, except the last {@code cachedRunCount}. */
+  void releaseOldRuns(int cachedRunCount) {
+    while (firstRecentRun < Math.min(activeRun.getNumber() - cachedRunCount, runFiles.size())) {
+      pendingReleaseCount++;
+      context.recentPool().releaseRun(recent, firstRecentRun++, () -> pendingReleaseCount--);
+    }
+  }
+
   /** Releases the day's memory and files, once the writer's queued jobs no longer need them. */
   void drop() {
     context.recentPool().releaseEntries(recent);
@@ -198,6 +213,8 @@ final class DayIndex {
     context
         .runtime()
         .write(() -> run.flush(context.runWriter(), segmentMemory), this::completeFlush);
+    // The pool's reserve covers only two flushes, so further ones need evictions.
+    context.maintenance().startNextStep();
   }
 
   private void selectWritePace() {
@@ -216,7 +233,9 @@ final class DayIndex {
     if (!cachesFullRuns) {
       releaseCache();
     }
-    context.recentPool().prepareNextDay();
+    if (day != RequestIndex.ARCHIVE_DAY) {
+      context.recentPool().prepareNextDay();
+    }
     context.maintenance().startNextStep();
   }
 }

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
  * position counts the entries of the day; an age counts back from the newest one, from 0.
  */
 final class EntryRing {
+  static final int BYTES_PER_ENTRY = IndexEntry.BYTES + Integer.BYTES;
+
   private final int capacity;
   private final ByteBuffer entries;
   private final ByteBuffer links;
@@ -67,9 +69,14 @@ final class EntryRing {
    */
   void discardOtherPages(long position, int count) {
     for (long start = position + count; start < position + capacity; start += count) {
-      MemoryPages.discardPages(sliceEntries(start, count));
-      MemoryPages.discardPages(slice(links, Integer.BYTES, start, count));
+      discardRunPages(start, count);
     }
+  }
+
+  /** Like {@link #discardPages}, for the run of {@code count} entries at {@code position}. */
+  void discardRunPages(long position, int count) {
+    MemoryPages.discardPages(sliceEntries(position, count));
+    MemoryPages.discardPages(slice(links, Integer.BYTES, position, count));
   }
 
   private ByteBuffer slice(ByteBuffer buffer, int elementBytes, long position, int count) {

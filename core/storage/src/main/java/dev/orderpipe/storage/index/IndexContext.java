@@ -18,12 +18,13 @@ record IndexContext(
 
   static IndexContext createForDays(StoreRuntime runtime, StorageSettings settings) {
     long memoryCapBytes = settings.indexMemoryCapBytes() - settings.getArchiveMemoryCapBytes();
-    return create(runtime, settings.runBits(), memoryCapBytes, "");
+    return create(runtime, new IndexLayout(settings.runBits()), memoryCapBytes, "");
   }
 
   static IndexContext createForArchive(StoreRuntime runtime, StorageSettings settings) {
-    return create(
-        runtime, settings.getArchiveRunBits(), settings.getArchiveMemoryCapBytes(), "archive_");
+    IndexLayout layout =
+        new IndexLayout(settings.getArchiveRunBits(), StorageSettings.MAX_PENDING_ARCHIVE_FLUSHES);
+    return create(runtime, layout, settings.getArchiveMemoryCapBytes(), "archive_");
   }
 
   LookupResolver getResolver(ReadPool.Purpose purpose) {
@@ -31,8 +32,7 @@ record IndexContext(
   }
 
   private static IndexContext create(
-      StoreRuntime runtime, int runBits, long memoryCapBytes, String metricPrefix) {
-    IndexLayout layout = new IndexLayout(runBits);
+      StoreRuntime runtime, IndexLayout layout, long memoryCapBytes, String metricPrefix) {
     SegmentPool segmentPool = new SegmentPool(runtime, layout, memoryCapBytes, metricPrefix);
 
     return new IndexContext(

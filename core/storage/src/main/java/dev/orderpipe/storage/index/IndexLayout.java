@@ -6,8 +6,10 @@ import dev.orderpipe.storage.block.Block;
  * The sizes that follow from the number of entries per run, and the division of a key's leading
  * bits. In a locator of level {@code n}, those are the segment index ({@code n} bits), the block
  * index, the slot, and the part of the remainder that the {@code n}-bit run offset leaves free.
+ *
+ * @param maxPendingFlushes the most full runs without a file for which the ring has room
  */
-record IndexLayout(int runBits) {
+record IndexLayout(int runBits, int maxPendingFlushes) {
   /** Keys are uniform, so this is over 40 standard deviations above any block's mean. */
   static final int MAX_BLOCK_ENTRIES = 1024;
 
@@ -23,11 +25,12 @@ record IndexLayout(int runBits) {
   /** A run adds four entries to each bucket on average, so two runs rarely overflow one. */
   private static final int BUCKET_LOAD_BITS = 2;
 
-  /** Retries and cancels of the entries of so many runs need no file read. */
-  private static final int CACHED_RUN_COUNT = 3;
-
   /** A segment overflows its buffer with a probability below 10^-22. */
   private static final int SEGMENT_SLACK_DEVIATIONS = 10;
+
+  IndexLayout(int runBits) {
+    this(runBits, MAX_PENDING_FLUSHES);
+  }
 
   /** Returns the first {@code bitCount} bits of {@code key}; {@code bitCount} may be 0. */
   static int getLeadingBits(long key, int bitCount) {
@@ -43,18 +46,20 @@ record IndexLayout(int runBits) {
     return (long) runNumber << runBits;
   }
 
+  /** A longer ring gets twice the buckets, because a search beyond a full bucket is slow. */
   int getBucketBits() {
-    return runBits - BUCKET_LOAD_BITS;
+    return runBits - BUCKET_LOAD_BITS + (maxPendingFlushes > MAX_PENDING_FLUSHES ? 1 : 0);
   }
 
+  /** Returns the most entries whose retries need no file read. */
   int getCachedEntryCount() {
-    return CACHED_RUN_COUNT << runBits;
+    return (maxPendingFlushes + 1) << runBits;
   }
 
   /** Returns whole runs, enough that no batch overwrites an entry that has no file yet. */
   int getRingCapacity() {
     int batchRunCount = Math.ceilDiv(MAX_BATCH_INSERTS, getRunEntryCount());
-    return Math.max(CACHED_RUN_COUNT, MAX_PENDING_FLUSHES + batchRunCount) << runBits;
+    return (maxPendingFlushes + batchRunCount) << runBits;
   }
 
   int getRunBlockIndex(long keyHigh) {

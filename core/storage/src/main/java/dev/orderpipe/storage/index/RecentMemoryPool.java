@@ -58,6 +58,17 @@ final class RecentMemoryPool {
             () -> entries.getRing().discardOtherPages(position, layout.getRunEntryCount())));
   }
 
+  /**
+   * Releases the oldest run of {@code entries}. No insert may reuse its part of the ring before
+   * {@code onReleased} has run.
+   */
+  void releaseRun(RecentEntries entries, int runNumber, Runnable onReleased) {
+    long position = layout.getFirstPosition(runNumber);
+    entries.expireEntriesBefore(position + layout.getRunEntryCount());
+    runInBackground(
+        () -> entries.getRing().discardRunPages(position, layout.getRunEntryCount()), onReleased);
+  }
+
   /** Ensures a resident table for the next day. A node without load does not spend that memory. */
   void prepareNextDay() {
     if (tableCount < STEADY_TABLE_COUNT) {
@@ -96,12 +107,16 @@ final class RecentMemoryPool {
   }
 
   private void runInBackground(Runnable action) {
+    runInBackground(action, () -> {});
+  }
+
+  private void runInBackground(Runnable action, Runnable onCompleted) {
     runtime.submit(
         runtime.getWorker("allocator", Priority.BACKGROUND),
         () -> {
           action.run();
           return action;
         },
-        _ -> {});
+        _ -> onCompleted.run());
   }
 }

@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class RequestIndex implements AutoCloseable {
   public static final int ARCHIVE_DAY = Integer.MAX_VALUE;
 
+  /** The memory budget has full rings for the current and the previous day. */
+  private static final int BUDGETED_RING_COUNT = 2;
+
+  private static final int MAX_CACHED_ARCHIVE_RUNS = 3;
+
   private final IndexContext context;
   private final IndexContext archiveContext;
   private final List<DayIndex> days = new ArrayList<>();
@@ -106,7 +111,12 @@ public final class RequestIndex implements AutoCloseable {
     }
 
     context.runtime().checkFailure();
-    if (isWriteStalled()) {
+    int archiveFlushLimit = computeArchiveFlushLimit();
+    DayIndex archive = getDay(ARCHIVE_DAY);
+    if (archive != null) {
+      archive.releaseOldRuns(Math.min(archiveFlushLimit - 1, MAX_CACHED_ARCHIVE_RUNS));
+    }
+    if (isWriteStalled(archiveFlushLimit)) {
       writeStallCount.incrementAndGet();
       return false;
     }
@@ -253,9 +263,32 @@ public final class RequestIndex implements AutoCloseable {
     }
   }
 
-  private boolean isWriteStalled() {
+  /**
+   * Returns the number of the archive's full runs without a file at which inserts wait. Those
+   * beyond {@link IndexLayout#MAX_PENDING_FLUSHES} take memory that the days do not use.
+   */
+  private int computeArchiveFlushLimit() {
+    long unusedRingEntries = (long) BUDGETED_RING_COUNT * context.layout().getCachedEntryCount();
     for (int i = 0; i < days.size(); i++) {
-      if (days.get(i).getPendingFlushCount() >= IndexLayout.MAX_PENDING_FLUSHES) {
+      if (days.get(i).getDay() != ARCHIVE_DAY) {
+        unusedRingEntries -= days.get(i).getRecentEntries().getCachedCount();
+      }
+    }
+    long unusedEntries =
+        Math.max(0, unusedRingEntries)
+            + context.segmentPool().getUnusedBytes() / EntryRing.BYTES_PER_ENTRY;
+    IndexLayout layout = archiveContext.layout();
+    return Math.clamp(
+        IndexLayout.MAX_PENDING_FLUSHES + (unusedEntries >> layout.runBits()),
+        IndexLayout.MAX_PENDING_FLUSHES,
+        layout.maxPendingFlushes());
+  }
+
+  private boolean isWriteStalled(int archiveFlushLimit) {
+    for (int i = 0; i < days.size(); i++) {
+      DayIndex day = days.get(i);
+      if (day.isWriteStalled(
+          day.getDay() == ARCHIVE_DAY ? archiveFlushLimit : IndexLayout.MAX_PENDING_FLUSHES)) {
         return true;
       }
     }

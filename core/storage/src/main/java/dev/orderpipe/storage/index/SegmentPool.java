@@ -18,6 +18,7 @@ final class SegmentPool {
   private static final int BUFFERS_PER_ALLOCATION = 64;
 
   private final StoreRuntime runtime;
+  private final long memoryCapBytes;
   private final int bufferBytes;
   private final long maxBufferCount;
   private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
@@ -30,6 +31,7 @@ final class SegmentPool {
 
   SegmentPool(StoreRuntime runtime, IndexLayout layout, long memoryCapBytes, String metricPrefix) {
     this.runtime = runtime;
+    this.memoryCapBytes = memoryCapBytes;
     bufferBytes = layout.getSegmentCapacityBytes();
     maxBufferCount = Math.max(MIN_BUFFERS, memoryCapBytes / bufferBytes);
     usedBytes = runtime.registerMetric(metricPrefix + "locator_memory_bytes");
@@ -46,6 +48,11 @@ final class SegmentPool {
   /** Returns whether the reserve is used up too, so that no flush may start. */
   boolean isExhausted() {
     return usedBufferCount >= maxBufferCount;
+  }
+
+  /** Returns the part of the memory cap that has never been resident. */
+  long getUnusedBytes() {
+    return Math.max(0, memoryCapBytes - peakUsedBytes.get());
   }
 
   ByteBuffer takeBuffer() {

@@ -16,6 +16,8 @@ import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
 import java.io.IOException;
 import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -61,6 +63,9 @@ public final class GatewayServer {
       throws IOException {
     Selector selector = Selector.open();
     try (SystemEnvironment environment = new SystemEnvironment(POLLING, selector);
+        // A process that cannot bind its ports must fail before it fences the one that has them.
+        ServerSocketChannel fixListener = openListener(frontEnds.fix);
+        ServerSocketChannel httpListener = openListener(frontEnds.http);
         Dispatcher dispatcher = new Dispatcher(environment, access, settings);
         ScheduledExecutorService diskExecutor = Executors.newSingleThreadScheduledExecutor()) {
       while (!dispatcher.finishConnect()) {
@@ -83,11 +88,16 @@ public final class GatewayServer {
       try (TcpServer fix =
               frontEnds.fix == null
                   ? null
-                  : new TcpServer(frontEnds.fix, selector, sessions::createConnection);
+                  : new TcpServer(
+                      frontEnds.fix,
+                      Objects.requireNonNull(fixListener),
+                      selector,
+                      sessions::createConnection);
           var _ =
               frontEnds.http == null
                   ? null
-                  : ApiServer.start(frontEnds.http, clients, dispatcher)) {
+                  : ApiServer.start(
+                      frontEnds.http, Objects.requireNonNull(httpListener), clients, dispatcher)) {
         readyListener.run();
         Agent agent = fix == null ? dispatcher : new PollingCycle(fix, dispatcher, clock);
         String stopCause;
@@ -99,6 +109,11 @@ public final class GatewayServer {
         return stopCause;
       }
     }
+  }
+
+  private static @Nullable ServerSocketChannel openListener(@Nullable Endpoint endpoint)
+      throws IOException {
+    return endpoint == null ? null : endpoint.openListener();
   }
 
   /** Forwards requests, and then reports, in the cycle in which they arrive. */

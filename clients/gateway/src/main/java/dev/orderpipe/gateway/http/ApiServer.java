@@ -9,6 +9,7 @@ import dev.orderpipe.io.system.SystemClock;
 import java.io.IOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,22 +27,31 @@ public final class ApiServer implements AutoCloseable {
   private final CompletableFuture<?> polling;
   private volatile boolean isStopping;
 
-  private ApiServer(Endpoint endpoint, Selector selector, ApiHandler handler) throws IOException {
+  private ApiServer(
+      Endpoint endpoint, ServerSocketChannel listener, Selector selector, ApiHandler handler)
+      throws IOException {
     this.selector = selector;
     server =
         new TcpServer(
-            endpoint, selector, peer -> new HttpProtocol(peer, handler, this::startRequest, clock));
+            endpoint,
+            listener,
+            selector,
+            peer -> new HttpProtocol(peer, handler, this::startRequest, clock));
     polling =
         CompletableFuture.runAsync(
             this::pollConnections, Thread.ofPlatform().daemon().name("http")::start);
   }
 
   public static ApiServer start(
-      Endpoint endpoint, ClientRegistry clients, BlockingPipeline pipeline) throws IOException {
+      Endpoint endpoint,
+      ServerSocketChannel listener,
+      ClientRegistry clients,
+      BlockingPipeline pipeline)
+      throws IOException {
     ApiHandler handler = new ApiHandler(clients, pipeline);
     Selector selector = Selector.open();
     try {
-      return new ApiServer(endpoint, selector, handler);
+      return new ApiServer(endpoint, listener, selector, handler);
     } catch (IOException e) {
       selector.close();
       throw e;

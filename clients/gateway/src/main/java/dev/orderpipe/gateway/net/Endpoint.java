@@ -2,7 +2,7 @@ package dev.orderpipe.gateway.net;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,16 @@ public record Endpoint(InetSocketAddress address, @Nullable SSLContext tls) {
   public static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
   public void checkBindable() throws IOException {
-    try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(address);
+    openListener().close();
+  }
+
+  /** Binds {@code address}. Connections wait until the caller accepts them. */
+  public ServerSocketChannel openListener() throws IOException {
+    ServerSocketChannel listener = ServerSocketChannel.open();
+    try {
+      return listener.bind(address, MAX_CONNECTIONS);
     } catch (IOException e) {
+      listener.close();
       throw createBindError(e);
     }
   }

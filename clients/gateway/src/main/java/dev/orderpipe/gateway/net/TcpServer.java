@@ -47,16 +47,20 @@ public final class TcpServer implements Agent, AutoCloseable {
   public TcpServer(
       Endpoint endpoint, Selector selector, Function<Protocol.Peer, Protocol> protocolFactory)
       throws IOException {
+    this(endpoint, endpoint.openListener(), selector, protocolFactory);
+  }
+
+  /** Takes over {@code listener}, which is a result of {@link Endpoint#openListener}. */
+  public TcpServer(
+      Endpoint endpoint,
+      ServerSocketChannel listener,
+      Selector selector,
+      Function<Protocol.Peer, Protocol> protocolFactory)
+      throws IOException {
     this.endpoint = endpoint;
     this.selector = selector;
     this.protocolFactory = protocolFactory;
-    listener = ServerSocketChannel.open();
-    try {
-      listener.bind(endpoint.address(), Endpoint.MAX_CONNECTIONS);
-    } catch (IOException e) {
-      listener.close();
-      throw endpoint.createBindError(e);
-    }
+    this.listener = listener;
     listenerKey = registerChannel(listener, SelectionKey.OP_ACCEPT, () -> isAcceptable = true);
   }
 

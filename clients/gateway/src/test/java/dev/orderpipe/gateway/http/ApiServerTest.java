@@ -28,7 +28,8 @@ class ApiServerTest {
   void createFixture(@TempDir Path directory) throws IOException {
     fixture = new HttpFixture(directory);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = ApiServer.start(new Endpoint(address, null), fixture.clients, fixture);
+    Endpoint endpoint = new Endpoint(address, null);
+    server = ApiServer.start(endpoint, endpoint.openListener(), fixture.clients, fixture);
   }
 
   @AfterEach

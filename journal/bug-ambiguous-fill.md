@@ -15,7 +15,7 @@ it adds its exposure and releases nothing. An entry that missed its day's close 
 | Require `order_day` from day 2 on | Not built: it breaks every program whose IDs are unique |
 | A new reason | Not built: callers already reconcile `late_fill`, and might not know another accepted reason |
 
-**Cost.** A program that reuses order IDs and omits `order_day` has its orders counted twice until they are cancelled or expire. The index has no
-types, so any request with that ID counts. Days that are no longer kept have [their own fix](bug-dropped-days.md).
+**Cost.** A program that reuses order IDs and omits `order_day` has its orders counted twice until they are cancelled or expire. At first
+[any request with that ID counted](bug-fill-id-hides-order.md). Days that are no longer kept have [their own fix](bug-dropped-days.md).
 
 **Test.** `EarlierRequestsTest.ambiguousFillReleasesNothing`.

@@ -173,10 +173,8 @@ class PartitionModel:
 
     def _find_order_day(self, fill: Request) -> int:
         """Returns a closed day that may have the order of a fill without order day, or else 0."""
-        days = self.day - 1, *self._earlier_days
-        used_days = (day for day in days if self._find_execution(day, fill.account, fill.order_id))
         first_day = self._first_order_days.get((fill.account, fill.order_id), self.day)
-        return next(used_days, first_day if first_day < self.day else 0)
+        return first_day if first_day < self.day else 0
 
     def _was_executed(self, request: Request, day: int) -> bool:
         answer = self._classify_dated(request, day)

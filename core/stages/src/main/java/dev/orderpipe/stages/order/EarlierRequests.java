@@ -81,7 +81,8 @@ final class EarlierRequests {
     }
     for (int i = 0; i < fill.closedOrderLookupIndexes.size(); i++) {
       Lookup lookup = lookups.get(fill.closedOrderLookupIndexes.getInt(i));
-      if (wasExecuted(lookup, fill.closedDays.get(i))) {
+      if (wasExecuted(lookup, fill.closedDays.get(i))
+          && (Fingerprints.hasOrderTag(lookup) || lookup.getDay() <= days.lastPermanentDay())) {
         return lookup.getDay();
       }
     }

@@ -1,11 +1,13 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.storage.index.Lookup;
 
 /**
  * What an index entry keeps of its request. The fingerprint is the hash of the values. The tags
  * stand for the optional parts, from the lowest bit: the client, a cancel's side, and its symbol. A
- * tag is 0 if the request lacks that part, and then matches every value.
+ * tag is 0 if the request lacks that part, and then matches every value. The side tag's unused
+ * value marks an order.
  *
  * <p>The bits of a symbol's hash that do not fit the tags change the lowest bits of the
  * fingerprint, by exclusive or. See journal/request-identity.md.
@@ -32,6 +34,15 @@ final class Fingerprints {
     return createTag(request.clientHash, CLIENT_MASK)
         | ((long) request.sideCode << HASH_BITS)
         | createTag(request.symbolHash, SYMBOL_MASK);
+  }
+
+  /** The first rules stored {@link #createTags}, and their logs must replay to the same state. */
+  static long createTypedTags(PlannedRecord request) {
+    return createTags(request) | (request.type == RecordType.ORDER ? SIDE_MASK : 0);
+  }
+
+  static boolean hasOrderTag(Lookup entry) {
+    return (entry.getTags() & SIDE_MASK) == SIDE_MASK;
   }
 
   /** Returns whether {@code request} repeats the request of {@code entry}. */

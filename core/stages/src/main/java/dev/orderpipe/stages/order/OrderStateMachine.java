@@ -265,7 +265,9 @@ public final class OrderStateMachine implements StateMachine {
         lookup,
         input.getSequence(),
         Fingerprints.createFingerprint(record, lookup.getDay()),
-        Fingerprints.createTags(record));
+        state.keepsEarlierDays()
+            ? Fingerprints.createTypedTags(record)
+            : Fingerprints.createTags(record));
     if (lookup.getDay() == state.tradingDay()) {
       return true;
     }

@@ -249,6 +249,49 @@ class EarlierRequestsTest {
     assertDecision(createFill(day, 1, "G", "A", 10, 50).withOrderDay(day), "ok");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void onlyAnOrderOfAClosedDayMakesAFillAmbiguous(int closeCount, boolean isUnarchived)
+      throws IOException {
+    startCurrentRules();
+    if (isUnarchived) {
+      exceedLimitOfAllTypes();
+    }
+    assertDecision(createOrder(day, 1, "A", 1, 5), "ok");
+    assertDecision(createFill(day, 1, "B", "A", 1, 5), "ok");
+    assertDecision(createDeposit(day, 1, "C", 1), "ok");
+    closeDays(closeCount, 0);
+    chain.reloadFromSnapshots();
+    for (String id : new String[] {"A", "B", "C"}) {
+      assertDecision(createOrder(day, 1, id, 1, 6), "ok");
+    }
+
+    assertDecision(createFill(day, 1, "FA", "A", 1, 6), "late_fill");
+    assertDecision(createFill(day, 1, "FB", "B", 1, 6), "ok");
+    assertDecision(createFill(day, 1, "FC", "C", 1, 6), "ok");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An entry of the first rules does not show its request's type",
+      withExceptions = AssertionError.class)
+  void depositFromBeforeAnUpgradeMakesNoFillAmbiguous() {
+    fillOfAnOrderFromBeforeAnUpgradeReleasesNothing(1, "FUNDS", "ok");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first rules left no trace of a conflict",
+      withExceptions = AssertionError.class)
+  void conflictFromBeforeAnUpgradeIsNotExecutedOnALaterDay() {
+    fundAccount();
+    assertDecision(createDeposit(day, 1, "FUNDS", 7).withoutDate(), "id_conflict");
+    upgradeRules();
+    closeDays(2, 0);
+
+    assertExecutedOn(1, createDeposit(day, 1, "FUNDS", 7).withoutDate());
+  }
+
   @Test
   void fillReleasesNothingOnceAnUnarchivedDayIsDropped() throws IOException {
     startCurrentRules();

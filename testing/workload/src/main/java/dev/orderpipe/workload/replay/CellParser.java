@@ -10,11 +10,15 @@ import java.util.regex.Pattern;
 /** Converts the cells of a {@link CsvTable}'s current row to values. */
 final class CellParser {
   private static final Pattern ZERO_DECIMALS = Pattern.compile("\\.0{1,2}$");
-  private static final Pattern DIGIT_GROUP = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+  private static final Pattern DIGIT_GROUP =
+      Pattern.compile("\\+?(0*[1-9][0-9]{0,2}|00+)[.,][0-9]{3}");
 
   /** A single comma without a decimal point could be a decimal comma. */
   private static final Pattern GROUPED_BY_COMMAS =
       Pattern.compile("[1-9][0-9]{0,2}(,[0-9]{3}){1,6}(,[0-9]{3}|\\.[0-9]+)");
+
+  private static final Pattern GROUPED_BY_POINTS =
+      Pattern.compile("[1-9][0-9]{0,2}(\\.[0-9]{3}){1,6}(,[0-9]+)?");
 
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
@@ -22,9 +26,10 @@ final class CellParser {
   /** As in 1E+11, 1.23457E11, 1234.0 or 1,234. A hexadecimal ID has no plus sign or point. */
   private static final Pattern REFORMATTED_INTEGER =
       Pattern.compile(
-          " *([1-9]([.,][0-9]+)?[eE]\\+[0-9]{1,3}|[1-9][.,][0-9]+[eE][0-9]{1,3}|[0-9]+[.,]00?|[1-9][0-9]{0,2}(,[0-9]{3})+)"
-              + " *");
+          "[1-9]([.,][0-9]+)?[eE]\\+[0-9]{1,3}|[1-9][.,][0-9]+[eE][0-9]{1,3}|[0-9]+[.,]00?"
+              + "|[1-9][0-9]{0,2}([,' ][0-9]{3})+([.,]00?)?");
 
+  private static final String NUMBER_PUNCTUATION = "+.,' ";
   private static final int CENT_DECIMALS = 2;
   private static final BigInteger TWO_ZEROS = BigInteger.valueOf(100);
 
@@ -50,7 +55,7 @@ final class CellParser {
     if (!FieldRules.isValidId(id)) {
       throw createError(column, FieldRules.ID_RULE);
     }
-    if (!hasExactIds && isReformattedInteger(id)) {
+    if (!hasExactIds && isReformattedInteger(id.strip())) {
       throw table.createError(
           column,
           "'"
@@ -124,9 +129,14 @@ final class CellParser {
             : "the row needs this column, but the header lacks it");
   }
 
-  private static boolean isReformattedInteger(String id) {
-    return (id.indexOf('+') > 0 || id.indexOf('.') > 0 || id.indexOf(',') > 0)
-        && REFORMATTED_INTEGER.matcher(id).matches();
+  private boolean isReformattedInteger(String id) {
+    for (int i = 0; i < NUMBER_PUNCTUATION.length(); i++) {
+      if (id.indexOf(NUMBER_PUNCTUATION.charAt(i)) > 0) {
+        return REFORMATTED_INTEGER.matcher(id).matches()
+            || (table.mayGroupDigitsByPoint() && GROUPED_BY_POINTS.matcher(id).matches());
+      }
+    }
+    return false;
   }
 
   /** Returns the cell with a decimal point instead of a comma, and without grouping or exponent. */
@@ -134,6 +144,11 @@ final class CellParser {
     String text = getText(column);
     if (text.contains(",") && GROUPED_BY_COMMAS.matcher(text).matches()) {
       return text.replace(",", "");
+    }
+    if (table.allowsDecimalComma()
+        && text.contains(",")
+        && GROUPED_BY_POINTS.matcher(text).matches()) {
+      text = text.replace(".", "");
     }
     if (table.allowsDecimalComma() && !text.contains(".")) {
       text = text.replace(',', '.');

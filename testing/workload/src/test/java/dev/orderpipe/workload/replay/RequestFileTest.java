@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestFileTest {
   private static final String HEADER =
@@ -111,6 +112,8 @@ class RequestFileTest {
         Named.of("short rows", CLEAN.replaceAll(",+\n", "\n")),
         Named.of("trailing zeros", CLEAN.replace("10,412.5", "10.0,412.500000")),
         Named.of("semicolons", "sep=;\n" + CLEAN.replace(',', ';').replace("412.5", "412,5")),
+        Named.of(
+            "digits grouped by points", CLEAN.replace(',', ';').replace("5000.00", "5.000,00")),
         Named.of("padded fields", CLEAN.replace(",", ", ")),
         Named.of("tabs", CLEAN.replace(',', '\t')));
   }
@@ -122,6 +125,15 @@ class RequestFileTest {
         .usingRecursiveComparison()
         .withComparatorForType(CharSequence::compare, AsciiText.class)
         .isEqualTo(readRows(CLEAN));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Such a line has as many cells as a request, so it is not skipped",
+      withExceptions = MalformedFileException.class)
+  void skipsTitleWithFourCommas() throws IOException {
+    readsSpreadsheetVariantLikeTheCleanFile(
+        "Accounts 17, 18, 19, 20, 21;;;\n" + CLEAN.replace(',', ';'));
   }
 
   @Test
@@ -227,6 +239,16 @@ class RequestFileTest {
         "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,''123' | starts with an apostrophe",
         "'time_us,gateway,type,account,id,quantity,price,order_id,note\n"
             + "0,1,fill,1,a,5,1,250.75,A-1,' | one number",
+        "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;+5.000' | is ambiguous",
+        "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;+5,000' | is ambiguous",
+        "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;005.000' | is ambiguous",
+        "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;000.500' | is ambiguous",
+        "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1.234.567' | may be a number",
+        "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1.234' | may be a number",
+        "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1.234,00' | may be a number",
+        "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1 234 567' | may be a number",
+        "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1''234''567' | may be a number",
+        "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1,234.00' | may be a number",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

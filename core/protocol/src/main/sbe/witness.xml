@@ -28,5 +28,7 @@
     <field name="staleToken" id="4" type="int64"
         description="Not 0 if the replica may have forgotten later entries"/>
     <field name="epochMicros" id="5" type="int64"/>
+    <field name="superseded" id="6" type="int8"
+        description="1 if later entries followed this one after a silence. staleToken is then logIndex, which the leader returns"/>
   </sbe:message>
 </sbe:messageSchema>

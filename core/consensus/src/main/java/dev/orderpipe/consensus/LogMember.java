@@ -92,7 +92,7 @@ public final class LogMember
     workCount += delivery.doWork(target);
     ordering.reportGainedLeadership(target, delivery.getDeliveredIndex());
     if (ordering.isLeader()) {
-      witnesses.getReports().reviewReports();
+      witnesses.reviewReports();
       ordering.reportLostLeadership(target);
     }
     return workCount + historyReader.doWork();

@@ -24,6 +24,7 @@ final class WitnessCheck {
 
   private final @Nullable WitnessResponse[] responses = new WitnessResponse[NodeId.COUNT];
   private final WitnessReports reports;
+  private final WitnessReports supersededReports;
   private final MemberContext context;
   private boolean hasStages;
   private long nonce;
@@ -35,11 +36,14 @@ final class WitnessCheck {
   WitnessCheck(MemberContext context) {
     this.context = context;
     reports = new WitnessReports(context);
+    supersededReports = new WitnessReports(context);
     context.view().addResetAction(this::restart);
   }
 
-  WitnessReports getReports() {
-    return reports;
+  /** See {@link WitnessReports#reviewReports}. */
+  void reviewReports() {
+    reports.reviewReports();
+    supersededReports.reviewReports();
   }
 
   void requireWitnesses() {
@@ -63,6 +67,11 @@ final class WitnessCheck {
   void onResponse(NodeId replica, WitnessResponseDecoder message) {
     WitnessResponse response =
         WitnessResponse.decode(message, context.environment().getClock().getEpochMicros());
+    if (message.superseded() != 0) {
+      supersededReports.recordReport(replica, response);
+      supersededReports.startRead(replica.index());
+      return;
+    }
     reports.recordReport(replica, response);
     if (message.nonce() == nonce) {
       WitnessResponse earlier = responses[replica.index()];
@@ -123,7 +132,8 @@ final class WitnessCheck {
   private boolean isContradictedBy(NodeId replica) {
     WitnessResponse response = responses[replica.index()];
     return (response != null && reports.contradictsLog(replica, response))
-        || (context.view().isLeaderSlot() && reports.isContradictedBy(replica));
+        || (context.view().isLeaderSlot()
+            && (reports.isContradictedBy(replica) || supersededReports.isContradictedBy(replica)));
   }
 
   private void reportBlocking(List<NodeId> contradictions) {

@@ -41,10 +41,14 @@ final class WitnessReports {
   /** Reads the reported entries that have left the cache. */
   void startReads() {
     for (int i = 0; i < NodeId.COUNT; i++) {
-      WitnessResponse report = reports[i];
-      if (report != null) {
-        comparisons[i].startReadIfNeeded(report);
-      }
+      startRead(i);
+    }
+  }
+
+  void startRead(int nodeIndex) {
+    WitnessResponse report = reports[nodeIndex];
+    if (report != null) {
+      comparisons[nodeIndex].startReadIfNeeded(report);
     }
   }
 

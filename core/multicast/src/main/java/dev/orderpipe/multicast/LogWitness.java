@@ -3,6 +3,7 @@ package dev.orderpipe.multicast;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.PauseDetector;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -12,6 +13,8 @@ import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.protocol.witness.WitnessRequestDecoder;
 import dev.orderpipe.protocol.witness.WitnessResponseEncoder;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Tells the sequencers the newest log entry from which this replica has received a batch. It keeps
@@ -21,11 +24,20 @@ import java.time.Duration;
  * <p>After a start or a pause, the witness is <em>stale</em>: it may have forgotten later entries.
  * It then keeps naming the same entry, until a serving leader has found that entry in its log and
  * has returned its commit index.
+ *
+ * <p>The batches after a silence may be those of another history. So it also reports the entry that
+ * they have <em>superseded</em>, until a serving leader has found that in its log.
  */
 public final class LogWitness {
   private static final Duration MAX_PAUSE = Duration.ofSeconds(2);
   private static final long REPORT_INTERVAL_NS = 90_000_000;
 
+  private static final long MIN_SILENCE_NS = 100_000_000;
+  private static final int MAX_SUPERSEDED_ENTRIES = 64;
+
+  private record LogEntry(long index, long digest) {}
+
+  private final Deque<LogEntry> supersededEntries = new ArrayDeque<>();
   private final ReceivedBatch batch = new ReceivedBatch();
   private final WitnessRequestDecoder request = new WitnessRequestDecoder();
   private final WitnessResponseEncoder response = new WitnessResponseEncoder();
@@ -35,6 +47,7 @@ public final class LogWitness {
 
   private long newestIndex;
   private long newestDigest;
+  private long newestNs;
   private long staleIndex;
   private long staleDigest;
 
@@ -76,11 +89,22 @@ public final class LogWitness {
       nextReportNs = nowNs + REPORT_INTERVAL_NS;
       detectPause();
       sendResponse(transport.getGroupOutbox(Role.SEQUENCER), /* nonce= */ 0);
+      sendSupersededEntry();
     }
   }
 
   void recordBatch(Buffer buffer, int offset, int length) {
     batch.wrap(buffer, offset, length);
+    if (batch.getIndex() <= newestIndex) {
+      return;
+    }
+    long nowNs = environment.getClock().getMonotonicNs();
+    if (nowNs - newestNs >= MIN_SILENCE_NS
+        && newestIndex > staleIndex
+        && supersededEntries.size() < MAX_SUPERSEDED_ENTRIES) {
+      supersededEntries.addLast(new LogEntry(newestIndex, newestDigest));
+    }
+    newestNs = nowNs;
     recordEntry(batch.getIndex(), batch.getLogDigest());
   }
 
@@ -93,6 +117,11 @@ public final class LogWitness {
       staleToken = 0;
     }
     sendResponse(transport.getOutbox(sequencer), request.nonce());
+    if (!supersededEntries.isEmpty()
+        && supersededEntries.getFirst().index() == request.staleToken()) {
+      supersededEntries.removeFirst();
+      sendSupersededEntry();
+    }
   }
 
   private void recordEntry(long index, long digest) {
@@ -118,13 +147,29 @@ public final class LogWitness {
   }
 
   private void sendResponse(Outbox outbox, long nonce) {
-    int offset = outbox.claim(MessageType.WITNESS_RESPONSE, WitnessResponseEncoder.BLOCK_LENGTH);
-    response
-        .wrap(outbox.getBuffer(), offset)
-        .nonce(nonce)
+    claimResponse(outbox, nonce)
         .logIndex(getLogIndex())
         .logDigest(getLogDigest())
         .staleToken(staleToken)
+        .superseded(Flags.encode(false));
+  }
+
+  private void sendSupersededEntry() {
+    LogEntry entry = supersededEntries.peekFirst();
+    if (entry != null) {
+      claimResponse(transport.getGroupOutbox(Role.SEQUENCER), /* nonce= */ 0)
+          .logIndex(entry.index())
+          .logDigest(entry.digest())
+          .staleToken(entry.index())
+          .superseded(Flags.encode(true));
+    }
+  }
+
+  private WitnessResponseEncoder claimResponse(Outbox outbox, long nonce) {
+    int offset = outbox.claim(MessageType.WITNESS_RESPONSE, WitnessResponseEncoder.BLOCK_LENGTH);
+    return response
+        .wrap(outbox.getBuffer(), offset)
+        .nonce(nonce)
         .epochMicros(environment.getClock().getEpochMicros());
   }
 }

@@ -14,12 +14,19 @@ final class FirstCopyQueue {
   /** The queue closes once this much is waiting, so it holds at most one answer more. */
   private static final int MAX_QUEUED_BYTES = 2 << 20;
 
+  /**
+   * It also closes once an entry has waited this long, which frees the sequencers for other
+   * subscribers.
+   */
+  private static final long MAX_QUEUED_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final BlockCursor cursor = new BlockCursor();
   private BulkMessage queuedEntries = new BulkMessage();
   private BulkMessage takenEntries = new BulkMessage();
   private volatile long nextSequence;
   private volatile long lastKnownSequence;
   private volatile boolean isClosed;
+  private long firstQueuedNs;
 
   /** Whether a sequencer has said, during the consumer's wait, that nothing more is decided. */
   private boolean isUpToDate;
@@ -47,6 +54,10 @@ final class FirstCopyQueue {
       return;
     }
     lastKnownSequence = Math.max(lastKnownSequence, answer.lastSequence());
+    long nowNs = System.nanoTime();
+    if (queuedEntries.getLength() == 0) {
+      firstQueuedNs = nowNs;
+    }
     BlockCursor entries = answer.entries();
     for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
       if (entry.getLastSequence() >= nextSequence) {
@@ -58,7 +69,8 @@ final class FirstCopyQueue {
         answer.status() == FetchStatus.NOT_DECIDED
             && answer.lastSequence() == nextSequence - 1
             && lastKnownSequence < nextSequence;
-    isClosed = queuedEntries.getLength() >= MAX_QUEUED_BYTES;
+    isClosed =
+        queuedEntries.getLength() >= MAX_QUEUED_BYTES || nowNs - firstQueuedNs >= MAX_QUEUED_NS;
     if (hasResult()) {
       notifyAll();
     }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +105,17 @@ class LiveReceiversTest {
 
     readThrough(lastSequence);
     readThrough(decideEntries(1, List.of(sequencers.getLast())));
+  }
+
+  /** Its receivers would occupy the subscriber slot that the consumer is waiting for. */
+  @Test
+  void stopsForABlockedConsumerAndResumesWithoutAGap() throws Exception {
+    List<Thread> receivers = listReceivers();
+    long lastSequence = decideEntries(1, sequencers);
+
+    assertThat(receivers.getFirst().join(Duration.ofSeconds(30))).isTrue();
+    readThrough(lastSequence);
+    readThrough(decideEntries(1, sequencers));
   }
 
   @Test

@@ -38,7 +38,7 @@ public record AuditQuery(
     if (includesUnproved) {
       return UnprovedFiles.ALL;
     }
-    return range.equals(AuditRange.DEFAULT) ? UnprovedFiles.REQUIRED : UnprovedFiles.OWN;
+    return range.hasStart() ? UnprovedFiles.OWN : UnprovedFiles.REQUIRED;
   }
 
   /** Returns a test that spares most requests of other accounts from being decoded. */

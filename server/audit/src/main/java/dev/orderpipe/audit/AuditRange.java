@@ -21,6 +21,10 @@ public record AuditRange(
     }
   }
 
+  boolean hasStart() {
+    return fromSequence.isPresent() || tradingDay.isPresent();
+  }
+
   long getFirstSequence() {
     return fromSequence.orElse(1);
   }

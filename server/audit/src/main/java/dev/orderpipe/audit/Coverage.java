@@ -129,7 +129,7 @@ final class Coverage {
   }
 
   private Optional<String> findMissingRecords() {
-    boolean hasStart = range.fromSequence().isPresent() || range.tradingDay().isPresent();
+    boolean hasStart = range.hasStart();
     List<Gap> required =
         gaps.stream().filter(gap -> hasStart || closeCount - gap.closeCount() < 2).toList();
     if (!required.isEmpty()) {

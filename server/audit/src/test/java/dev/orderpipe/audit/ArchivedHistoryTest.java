@@ -10,10 +10,12 @@ import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.recorder.store.RecordAppender;
 import dev.orderpipe.recorder.store.RecordStore;
@@ -47,6 +49,7 @@ class ArchivedHistoryTest {
   private final List<Integer> lostSequences = new ArrayList<>();
 
   @TempDir private Path directory;
+  private boolean closesDays;
 
   @Test
   void omitsLostRowsThatOverlapOrFollowTheRecord() throws IOException {
@@ -116,6 +119,19 @@ class ArchivedHistoryTest {
     assertRows(IntStream.rangeClosed(31, 60));
     assertThat(exportRows(createRange(16, 25), /* includesUnproved= */ false))
         .contains("16 to 25 may be of a lost history");
+  }
+
+  /** After a restore, each machine keeps a copy of the other sequencers' directories. */
+  @Test
+  void omitsAStaleDirectoryFromARangeWithoutAStart() throws IOException {
+    closesDays = true;
+    writeFile(directory.resolve("data/sequencer-2"), NEW_ID, 1, RESTORED_SEQUENCE);
+    writeOwnFile(31, 60);
+
+    AuditRange range =
+        new AuditRange(OptionalLong.empty(), OptionalLong.of(55), OptionalInt.empty());
+    assertThat(exportRows(range, /* includesUnproved= */ false)).isNull();
+    assertThat(sequences).isEqualTo(IntStream.rangeClosed(31, 55).boxed().toList());
   }
 
   @ParameterizedTest
@@ -222,15 +238,23 @@ class ArchivedHistoryTest {
   }
 
   /** Writes one block, whose entries have one record each. A day has ten entries. */
-  private static Path writeFile(Path target, long clusterId, int firstSequence, int lastSequence)
+  private Path writeFile(Path target, long clusterId, int firstSequence, int lastSequence)
       throws IOException {
     BulkMessage entries = new BulkMessage();
     long digest = 0;
     for (int sequence = 1; sequence <= lastSequence; sequence++) {
       BatchWriter batch = new BatchWriter(1024);
       batch.beginBatch(sequence, getTimestampMicros(clusterId, sequence));
-      batch.beginRun(/* sessionId= */ 1, sequence, /* oldestUnanswered= */ 0);
-      batch.endRecord(RecordType.DEPOSIT);
+      if (closesDays && sequence % 10 == 0) {
+        batch.beginRun(Sessions.SEQUENCER, sequence, /* oldestUnanswered= */ 0);
+        EndOfDayEncoder close =
+            new EndOfDayEncoder().wrap(batch.getBuffer(), batch.getBodyOffset());
+        close.tradingDay(sequence / 10).operator("sequencer").cause("schedule");
+        batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, close.encodedLength());
+      } else {
+        batch.beginRun(/* sessionId= */ 1, sequence, /* oldestUnanswered= */ 0);
+        batch.endRecord(RecordType.DEPOSIT);
+      }
       digest = BatchDigest.chain(digest, sequence, 0, 0, batch.getBuffer(), 0, batch.getLength());
       Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + batch.getLength() + 1);
       new DecidedEntryHeaderEncoder()

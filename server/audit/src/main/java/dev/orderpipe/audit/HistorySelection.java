@@ -54,6 +54,8 @@ final class HistorySelection {
 
   private final Set<Part> contradicted = new LinkedHashSet<>();
   private final List<UnprovedRows> unprovedRows = new ArrayList<>();
+  private final List<Part> provedParts;
+  private final boolean selectsOwnFiles;
   private int omittedFileCount;
 
   /**
@@ -65,18 +67,24 @@ final class HistorySelection {
       throws IOException {
     files.stream().sorted(pending.comparator()).forEach(candidates::add);
     Optional<Part> newest = candidates.stream().filter(file -> !file.isArchived()).findFirst();
-    boolean selectsOwnFiles = true;
     if (newest.isPresent()) {
       selectChain(newest.get());
-      selectsOwnFiles = unprovedFiles != UnprovedFiles.REQUIRED || !hasRequiredDays(newest.get());
     }
+    selectsOwnFiles =
+        newest.isEmpty()
+            || unprovedFiles != UnprovedFiles.REQUIRED
+            || !hasRequiredDays(newest.get());
     for (Part file : List.copyOf(candidates)) {
       if (provedDigests.contains(file.file().lastDigest())) {
         selectChain(file);
       }
     }
     selectLoggedFiles(logs);
-    getParts().forEach(part -> provedDigests.add(part.file().lastDigest()));
+    provedParts =
+        getParts().stream()
+            .sorted(Comparator.comparingLong(part -> part.file().firstSequence()))
+            .toList();
+    provedParts.forEach(part -> provedDigests.add(part.file().lastDigest()));
     Set<Part> provedFiles = Set.copyOf(selected.keySet());
     selectUnprovedFiles(selectsOwnFiles, unprovedFiles == UnprovedFiles.ALL);
     collectUnprovedRows(provedFiles);
@@ -84,6 +92,29 @@ final class HistorySelection {
 
   Collection<Part> getParts() {
     return selected.values();
+  }
+
+  /** Returns whether the sequencers' own rows before a gap are selected. */
+  boolean selectsOwnFiles() {
+    return selectsOwnFiles;
+  }
+
+  /**
+   * Returns the first entry of the oldest proved part that ends after {@code sequence} or with the
+   * record, or null if there is none.
+   */
+  @Nullable DecidedEntry findProvedStart(long sequence) throws IOException {
+    long endSequence = Math.min(sequence + 1, getCoveredEnd(Long.MAX_VALUE));
+    for (Part part : provedParts) {
+      DecidedEntry first =
+          part.file().lastSequence() < endSequence
+              ? null
+              : readEntry(part, part.file().firstSequence());
+      if (first != null) {
+        return first;
+      }
+    }
+    return null;
   }
 
   List<UnprovedRows> getUnprovedRows() {

@@ -65,7 +65,9 @@ final class PartitionAudit {
         EventDecoder decoder =
             new EventDecoder(files.cluster().config().clusterId(), files.partition());
         EventMerger merger = new EventMerger(cursor, filter, decoder, coverage, handler);
-        long replayedSequence = replayLog(work, selectLog(work, logs, digests), merger);
+        ReplayedLog log = selectLog(work, logs, digests);
+        provePreUpgradeRows(work, log, cursor);
+        long replayedSequence = replayLog(work, log, merger);
         merger.exportRecordedBefore(Long.MAX_VALUE);
         coverage.skipThrough(Math.max(end.sequence(), replayedSequence));
         cursor.getUnprovedRows().forEach(coverage::addUnprovedRows);
@@ -108,6 +110,27 @@ final class PartitionAudit {
         Stream.concat(archivedDisks.stream(), own.olderDisks().stream()).toList(),
         own.currentDisks(),
         firstSequence);
+  }
+
+  /** Treats pre-upgrade rows before a gap like those of a sequencer's own record files. */
+  private void provePreUpgradeRows(WorkDirectory work, ReplayedLog log, RecordCursor cursor)
+      throws IOException {
+    HistorySelection record = cursor.findSelection().orElse(null);
+    if (record == null) {
+      return;
+    }
+    Optional<UnprovedRows> unproved =
+        PreUpgradeProof.findUnprovedRows(
+            work.createDisks(files.listPreUpgradeSegments()), log.listDisks(), record);
+    unproved.ifPresent(coverage::addUnprovedRows);
+    if (unproved.isEmpty() || record.selectsOwnFiles()) {
+      return;
+    }
+    long firstSequence = unproved.get().lastSequence() + 1;
+    printLine(
+        UnprovedRows.describeOmission(
+            "the pre-upgrade log before sequence number " + firstSequence));
+    coverage.skipThrough(firstSequence - 1);
   }
 
   private static PartitionEnd selectEnd(PartitionEnd liveEnd, PartitionEnd loggedEnd) {

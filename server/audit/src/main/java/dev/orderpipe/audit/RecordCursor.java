@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ final class RecordCursor implements Closeable {
   private final UnprovedFiles unprovedFiles;
   private final List<UnprovedRows> unprovedRows = new ArrayList<>();
   private final Consumer<String> warnings;
+  private @Nullable HistorySelection lastSelection;
   private @Nullable Source source;
   private @Nullable RecordFileReader reader;
   private @Nullable DecidedEntry entry;
@@ -71,6 +73,11 @@ final class RecordCursor implements Closeable {
   /** Returns which of the records that this cursor can return may be those of a lost history. */
   List<UnprovedRows> getUnprovedRows() {
     return unprovedRows;
+  }
+
+  /** Returns nothing if there is no record file. */
+  Optional<HistorySelection> findSelection() {
+    return Optional.ofNullable(lastSelection);
   }
 
   /** Returns the index of the last entry. Must precede the first {@link #nextRecord}. */
@@ -124,6 +131,7 @@ final class RecordCursor implements Closeable {
       return 0;
     }
     HistorySelection selection = selectHistory();
+    lastSelection = selection;
     for (Part part : selection.getParts()) {
       if (selectedFiles.add(part)) {
         sources.add(new Source(part.disk(), part.file(), part.file().firstSequence()));

@@ -110,6 +110,29 @@ class UpgradeTest {
     fixture.runCommand("backup", backup.toString()).assertExitCode(0);
   }
 
+  /** The other sample's log stands for one whose entries an accepted data loss has removed. */
+  @Test
+  void auditFailsForPreUpgradeRowsOfAnotherHistory() throws Exception {
+    unpackRelease("4346c72-warm-up");
+    Path otherCluster = Files.move(directory.resolve("cluster"), directory.resolve("other"));
+    unpackRelease("4346c72");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    fixture.runCommand("audit", "--to=100").assertExitCode(0);
+
+    Path otherSegment =
+        FileTrees.listFiles(otherCluster.resolve("data/sequencer-1"), "*.segment").getFirst();
+    Path preUpgrade = directory.resolve("cluster/data/sequencer-1/pre-upgrade");
+    FileTrees.deleteTree(preUpgrade);
+    Files.copy(otherSegment, Files.createDirectory(preUpgrade).resolve(otherSegment.getFileName()));
+
+    assertThat(
+            fixture
+                .runCommand("audit", "--sequencer=sequencer-1", "--to=100")
+                .assertExitCode(1)
+                .errorOutput())
+        .contains("1 to 100 may be of a lost history");
+  }
+
   /** After a failed copy and a restart, this release renamed the archive and began another. */
   @Test
   void auditsAnArchiveThatTheFirstReleaseRenamed() throws Exception {

@@ -103,6 +103,7 @@ public final class Backup {
       throw new IOException("snapshot files are corrupt when read back from the backup");
     }
     target.commitRestorePoint(point);
+    target.writeFirstRetainedSequence(source.getRecord().fetchFirstRetainedSequence());
     return new Copy(point, record);
   }
 

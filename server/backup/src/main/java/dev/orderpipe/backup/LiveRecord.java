@@ -116,6 +116,27 @@ final class LiveRecord implements RecordSource {
     }
   }
 
+  @Override
+  public long fetchFirstRetainedSequence() {
+    return donors.stream().mapToLong(this::fetchGaplessStart).min().orElseThrow();
+  }
+
+  private long fetchGaplessStart(NodeId donor) {
+    try {
+      long startSequence = 1;
+      FeedClient.Answer answer = fetchEntries(donor, startSequence);
+      while (answer.nextSequence() > startSequence
+          && answer.nextSequence() <= answer.lastSequence()) {
+        startSequence = answer.nextSequence();
+        answer = fetchEntries(donor, startSequence);
+      }
+      return answer.status() == FetchStatus.FOUND ? startSequence : Long.MAX_VALUE;
+    } catch (IOException e) {
+      LOG.debug("Cannot fetch the oldest sequence number from {}: {}", donor, e.toString());
+      return Long.MAX_VALUE;
+    }
+  }
+
   /** Returns nothing while the answers prove neither result. */
   private Optional<Boolean> findContradiction(long sequence, long digest) {
     List<Comparison> answers =

@@ -26,6 +26,7 @@ import java.util.Map;
 /** One partition's part of a backup directory, locked while it is open. See docs/backup.md. */
 final class PartitionBackup implements Closeable {
   private static final String POINT_NAME = "restore-point";
+  private static final String RETAINED_NAME = "first-retained-sequence";
   private static final int MAX_POINT_BYTES = 2 << 20;
 
   private final Map<Role, FileDisk> disks = new EnumMap<>(Role.class);
@@ -85,27 +86,52 @@ final class PartitionBackup implements Closeable {
 
   /** Takes no lock. */
   RestorePoint readRestorePoint() throws IOException {
-    byte[] bytes;
-    try (InputStream file =
-        Files.newInputStream(getDirectory(Role.SEQUENCER).resolve(POINT_NAME))) {
-      bytes = file.readNBytes(MAX_POINT_BYTES);
+    try {
+      return new RestorePoint(readChecksummedFile(POINT_NAME));
     } catch (NoSuchFileException e) {
       throw new IOException(directory + " holds no completed backup", e);
+    }
+  }
+
+  /**
+   * Returns {@link Long#MAX_VALUE} if the file is damaged, or missing as in older backups. Takes no
+   * lock.
+   */
+  long readFirstRetainedSequence() {
+    try {
+      return ByteBuffer.wrap(readChecksummedFile(RETAINED_NAME)).getLong();
+    } catch (IOException _) {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  /** Stores the oldest sequence number that the sequencers may not have archived yet. */
+  void writeFirstRetainedSequence(long sequence) throws IOException {
+    writeChecksummedFile(RETAINED_NAME, ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+  }
+
+  private byte[] readChecksummedFile(String name) throws IOException {
+    byte[] bytes;
+    try (InputStream file = Files.newInputStream(getDirectory(Role.SEQUENCER).resolve(name))) {
+      bytes = file.readNBytes(MAX_POINT_BYTES);
     }
     int length = bytes.length - Integer.BYTES;
     if (length <= 0
         || ByteBuffer.wrap(bytes).getInt(length) != Checksums.computeCrc32c(bytes, length)) {
-      throw new IOException("the " + POINT_NAME + " file of " + directory + " is corrupt");
+      throw new IOException("the " + name + " file of " + directory + " is corrupt");
     }
-    return new RestorePoint(Arrays.copyOf(bytes, length));
+    return Arrays.copyOf(bytes, length);
+  }
+
+  private void writeChecksummedFile(String name, byte[] content) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(content.length + Integer.BYTES);
+    bytes.put(content).putInt(Checksums.computeCrc32c(content, content.length));
+    getDisk(Role.SEQUENCER).replaceFile(name, name + ".tmp", bytes.array());
   }
 
   /** Switches atomically to {@code point}, whose snapshots are durable, and deletes older ones. */
   void commitRestorePoint(RestorePoint point) throws IOException {
-    byte[] state = point.getEncodedState();
-    ByteBuffer bytes = ByteBuffer.allocate(state.length + Integer.BYTES);
-    bytes.put(state).putInt(Checksums.computeCrc32c(state, state.length));
-    getDisk(Role.SEQUENCER).replaceFile(POINT_NAME, POINT_NAME + ".tmp", bytes.array());
+    writeChecksummedFile(POINT_NAME, point.getEncodedState());
     long index = readRestorePoint().getCheckpoint().index();
     for (Role role : Role.STAGES) {
       SnapshotCopies.deleteSnapshotsBefore(openSnapshots(role), index);

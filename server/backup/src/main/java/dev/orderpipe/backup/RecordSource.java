@@ -17,6 +17,12 @@ interface RecordSource {
    */
   boolean contradictsEntry(long sequence, long digest) throws IOException;
 
+  /**
+   * Returns the oldest sequence number from which a reachable sequencer's record has no gap, or
+   * {@link Long#MAX_VALUE}.
+   */
+  long fetchFirstRetainedSequence();
+
   /** Fails unless a majority answers that it lacks all of {@code gap}, and none offers a part. */
   void checkAbsence(RecordStore.Gap gap) throws IOException;
 }

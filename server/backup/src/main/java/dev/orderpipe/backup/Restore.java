@@ -141,7 +141,9 @@ public final class Restore {
     try (PartitionBackup source = new PartitionBackup(backup.path(), partition)) {
       RestorePoint point = source.readRestorePoint();
       Disk record = source.linkFiles(Role.SEQUENCER, work);
-      RecordChain chain = verifyRecord(record, point, cluster.config(), partition);
+      RecordChain chain =
+          verifyRecord(
+              record, point, source.readFirstRetainedSequence(), cluster.config(), partition);
       for (NodeId id : NodeId.ALL) {
         Path dataDirectory =
             cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
@@ -159,17 +161,30 @@ public final class Restore {
 
   /** Rows before a gap may be those of another history, so the result ends there. */
   private RecordChain verifyRecord(
-      Disk record, RestorePoint point, ClusterConfig config, int partition) throws IOException {
+      Disk record,
+      RestorePoint point,
+      long firstRetainedSequence,
+      ClusterConfig config,
+      int partition)
+      throws IOException {
     List<RecordFile> files = describeFiles(record);
-    int firstDay = RequiredDays.getFirstDay(point);
+    // A slow or failing archive makes the sequencers retain more than the configured size.
+    long retainedBytes =
+        files.stream()
+            .filter(
+                file ->
+                    file.lastSequence() >= firstRetainedSequence
+                        && file.firstSequence() <= point.getSequence())
+            .mapToLong(RecordFile::length)
+            .sum();
     RecordChain chain =
         new ChainVerifier(record)
             .verifyChain(
                 files,
                 point.getSequence(),
                 point.getCheckpoint().logDigest(),
-                firstDay,
-                getRetainedBytes(config));
+                RequiredDays.getFirstDay(point),
+                Math.max(getRetainedBytes(config), retainedBytes - 1));
     Optional<String> gap =
         RequiredDays.describeGap(point, chain, record, new Cluster(backup, config), partition);
     if (gap.isPresent() && !acceptsAuditGap) {

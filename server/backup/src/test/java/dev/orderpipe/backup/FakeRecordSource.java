@@ -72,6 +72,11 @@ final class FakeRecordSource implements RecordSource {
   }
 
   @Override
+  public long fetchFirstRetainedSequence() {
+    return firstRetainedSequence;
+  }
+
+  @Override
   public void checkAbsence(RecordStore.Gap gap) throws IOException {
     if (gap.lastSequence() >= firstRetainedSequence) {
       throw new IOException("cannot copy " + gap);

@@ -98,6 +98,44 @@ class BackupTest {
     assertThat(failed).doesNotExist();
   }
 
+  /** A file in place of each archive directory makes the sequencers retain all days. */
+  @Test
+  void restoresTheUnarchivedRowsAndTheRequestIdentitiesOfEarlierDays() throws Exception {
+    backup = directory.resolve("backup");
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    fixture.setLimit("log_retention_mib", 0);
+    Path archive =
+        Files.createDirectory(fixture.openCluster().directory().path().resolve("archive"));
+    for (int number = 1; number <= 3; number++) {
+      Files.createFile(archive.resolve("sequencer-" + number));
+    }
+    startCluster();
+    submitDeposit("D-1");
+    // Each backup starts a new record file.
+    updateBackup(0);
+    for (int day = 1; day <= 3; day++) {
+      fixture.runCommand("end-of-day", "--trading-day=" + day).assertExitCode(0);
+    }
+    updateBackup(0);
+    fixture.stopProcesses();
+
+    Path restored = directory.resolve("restored");
+    restoreCluster(restored, 0, "--accept-data-loss");
+    fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
+    Files.createDirectory(restored.resolve("archive"));
+    startCluster();
+
+    assertThat(
+            fixture
+                .runCommand("submit", "deposit", "--account=5", "--amount=100", "--id=D-1")
+                .output())
+        .contains("reason=day_expired");
+    assertBalance("100.0000");
+    assertThat(fixture.runCommand("audit", "--trading-day=1").assertExitCode(0).output())
+        .contains("D-1");
+  }
+
   private void rebuildRiskStage(String... arguments) throws Exception {
     for (Path replica :
         FileTrees.listFiles(fixture.openCluster().directory().getDataRoot(), "risk-*")) {

@@ -16,6 +16,7 @@ So a sequencer says whether its record has reached the end that its active log h
 `follow --positions` prints positions, and `--after` resumes from one.
 
 **Limit.** A position without a digest has the same text in both histories, so no check is possible. One of `5851d0f4` gets its digest with the first record that is read.
+`LiveReceiversTest.rejectsALostPositionWithoutADigest` is expected to fail.
 
 **Cost.** A subscriber hashes each entry; its speed was not measured again. A position's text grows by 17 characters.
 

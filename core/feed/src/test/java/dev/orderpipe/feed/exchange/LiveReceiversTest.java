@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class LiveReceiversTest {
@@ -229,6 +230,18 @@ class LiveReceiversTest {
 
     sequencers.getLast().coversLog = true;
     assertThatThrownBy(() -> reader.pollRecords(maxWaitMs, this::checkRecord))
+        .isInstanceOf(PositionLostException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Such a position is equal in both histories",
+      withExceptions = AssertionError.class)
+  void rejectsALostPositionWithoutADigest() throws IOException {
+    resumeReader(receivedSequence, FeedReader.UNKNOWN_DIGEST);
+    sequencers.forEach(sequencer -> sequencer.forkSequence = 1);
+
+    assertThatThrownBy(() -> readThrough(decideEntries(1, sequencers)))
         .isInstanceOf(PositionLostException.class);
   }
 

@@ -24,6 +24,7 @@ gave exit code 1. The selection is now repeated after a new listing, and keeps w
 **Cost.** Valid rows before a gap need the option, or a copy of the missing files. Each `audit` reads a few blocks of the sequencers' own files too, and
 with a gap also the stopped logs. A restore copies up to `log_retention_mib` more per sequencer.
 
-**Limits.** The chain is compared where files meet, and entry by entry only in the exported range. A node's own `pre-upgrade` directory is trusted.
+**Limits.** The chain is compared where files meet, and entry by entry only in the exported range. A node's `pre-upgrade` directory got [its own proof](bug-audit-pre-upgrade-rows.md) later.
 
 **Tests.** `ArchivedHistoryTest`, `ArchivedLogTest`, `RecordUpdaterTest.extendsAChainByTheRetainedEarlierDays`.
+The two negative cases of `ArchivedLogTest` fail with the proof and the comparison of times removed.

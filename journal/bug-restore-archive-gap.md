@@ -5,7 +5,7 @@
 **Cause.** A file is archived only when it is discarded, and `restore` copied only two days. Retained files of earlier days reached neither the archive nor the new sequencers.
 
 **Fix.** `restore` follows the chain until it also has `log_retention_mib`. The whole chain was not copied, because a backup can be larger than a sequencer's disk.
-If a failing archive had made the original keep more, the rest must be copied from the backup into the archive.
+A [later fix](bug-restore-lagging-archive.md) covers a failing archive, which makes the original keep more.
 
 **Cost.** A restore verifies up to 1 GiB more by default, and copies it to each sequencer.
 

@@ -27,4 +27,4 @@ Neither was measured again.
 **What remains.** Faster retries are an overload like any other. No other session waits for a backlog's reads, but they share the disk with the log:
 [5,000 disk reads/s](read-charging.md#measurements) raised the others' p99 from 1.9 to 3.4 ms. Requests keep their order, so the only alternative is to refuse that gateway's cancels.
 
-**Tests.** `PrefetchGateTest.aBacklogAdvancesAsFastAsItsReadsEnd` and `aBacklogIsStillPaced`.
+**Tests.** `PrefetchGateTest.aBacklogAdvancesAsFastAsItsReadsEnd` and `aBacklogIsStillPaced`. `aBacklogKeepsThePaceOfDiskReads` is expected to fail: it asserts the opposite of the first on the same run.

@@ -9,7 +9,8 @@ one, so it became live only once that was superseded. Two full or stalled disks 
 
 **Not fixed.** Two completely full disks of a group still make the partition refuse cancels in the end. A cancel is acknowledged only when
 two sequencers have stored it, and the log is trimmed only at a checkpoint that two nodes of every group have stored. A reserve file
-would postpone that, but a program that fills the disk takes the released space too.
+would postpone that, but a program that fills the disk takes the released space too. Two full order or reply disks have that effect once the replicas' buffers are full,
+because a cancel's ID and decision must be kept for its retries. `FullDiskTest` has an expected failure for each of the three groups.
 
 **Cost.** One further transfer, of the files that the two checkpoints do not share.
 

@@ -31,7 +31,20 @@ The budget can also be exceeded without an upgrade. Twelve nodes ran twice under
 | 4,367 MiB | 100,000/s for 75 s | A peak of 2,835 MiB |
 | 3,814 MiB | 120,000/s for 110 s, with two closes and paused rows, at a load average near 120 | The kernel killed one order replica, which rejoined |
 
-The cause was not traced, and no fix was tried. A suspect is the garbage of up to 192 MiB per replica that `CollectionSchedule` permits, and the budget lacks.
+Two later runs sampled each node's anonymous memory and committed heap. The nodes were told of 3,814 MiB, but no limit was enforced. The load was 120,000/s for 88 s,
+with one close, each row paused for 10 s, and a load average of 42 to 92. Every checked answer was right. Kernel, socket and dirty memory, and the supervisor, were not measured.
+
+| Peak, MiB | Budget | Unchanged | Attempt: replicas collect after 48 MiB of growth |
+|---|---|---|---|
+| A sequencer's heap | 64 | 240 to 274 | 260 to 338 |
+| An order replica's heap | 64, or 128 with a backlog | 172 to 370 | 184 to 252 |
+| A risk replica's heap | 128, or 192 | 158 to 286 | 168 to 262 |
+| A reply replica's heap | 64, or 128 | 106 to 126 | 128 to 134 |
+| All nodes, with indexes under two thirds full | 3,432 | 3,131 | 3,209 |
+
+The memory outside the heaps was within the budget. So the budget lacks ZGC's garbage and partly used pages, and full indexes would exceed it by calculation.
+The attempt did not lower the total, and was undone. Budgeting those heaps would raise the minimum to about 6 GiB, so that existing clusters would no longer start.
+`budgetsAddUpWithTheSequencersPeakHeapsAtTheMinimum` is expected to fail.
 
 **Cost.** An order replica indexes about 50,000,000 fewer IDs in memory. Replicas whose state exceeds their share now refuse it, even if it would have fitted into memory
 that other nodes happen not to use. No spare takes such a slot by itself, because its node is not silent. While two lack memory, the leader keeps rewinding, and a replica that overflows in the replay states only its need so far.

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PrefetchGateTest {
   private final TestCluster cluster = new TestCluster();
@@ -73,6 +74,21 @@ class PrefetchGateTest {
 
   @Test
   void aBacklogAdvancesAsFastAsItsReadsEnd() {
+    assertThat(countDiskReadsOfABacklog()).as("the pace permits 50").isGreaterThan(2 * 50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "at that pace its gateway would refuse new cancels",
+      withExceptions = AssertionError.class)
+  void aBacklogKeepsThePaceOfDiskReads() {
+    assertThat(countDiskReadsOfABacklog())
+        .as("40 ms at 1,250/s, and one window")
+        .isLessThanOrEqualTo(50 + 16);
+  }
+
+  /** Returns how many requests that each read the disk are stamped in 40 ms. */
+  private long countDiskReadsOfABacklog() {
     for (int first = 3; first < 603; first += 20) {
       heldGateway.sendRequests(first, 20);
       otherGateway.sendRequests(first / 20, 1);
@@ -90,7 +106,7 @@ class PrefetchGateTest {
       cluster.simulation.runFor(Duration.ofMillis(2));
     }
 
-    assertThat(countHeldStamps() - initialCount).as("the pace permits 50").isGreaterThan(2 * 50);
+    return countHeldStamps() - initialCount;
   }
 
   @Test

@@ -3,13 +3,16 @@ package dev.orderpipe.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,6 +35,45 @@ class FullDiskTest {
   @EnumSource(names = {"ORDER", "RISK", "REPLY"})
   void cancelsAreDecidedWithTwoFullDisksInAStage(Role role) throws IOException {
     assertDecidesWithTwoFullDisks(ClusterSpec.createDefault(), role);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a full run of request IDs needs a file",
+      withExceptions = AssertionError.class)
+  void cancelsAreDecidedWithTwoFullOrderDisksAndFullBuffers() throws IOException {
+    assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.ORDER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a full page of decisions needs a file",
+      withExceptions = AssertionError.class)
+  void cancelsAreDecidedWithTwoFullReplyDisksAndFullBuffers() throws IOException {
+    assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.REPLY);
+  }
+
+  @Test
+  void cancelsAreDecidedWithTwoFullRiskDisksAndFullBuffers() throws IOException {
+    assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.RISK);
+  }
+
+  /** The log keeps its default size, so that only the stages' buffers fill. */
+  private static ClusterSpec createSpecWithSmallBuffers() {
+    ClusterSpec spec = ClusterSpec.createDefault();
+    NodeSettings defaults = spec.settingsByPartition().getFirst();
+    StorageSettings storage =
+        new StorageSettings(
+            /* runBits= */ 6, /* decisionPageBits= */ 6, /* indexMemoryCapBytes= */ 1 << 30);
+    return new ClusterSpec(
+        spec.config(),
+        List.of(
+            new NodeSettings(
+                defaults.log(),
+                defaults.sequencer(),
+                defaults.replica(),
+                storage,
+                defaults.profile())));
   }
 
   private void assertDecidesWithTwoFullDisks(ClusterSpec spec, Role role) throws IOException {

@@ -57,7 +57,7 @@ class MemoryBudgetTest {
   @ParameterizedTest
   @ValueSource(ints = {3814, 4096, 5000, 8192, 65_536})
   void budgetsOfTwelveNodesAddUp(int machineMib) {
-    assertBudgetsAddUp(machineMib, /* historyMib= */ 0);
+    assertBudgetsAddUp(machineMib, /* extraMibPerRow= */ 0);
   }
 
   @ParameterizedTest
@@ -74,9 +74,21 @@ class MemoryBudgetTest {
     assertBudgetsAddUp(/* machineMib= */ 3814, FULL_HISTORY_MIB);
   }
 
-  private static void assertBudgetsAddUp(int machineMib, int historyMib) {
+  /** See journal/bug-risk-memory-shortage.md for the measured heaps. */
+  @Test
+  @ExpectedToFail(
+      value = "the budget lacks the garbage of an overload",
+      withExceptions = AssertionError.class)
+  void budgetsAddUpWithTheSequencersPeakHeapsAtTheMinimum() {
+    int peakHeapMib = 240;
+    int budgetedHeapMib = 64;
+
+    assertBudgetsAddUp(/* machineMib= */ 3814, peakHeapMib - budgetedHeapMib);
+  }
+
+  private static void assertBudgetsAddUp(int machineMib, int extraMibPerRow) {
     MemoryBudget budget = createBudget(machineMib * MIB, LOOPBACK_HOSTS, "127.0.0.1");
-    long fixedBytes = (12 * 128 + 3L * (408 + historyMib)) * MIB;
+    long fixedBytes = (12 * 128 + 3L * (408 + extraMibPerRow)) * MIB;
     long linkBytes = 3 * budget.getSequencerRingBytes() + (9 + 3 * 4) * budget.getRingBytes();
     long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
 

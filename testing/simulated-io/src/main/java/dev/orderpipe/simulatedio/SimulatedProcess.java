@@ -151,6 +151,10 @@ public final class SimulatedProcess implements Environment {
     return worker;
   }
 
+  public long countOpenWorkers() {
+    return workers.stream().filter(worker -> !worker.isClosed()).count();
+  }
+
   @Override
   public void wakeUp() {
     if (!pollScheduled) {

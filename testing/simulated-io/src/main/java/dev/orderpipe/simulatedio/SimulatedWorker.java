@@ -43,6 +43,10 @@ final class SimulatedWorker implements Worker {
     closed = true;
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   void interruptCurrentJob() {
     if (startingJob != null && !thread.isDiskStalled()) {
       thread.crashAfterMutations((int) (process.getRandom().nextExponential() * 3));

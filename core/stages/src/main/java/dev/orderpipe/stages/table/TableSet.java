@@ -66,8 +66,21 @@ public final class TableSet implements Agent, AutoCloseable {
     }
   }
 
-  /** Replaces all rows by those of {@code snapshot}, unless that is empty. Blocking. */
+  /**
+   * Replaces all rows by those of {@code snapshot}, unless that is empty. A failure closes this
+   * set. Blocking.
+   */
   public void load(List<StoredFile> snapshot) throws IOException {
+    try {
+      loadRows(snapshot);
+    } catch (IOException e) {
+      // No file is pinned yet, and only the polling thread may submit the job of close().
+      closeWorkers();
+      throw e;
+    }
+  }
+
+  private void loadRows(List<StoredFile> snapshot) throws IOException {
     if (isFormat2(snapshot)) {
       store.verify(snapshot.getFirst());
       Format2Reader reader = new Format2Reader(tables, store, snapshot.getFirst());
@@ -142,7 +155,6 @@ public final class TableSet implements Agent, AutoCloseable {
     if (isClosed) {
       return;
     }
-    isClosed = true;
     writer.submit(
         () -> {
           chain.releaseFiles();
@@ -150,6 +162,11 @@ public final class TableSet implements Agent, AutoCloseable {
         },
         _ -> {},
         _ -> {});
+    closeWorkers();
+  }
+
+  private void closeWorkers() {
+    isClosed = true;
     writer.close();
     allocator.close();
   }

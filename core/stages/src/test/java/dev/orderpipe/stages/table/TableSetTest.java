@@ -89,6 +89,18 @@ class TableSetTest {
   }
 
   @Test
+  void failedLoadClosesItsWorkers() {
+    changeRandomRows(200_000);
+    List<StoredFile> snapshot = writeSnapshot(table, () -> {});
+    long expectedCount = process.countOpenWorkers();
+    ModelledTable small = new ModelledTable(new TableSet(process, store, () -> 0));
+
+    assertThatThrownBy(() -> small.getTables().load(snapshot)).isInstanceOf(IOException.class);
+
+    assertThat(process.countOpenWorkers()).isEqualTo(expectedCount);
+  }
+
+  @Test
   void changesWaitForASnapshotWhoseUndoLogExceedsTheMemoryLimit() throws IOException {
     ModelledTable small = new ModelledTable(new TableSet(process, store, () -> 2 << 20));
     small.changeRandomRows(200_000, KEY_COUNT, random);

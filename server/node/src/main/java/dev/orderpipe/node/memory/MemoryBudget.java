@@ -137,7 +137,9 @@ public final class MemoryBudget {
   /** Returns the memory cap of each order replica's index: its share, less the earlier days. */
   public long getIndexMemoryBytes() {
     long shareBytes = getIndexShareBytes();
-    return Math.max(shareBytes - EARLIER_DAYS_BYTES, Math.min(shareBytes, MIN_INDEX_SHARE_BYTES));
+    return Math.min(
+        Math.max(shareBytes - EARLIER_DAYS_BYTES, MIN_INDEX_SHARE_BYTES),
+        cluster.limits().indexMemoryMib() * MIB);
   }
 
   private long getIndexShareBytes() {
@@ -148,7 +150,7 @@ public final class MemoryBudget {
 
     return Math.min(
         MIN_INDEX_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
-        cluster.limits().indexMemoryMib() * MIB);
+        cluster.limits().indexMemoryMib() * MIB + EARLIER_DAYS_BYTES);
   }
 
   /** Returns how many open orders each risk replica can hold if it holds no account. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
+import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.tuning.HostMemory;
 import java.net.InetAddress;
 import java.util.List;
@@ -44,6 +45,29 @@ class MemoryBudgetTest {
     MemoryBudget budget = createBudget(machineGib * GIB, hosts, hosts.getFirst());
 
     assertThat(budget.getOpenOrderCapacity() - 320_000).isGreaterThanOrEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 100, 256, 4096})
+  void indexGetsItsConfiguredMemoryOnALargeMachine(int indexMemoryMib) {
+    ResourceLimits defaults = ResourceLimits.DEFAULT;
+    ResourceLimits limits =
+        new ResourceLimits(
+            defaults.maxOpenOrders(),
+            defaults.logRetentionMib(),
+            defaults.minFreeDiskMib(),
+            indexMemoryMib,
+            defaults.checkpointIntervalRequests(),
+            defaults.ringMib(),
+            defaults.auditRecordMib());
+    MemoryBudget budget =
+        new MemoryBudget(
+            new HostMemory(64 * GIB, 32 * GIB),
+            createConfig(SERVERS).withLimits(limits),
+            InetAddress.ofLiteral(SERVERS.getFirst()),
+            Set.of());
+
+    assertThat(budget.getIndexMemoryBytes()).isEqualTo(indexMemoryMib * MIB);
   }
 
   @Test

@@ -107,7 +107,7 @@ final class Members {
     long incarnation = received.incarnations(slot);
     long knownIncarnation = votes.getVote().incarnations().get(slot);
     boolean sameIncarnation = incarnation == status.getIncarnation();
-    if (incarnation < knownIncarnation) {
+    if (Incarnations.isSuperseded(incarnation, knownIncarnation)) {
       return;
     }
     // Under jitter, the statuses that arrive in order are those with the shortest delays.

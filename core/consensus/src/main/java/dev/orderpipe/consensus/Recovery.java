@@ -19,11 +19,6 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-  /** From the highest bits, an incarnation is: handshake count, random bits, restart count. */
-  private static final int HANDSHAKE_SHIFT = 42;
-
-  private static final int RANDOM_SHIFT = 16;
-
   private final MemberContext context;
   private final VoteStore votes;
   private final int ownSlot;
@@ -48,7 +43,8 @@ final class Recovery {
   }
 
   void incrementIncarnation() {
-    setIncarnation(getIncarnation() + 1);
+    long epochMicros = context.environment().getClock().getEpochMicros();
+    setIncarnation(Incarnations.createAfterRestart(getIncarnation(), epochMicros));
   }
 
   /** Until this is true, the member must not publish a status. */
@@ -69,11 +65,8 @@ final class Recovery {
     highestIncarnation = Math.max(highestIncarnation, response.knownIncarnation());
     respondingSlots |= 1 << slot;
     if (Integer.bitCount(respondingSlots) == NodeId.GROUP_SIZE - 1) {
-      // The random bits distinguish this handshake from an interrupted one with the same count.
-      long randomBits =
-          context.environment().getRandom().nextLong(1L << (HANDSHAKE_SHIFT - RANDOM_SHIFT));
-      long handshakeCount = (highestIncarnation >>> HANDSHAKE_SHIFT) + 1;
-      setIncarnation((handshakeCount << HANDSHAKE_SHIFT) | (randomBits << RANDOM_SHIFT));
+      setIncarnation(
+          Incarnations.createAfterHandshake(highestIncarnation, context.environment().getRandom()));
     }
   }
 
@@ -89,7 +82,8 @@ final class Recovery {
     long knownToFirst = first.getFields().incarnations(ownSlot);
     long knownToSecond = second.getFields().incarnations(ownSlot);
     ViewState view = context.view();
-    if (Math.max(knownToFirst, knownToSecond) > getIncarnation()) {
+    if (Incarnations.isSuperseded(getIncarnation(), knownToFirst)
+        || Incarnations.isSuperseded(getIncarnation(), knownToSecond)) {
       LOG.warn("A peer knows a later incarnation of this member; recovering from both peers");
       context.countEvent("log_superseded_incarnations_total");
       context.store().revokeProof(context.environment().getRandom().nextLong());

@@ -62,11 +62,23 @@ class MembersTest {
     assertThat(members.getStatus(PEER).isActiveIn(3)).isTrue();
   }
 
-  private void receiveStatus(long incarnation, long statusNumber, Phase phase) {
+  @Test
+  void repeatedRestartCountIsFencedWithALowerOrHigherTag() {
+    receiveStatus(5, /* tag= */ 7, 1, Phase.ACTIVE);
+    receiveStatus(5, /* tag= */ 6, 2, Phase.VIEW_CHANGE);
+    receiveStatus(5, /* tag= */ 8, 3, Phase.VIEW_CHANGE);
+    assertThat(members.getStatus(PEER).isActiveIn(3)).isTrue();
+  }
+
+  private void receiveStatus(long restartCount, long statusNumber, Phase phase) {
+    receiveStatus(restartCount, /* tag= */ 0, statusNumber, phase);
+  }
+
+  private void receiveStatus(long restartCount, long tag, long statusNumber, Phase phase) {
     MemberStatus status = new MemberStatus(PEER);
     new StatusEncoder()
         .wrap(status.getBuffer(), 0)
-        .incarnations(PEER, incarnation)
+        .incarnations(PEER, (restartCount << Incarnations.TAG_BITS) | tag)
         .statusNumber(statusNumber)
         .view(3)
         .phase(phase);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest extends GroupScenario {
   private static final String FIRST_SEGMENT = "log-000000000001.segment";
@@ -93,6 +94,39 @@ class RecoveryTest extends GroupScenario {
     assertThat(leader.log.getView()).isEqualTo(view);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertedMemberThatRepeatsARestartCountJoinsQuorumsAgain(boolean paused) throws IOException {
+    revertSecondAcrossOneIncarnation(paused);
+    second.start();
+    group.runForMillis(500);
+    assertGroupCommits();
+
+    third.crash();
+    long previousIndex = group.history.getLastIndex();
+    group.offerEntries(5);
+    group.runForMillis(500);
+
+    assertThat(leader.log.getCommitIndex()).isEqualTo(previousIndex + 5);
+  }
+
+  /** The restart of {@code third} discards the status numbers that it has received. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertedMemberThatRepeatsARestartCountVotesOnlyAfterBothPeersAnswered(boolean paused)
+      throws IOException {
+    revertSecondAcrossOneIncarnation(paused);
+    leader.crash();
+    third.crash();
+    group.runForMillis(10); // Drops the statuses in flight.
+    second.start();
+    third.start();
+    assertGroupRefuses();
+
+    leader.start();
+    assertGroupCommits();
+  }
+
   @Test
   void markOfAnEarlierIncarnationDoesNotCommit() throws IOException {
     group.useFullSizeEntries();
@@ -168,6 +202,30 @@ class RecoveryTest extends GroupScenario {
     group.members.forEach(TestMember::replaceMachine);
     group.startAll();
     assertGroupRefuses();
+  }
+
+  /** Leaves {@code second} stopped. {@code paused} selects a pause instead of a restart. */
+  private void revertSecondAcrossOneIncarnation(boolean paused) throws IOException {
+    group.runForMillis(300);
+    SimulatedDisk dataSnapshot = second.dataDisk.createCopy();
+    SimulatedDisk proofSnapshot = second.proofDisk.createCopy();
+    if (paused) {
+      second.process.pause();
+      group.runForMillis(1500);
+      second.process.resume();
+    } else {
+      second.crash();
+      second.start();
+    }
+    // An idle member sends so few statuses that a new process soon exceeds their number.
+    for (int i = 0; i < 1000; i++) {
+      group.commitEntries(1);
+      group.runForMillis(5);
+    }
+    assertGroupCommits();
+    second.crash();
+    second.dataDisk.restore(dataSnapshot);
+    second.proofDisk.restore(proofSnapshot);
   }
 
   private void commitWithoutThirdAndStop() {

@@ -118,6 +118,20 @@ class RevertedMachineTest {
     assertWaitsFor(holder);
   }
 
+  /** The restart discards the record of the isolation, so only the clocks reveal the revert. */
+  @Test
+  void waitsForTheHolderIfASequencerRestartsBesideAResumedMachine() throws IOException {
+    resumeFollowerFromSnapshot(
+        /* nodesPerMachine= */ 4,
+        /* pausesLeader= */ false,
+        /* revertsClocks= */ true,
+        SERVICE_DURATION);
+    absent.getFirst().crash();
+    startNodes(absent);
+
+    assertWaitsFor(holder);
+  }
+
   @Test
   @ExpectedToFail(
       value = "No running node can tell this from a crash; see journal/bug-reverted-machine.md",
@@ -213,6 +227,32 @@ class RevertedMachineTest {
 
     startNodes(absent);
     progress.finishRun();
+  }
+
+  @Test
+  void continuesWithoutAMachineAfterASequencerRestartWithAClockOffsetOfOneSecond() {
+    assertContinuesAfterSequencerRestart(Duration.ofSeconds(-1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The offset counts as a revert; see journal/bug-clock-offset-blocks-restart.md",
+      withExceptions = AssertionError.class)
+  void continuesWithoutAMachineAfterASequencerRestartWithAClockOffsetOfThreeSeconds() {
+    assertContinuesAfterSequencerRestart(Duration.ofSeconds(-3));
+  }
+
+  private void assertContinuesAfterSequencerRestart(Duration clockOffset) {
+    setClocks(reverted, clockOffset, 1);
+    serveRequests();
+    crashNodes(absent);
+    serveRequests();
+    crashNodes(holder.subList(0, 1));
+
+    startNodes(holder);
+
+    simulation.runFor(OUTAGE_DURATION);
+    assertThat(cluster.findLeader(0)).isPresent();
   }
 
   /** Only a view can replace the replicas of that stage. */

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param file describes those blocks only
  * @param gatewayCount the highest count that an accepted resize in them has set, or 0
+ * @param endMicros the timestamp of their last entry
  */
-record RecordPart(RecordFile file, int gatewayCount) {
+record RecordPart(RecordFile file, int gatewayCount, long endMicros) {
   private static final int COPY_CHUNK_BYTES = 1 << 20;
 
   /**
@@ -37,6 +38,7 @@ record RecordPart(RecordFile file, int gatewayCount) {
     BlockCursor entries = new BlockCursor();
     long nextSequence = file.firstSequence();
     long digest = 0;
+    long endMicros = 0;
     int gatewayCount = 0;
     try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
       RecordBlockHeaderDecoder header;
@@ -53,6 +55,7 @@ record RecordPart(RecordFile file, int gatewayCount) {
           }
           nextSequence = entry.getLastSequence() + 1;
           digest = entry.getDigest();
+          endMicros = entry.getRecord().getTimestampMicros();
           gatewayCount = Math.max(gatewayCount, findGatewayCount(entry));
         }
       } while (nextSequence <= lastSequence);
@@ -67,7 +70,8 @@ record RecordPart(RecordFile file, int gatewayCount) {
                   header.lastIndex(),
                   digest,
                   reader.getPosition()),
-              gatewayCount)
+              gatewayCount,
+              endMicros)
           : null;
     }
   }

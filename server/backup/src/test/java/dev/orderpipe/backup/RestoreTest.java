@@ -3,6 +3,11 @@ package dev.orderpipe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.control.policy.RestoredSchedule;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -65,6 +70,35 @@ class RestoreTest {
     assertThat(config.accountCount()).isEqualTo(200);
     assertThat(config.gatewayCount()).isEqualTo(30);
     assertThat(restored.resolve("keys/gateway-30.key")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void addsTheScheduleToTheSnapshotOfAReleasedBackup(boolean hasAuditRecord) throws IOException {
+    ClusterDirectory backup = new ClusterDirectory(whole);
+    Files.writeString(
+        backup.getConfigFile(),
+        "\n[end_of_day]\ntime = \"22:00\"\nzone = \"UTC\"\n",
+        StandardOpenOption.APPEND);
+    RestorePoint point;
+    try (PartitionBackup partition = new PartitionBackup(whole, 0)) {
+      point = partition.readRestorePoint();
+    }
+    if (!hasAuditRecord) {
+      Files.delete(findFile("sequencer", "*.record"));
+    }
+    // The audit record takes precedence over a modification time after the close.
+    long modifiedMicros =
+        point.getOpenDay().startMicros() + TimeUnit.HOURS.toMicros(hasAuditRecord ? 48 : 1);
+    Files.setLastModifiedTime(
+        whole.resolve("partition-0/sequencer"), FileTime.from(modifiedMicros, TimeUnit.MICROSECONDS));
+
+    Restore.restoreCluster(whole, restored, /* acceptsAuditGap= */ true);
+
+    byte[] expected =
+        RestoredSchedule.addSchedule(point, backup.readConfig().endOfDay(), 0).getEncodedState();
+    assertThat(expected).isNotEqualTo(point.getEncodedState());
+    assertThat(Files.readAllBytes(restored.resolve("data/sequencer-1/log-base"))).containsSequence(expected);
   }
 
   /** {@link ClusterSizes} does that if the machine's cluster.toml lacks a resize. */

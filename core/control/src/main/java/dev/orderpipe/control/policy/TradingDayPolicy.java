@@ -111,8 +111,15 @@ public final class TradingDayPolicy implements Policy {
       return new DayStarted(
           day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros(), day.plan());
     }
+    if (day.confirmed()) {
+      // A later leader could not tell this view's requests from those of the older log.
+      Dating dating = createDating(day, day.startMicros(), Integer.MAX_VALUE);
+      return isOwedFromOlderLog(day.plan(), dating)
+          ? createRecord(day, dating, day.plan(), lastRequestMicros)
+          : null;
+    }
     // Gateways wait for this record or a confirmation. Nothing precedes the first day.
-    return day.confirmed() || day.number() == 1 || day.plan().startKind() == StartKind.UNCONFIRMED
+    return day.number() == 1 || day.plan().startKind() == StartKind.UNCONFIRMED
         ? null
         : new DayStarted(
             day.number(),

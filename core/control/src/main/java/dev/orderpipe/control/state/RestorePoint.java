@@ -48,6 +48,17 @@ public final class RestorePoint {
   }
 
   public int getTradingDay() {
-    return state.getTradingDay().number();
+    return getOpenDay().number();
+  }
+
+  public TradingDay getOpenDay() {
+    return state.getTradingDay();
+  }
+
+  public RestorePoint withOpenDay(TradingDay day) {
+    SequencerState copy = new SequencerState();
+    copy.restoreSnapshot(encodedState);
+    copy.setTradingDay(day);
+    return new RestorePoint(copy.createSnapshot());
   }
 }

@@ -239,6 +239,10 @@ public final class SequencerState {
     slotTable = SlotTable.INITIAL;
   }
 
+  void setTradingDay(TradingDay day) {
+    tradingDay = day;
+  }
+
   public SlotTable getSlotTable() {
     return slotTable;
   }

@@ -10,6 +10,7 @@ import dev.orderpipe.control.state.ControlRecord.DayStarted;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
@@ -263,6 +264,62 @@ class TradingDayPolicyTest implements Clock {
     waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
 
     assertThat(getDay().number()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          backupCloseTime, backupTime, isScheduleLogged, expectedDay
+          17:00,           16:00,      false,            2
+          17:00,           17:30,      false,            1
+          16:30,           16:00,      false,            1
+          ,                16:00,      false,            1
+          17:00,           16:00,      true,             1
+          """)
+  void restoredLogOwesOnlyACloseOfTheScheduleThatWasInEffect(
+      @Nullable LocalTime backupCloseTime,
+      String backupTime,
+      boolean isScheduleLogged,
+      int expectedDay) {
+    int epochDay = (int) LocalDate.of(2027, 3, 13).toEpochDay();
+    ClosePlan plan =
+        isScheduleLogged
+            ? ClosePlan.UNKNOWN.withScheduleId(ClosePlan.NO_SCHEDULE)
+            : ClosePlan.UNKNOWN;
+    runner.log.appendRecord(new DayStarted(1, epochDay, trueMicros, 0, plan));
+    RestorePoint point =
+        RestoredSchedule.addSchedule(
+            new RestorePoint(runner.log.getState().createSnapshot()),
+            backupCloseTime == null ? null : new EndOfDaySchedule(backupCloseTime, SCHEDULE.zone()),
+            parseMicros("2027-03-13T" + backupTime + ":00-05:00"));
+    runner.log.getState().restoreSnapshot(point.getEncodedState());
+    runner.startView(
+        new TradingDayPolicy(SCHEDULE, clock, /* sharedClock= */ false, Long.MAX_VALUE));
+
+    waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
+
+    expectCloseAt(Instant.parse("2027-03-14T17:00:00-04:00"), expectedDay);
+  }
+
+  @Test
+  void laterLeaderMakesUpTheCloseIfARequestPrecededTheAgreementOfClocks() {
+    int epochDay = (int) LocalDate.of(2027, 3, 13).toEpochDay();
+    runner.log.appendRecord(new DayStarted(1, epochDay, trueMicros, 0, ClosePlan.UNKNOWN));
+    runningMemberCount = 2;
+    errorsMicros[1] = TimeUnit.HOURS.toMicros(5);
+    startView(SCHEDULE, /* sharedClock= */ false);
+    waitUntil(Instant.parse("2027-03-13T18:00:00-05:00"));
+    runner.log.appendRecord(
+        new SessionOpened(1, 1, 1, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)));
+    runner.log.appendRequest(1);
+    assertThat(getDay().number()).isEqualTo(1);
+
+    startView(SCHEDULE, /* sharedClock= */ false);
+    runningMemberCount = 3;
+
+    assertThat(runForSeconds(5)).isEqualTo("2 2027-03-14");
   }
 
   @Test

@@ -66,6 +66,10 @@ final class CsvReader {
     return rowLineNumber;
   }
 
+  boolean spansLines() {
+    return lineNumber > rowLineNumber;
+  }
+
   private String readPlainCell() {
     int start = position;
     int end = line.indexOf(delimiter, start);

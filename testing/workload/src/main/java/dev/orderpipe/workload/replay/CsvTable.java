@@ -76,6 +76,9 @@ final class CsvTable {
       throw new MalformedFileException(
           lineNumber, "the row has " + cells.size() + " fields, but the header has " + columnCount);
     }
+    if (rows.spansLines()) {
+      checkCellsHideNoRequest();
+    }
     checkUnknownColumnsAreEmpty();
     return true;
   }
@@ -228,6 +231,26 @@ final class CsvTable {
       }
     }
     return names.size();
+  }
+
+  /** Two stray quotes, such as ditto marks, make one field of the rows between them. */
+  private void checkCellsHideNoRequest() throws MalformedFileException {
+    if (cells.stream().flatMap(cell -> cell.lines().skip(1)).anyMatch(this::mayBeRequest)) {
+      throw new MalformedFileException(
+          lineNumber, "a quoted field contains a line that may be a request; remove stray quotes");
+    }
+  }
+
+  private boolean mayBeRequest(String line) {
+    String[] fields = line.split(String.valueOf(delimiter), -1);
+    return fields.length >= REQUIRED_COLUMNS.size()
+        && matchesField(fields, Column.GATEWAY, "[0-9]+")
+        && matchesField(fields, Column.TYPE, "[A-Za-z_ -]+");
+  }
+
+  private boolean matchesField(String[] fields, Column column, String pattern) {
+    int index = indexesByColumn.getOrDefault(column, fields.length);
+    return index < fields.length && fields[index].strip().matches(pattern);
   }
 
   private void checkUnknownColumnsAreEmpty() throws MalformedFileException {

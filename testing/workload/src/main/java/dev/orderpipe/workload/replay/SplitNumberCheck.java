@@ -18,6 +18,9 @@ final class SplitNumberCheck {
   private static final Pattern DECIMAL_COMMA_NUMBER =
       Pattern.compile("[+-]?[0-9]+(\\.[0-9]{3})*,[0-9]+");
 
+  private static final Pattern CURRENCY_SUFFIX =
+      Pattern.compile("(?<=[0-9])\\h*+([A-Z]{3}|\\p{Sc})?$");
+
   private final CsvTable table;
   private final BooleanSupplier rowValidator;
 
@@ -36,7 +39,7 @@ final class SplitNumberCheck {
         if (part.isEmpty() || !Character.isDigit(part.charAt(0))) {
           break;
         }
-        text += "," + part;
+        text += "," + CURRENCY_SUFFIX.matcher(part).replaceFirst("");
         String number = findPlainNumber(text, table.isIgnored(column, partCount - 1));
         if (number != null && table.testJoinedRow(column, partCount, number, rowValidator)) {
           throw table.createError(

@@ -137,6 +137,14 @@ class RequestFileTest {
   }
 
   @Test
+  void acceptsANoteOfSeveralLinesWithCommas() throws IOException {
+    String text =
+        "time_us,gateway,type,account,id,note\n0,1,mass_cancel,1,a,\"Desks\n1, 2, 3, 4, 5, 6\"";
+
+    assertThat(readRows(text)).hasSize(1);
+  }
+
+  @Test
   void keepsSpacesCommasAndQuotesInAnId() throws IOException {
     List<RequestRow> rows = readRows(HEADER + "0,1,cancel,1, a ,,,,,,\"b,\"\"c\"");
 
@@ -249,6 +257,13 @@ class RequestFileTest {
         "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1 234 567' | may be a number",
         "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1''234''567' | may be a number",
         "'time_us;gateway;type;account;id\n0;1;mass_cancel;1;1,234.00' | may be a number",
+        "'time_us,gateway,type,account,id,amount,note\n"
+            + "0,1,deposit,1,a,1,250.00\u00a0' | one number",
+        "'time_us,gateway,type,account,id,amount,note\n0,1,deposit,1,a,1,250.00 USD' | one number",
+        "'time_us,gateway,type,account,id,amount,note\n"
+            + "0,1,deposit,1,a,1,\"\n"
+            + "0,1,deposit,1,b,1,\"' | line 2: a quoted field contains a line that may be a"
+            + " request",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

@@ -2,8 +2,11 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
@@ -20,6 +23,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +34,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The audit record and the feed, with a log that is trimmed as early as possible. */
 class AuditRecordTest {
-  private static final String FIRST_FILE = "audit-000000000000001.record";
+  private static final String FIRST_FILE = formatFileName(1);
+  private static final List<String> SEQUENCERS =
+      List.of("sequencer-1", "sequencer-2", "sequencer-3");
+
+  /** A sequencer serves up to this many bytes of its newest rows from memory. */
+  private static final long ENTRY_RING_BYTES = 8 << 20;
 
   private ClusterFixture fixture;
   private Path clusterPath;
@@ -84,19 +93,27 @@ class AuditRecordTest {
 
   @Test
   void failsForDiscardedRecordsUnlessTheArchiveHasThem() throws Exception {
-    fixture.setLimit("audit_record_mib", 1);
+    fixture.setLimit("audit_record_mib", 64);
     Files.createDirectory(clusterPath.resolve("archive"));
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
-    runCommand("bench --rate 2500 --seconds 2 --warmup 0 --traffic long-ids", 0);
-    closeTwoDays();
-    for (int number = 1; number <= NodeId.GROUP_SIZE; number++) {
-      Path file = clusterPath.resolve("data/sequencer-" + number + "/" + FIRST_FILE);
-      assertThat(Polling.waitUntil(CommandProcess.TIMEOUT, () -> !Files.exists(file))).isTrue();
+    for (String sequencer : SEQUENCERS) {
+      runLoadUntil(
+          "the record of " + sequencer + " exceeds ENTRY_RING_BYTES",
+          () -> sumRecordBytes(sequencer) > ENTRY_RING_BYTES);
     }
-    runCommand("down", 0); // The sequencers still have the newest rows in memory.
-    runCommand("up --no-restart --warm-up 0", 0);
+    runCommand("end-of-day --trading-day 1", 0);
+    long firstRequiredSequence = closeDayUnderLoad(2) + 1;
+    for (String sequencer : SEQUENCERS) {
+      runLoadWhileExists("data/" + sequencer + "/" + FIRST_FILE);
+      runLoadUntil(
+          "day 3 spans two files of " + sequencer,
+          () ->
+              !findRecordFile(sequencer, firstRequiredSequence)
+                  .equals(Collections.max(listRecordFiles(sequencer))));
+    }
     assertThat(runCommand("follow --from 1", 1).errorOutput()).contains("no longer retained");
+    runCommand("end-of-day --trading-day 3", 0);
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
     runCommand("down", 0);
     List<Path> dataFiles = FileTrees.listTree(clusterPath.resolve("data"));
@@ -114,7 +131,14 @@ class AuditRecordTest {
     FileTrees.deleteTree(clusterPath.resolve("archive"));
     assertThat(runCommand("audit --from 1 --id FIRST", 1).errorOutput())
         .contains("lacks sequence numbers 1 to");
-    assertThat(runCommand("audit --trading-day 3", 0).output()).hasLineCount(2).contains(",LAST,");
+    assertThat(runCommand("audit --trading-day 4", 0).output()).hasLineCount(2).contains(",LAST,");
+
+    // The default range requires only days 3 and 4.
+    assertThat(runCommand("audit --id LAST", 0).output()).contains(",LAST,");
+    for (String sequencer : SEQUENCERS) {
+      Files.delete(findRecordFile(sequencer, firstRequiredSequence));
+    }
+    assertThat(runCommand("audit", 1).errorOutput()).contains("lacks sequence numbers");
   }
 
   @Test
@@ -159,10 +183,7 @@ class AuditRecordTest {
     Files.createSymbolicLink(clusterPath.resolve("archive"), archive);
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
-    for (int run = 0; run < 20 && !isRefusingOrders(); run++) {
-      fixture.runCommand(
-          "bench", "--rate=10000", "--seconds=3", "--warmup=0", "--traffic=long-ids");
-    }
+    runLoadUntil("the cluster refuses orders", this::isRefusingOrders);
 
     assertThat(runCommand("submit deposit --account 7 --amount 1 --id REFUSED", 1).output())
         .contains("low_disk");
@@ -178,6 +199,12 @@ class AuditRecordTest {
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
     assertThat(runCommand("audit --from 1 --account 7", 0).output())
         .containsSubsequence(",FIRST,", ",CANCEL,", ",LAST,");
+    for (String sequencer : SEQUENCERS) {
+      assertThat(
+              Polling.waitUntil(CommandProcess.TIMEOUT, () -> sumRecordBytes(sequencer) <= 1 << 20))
+          .as("the record of %s is within audit_record_mib", sequencer)
+          .isTrue();
+    }
   }
 
   @Test
@@ -239,7 +266,41 @@ class AuditRecordTest {
   }
 
   private boolean isRefusingOrders() throws IOException {
-    return fixture.openCluster().queryStatus().getState() == ServiceState.LOW_DISK;
+    ServiceState state =
+        Polling.waitForValue(
+                CommandProcess.TIMEOUT,
+                () -> fixture.openCluster().queryStatus().getState(),
+                ServiceState::isDeciding)
+            .orElseThrow();
+    return state == ServiceState.LOW_DISK;
+  }
+
+  /**
+   * Returns the sequence number of the close. It uses a connected client, because the load could
+   * end while {@code end-of-day} starts.
+   */
+  private long closeDayUnderLoad(int tradingDay) throws Exception {
+    Request close =
+        new Request().setEndOfDay("test", "test").setTradingDay(tradingDay).setPartition(0);
+    try (GatewayClient operator =
+        GatewayClient.connect(ClusterAccess.readOperator(clusterPath), GatewaySettings.DEFAULT)) {
+      // The deposits that precede the load take far less than 128 KiB.
+      long thresholdBytes = sumRecordBytes("sequencer-1") + (128 << 10);
+      CommandProcess load = startLoad();
+      assertThat(
+              Polling.waitUntil(
+                  CommandProcess.TIMEOUT, () -> sumRecordBytes("sequencer-1") > thresholdBytes))
+          .as("the load has started")
+          .isTrue();
+      Result result =
+          Polling.waitForValue(
+                  CommandProcess.TIMEOUT,
+                  () -> operator.submit(close).join(),
+                  attempt -> attempt.getReason().hasSequence())
+              .orElseThrow();
+      assertLoadPasses(load);
+      return result.getSequence();
+    }
   }
 
   private void closeTwoDays() throws Exception {
@@ -257,11 +318,43 @@ class AuditRecordTest {
     return report == null ? 0 : report.getMetric(name);
   }
 
+  private static String formatFileName(long firstSequence) {
+    return "audit-%015d.record".formatted(firstSequence);
+  }
+
+  private Path findRecordFile(String sequencer, long sequence) throws IOException {
+    return listRecordFiles(sequencer).stream()
+        .filter(file -> file.compareTo(file.resolveSibling(formatFileName(sequence))) <= 0)
+        .max(Path::compareTo)
+        .orElseThrow();
+  }
+
+  private long sumRecordBytes(String sequencer) throws IOException {
+    return listRecordFiles(sequencer).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  private List<Path> listRecordFiles(String sequencer) throws IOException {
+    return FileTrees.listFiles(clusterPath.resolve("data/" + sequencer), "audit-*");
+  }
+
   private void runLoadWhileExists(String file) throws Exception {
-    for (int run = 0; run < 20 && Files.exists(clusterPath.resolve(file)); run++) {
-      runCommand("bench --rate 40000 --seconds 4 --warmup 0 --traffic long-ids", 0);
+    runLoadUntil(file + " is deleted", () -> !Files.exists(clusterPath.resolve(file)));
+  }
+
+  private void runLoadUntil(String description, Polling.Condition condition) throws Exception {
+    for (int runCount = 0; !condition.isMet(); runCount++) {
+      assertThat(runCount).as("bench runs until %s", description).isLessThan(20);
+      assertLoadPasses(startLoad());
     }
-    assertThat(clusterPath.resolve(file)).doesNotExist();
+  }
+
+  private CommandProcess startLoad() throws IOException {
+    return fixture.startCommand(
+        "bench", "--rate=40000", "--seconds=4", "--warmup=0", "--traffic=long-ids");
+  }
+
+  private static void assertLoadPasses(CommandProcess load) throws Exception {
+    assertThat(load.awaitResult().assertExitCode(0).output()).contains("verdict=pass");
   }
 
   private CommandProcess.Result runCommand(String commandLine, int expectedExitCode)

@@ -80,6 +80,10 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
     return stopped;
   }
 
+  List<Path> listLogBaseFiles(NodeConfig sequencer) throws IOException {
+    return FileTrees.listFiles(getDataDirectory(sequencer), "log-base");
+  }
+
   List<Path> listSegments(NodeConfig sequencer) throws IOException {
     return FileTrees.listFiles(getDataDirectory(sequencer), SEGMENT_GLOB);
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
 final class StoppedLogs {
   private final Map<NodeConfig, LogTail> tails = new LinkedHashMap<>();
   private final LocalFiles files;
+  private long highestBaseIndex;
 
   /** Also reads the logs of the sequencers that {@code files} does not select. */
   StoppedLogs(LocalFiles files, WorkDirectory work, Consumer<String> warnings) throws IOException {
@@ -22,6 +24,10 @@ final class StoppedLogs {
     for (NodeConfig node : files.listStoppedSequencers()) {
       try {
         tails.put(node, LogTail.readTail(work.createDisk(files.listSegments(node))));
+        if (files.isCurrentOccupant(node)) {
+          long baseIndex = LogAudit.readBaseIndex(work.createDisk(files.listLogBaseFiles(node)));
+          highestBaseIndex = Math.max(highestBaseIndex, baseIndex);
+        }
       } catch (IOException e) {
         warnings.accept("cannot read the log of " + node.getFileName() + ": " + e);
       }
@@ -50,13 +56,16 @@ final class StoppedLogs {
             .toList();
     long sequence = current.stream().mapToLong(LogTail::getLastEventSequence).max().orElse(0);
     long intactIndex = current.stream().mapToLong(LogTail::getLastIndex).max().orElse(0);
+    // A restored log has no entry, and begins where the record ends.
+    boolean lacksRecordedEntries = intactIndex < recordedIndex && recordedIndex != highestBaseIndex;
     if (!files.areSequencersOnOneMachine()) {
       return new PartitionEnd(sequence, "the sequencers' logs are on several machines");
     } else if (current.size() < NodeId.MAJORITY) {
       return new PartitionEnd(
           sequence, "this machine has the logs of fewer than two stopped sequencers");
-    } else if (current.stream()
-        .anyMatch(tail -> tail.getCommitIndex() > Math.max(intactIndex, recordedIndex))) {
+    } else if (lacksRecordedEntries
+        || current.stream()
+            .anyMatch(tail -> tail.getCommitIndex() > Math.max(intactIndex, recordedIndex))) {
       return new PartitionEnd(sequence, "the last entries of the log are corrupt or missing");
     }
     return new PartitionEnd(sequence, null);

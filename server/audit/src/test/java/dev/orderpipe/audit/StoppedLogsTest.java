@@ -2,6 +2,9 @@ package dev.orderpipe.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.store.LogDisks;
+import dev.orderpipe.consensus.store.Snapshot;
+import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.Host;
@@ -15,8 +18,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoppedLogsTest {
+  private static final long BASE_INDEX = 10;
+
   @TempDir private Path directory;
 
   @Test
@@ -30,21 +37,50 @@ class StoppedLogsTest {
     assertThat(findEndWithAllLogs(/* hostCount= */ 3).uncertainty()).contains("several machines");
   }
 
-  private PartitionEnd findEndWithAllLogs(int hostCount) throws IOException {
+  /** That is the state after a restore. */
+  @Test
+  void provesTheEndWithoutSegmentsIfTheRecordEndsAtTheBase() throws IOException {
+    assertThat(findEndWithoutSegments(BASE_INDEX).uncertainty()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {BASE_INDEX - 1, BASE_INDEX + 1})
+  void doesNotTrustLogsThatLostTheirSegments(long recordedIndex) throws IOException {
+    assertThat(findEndWithoutSegments(recordedIndex).uncertainty()).contains("corrupt or missing");
+  }
+
+  private PartitionEnd findEndWithoutSegments(long recordedIndex) throws IOException {
+    LocalFiles files = createLocalFiles(/* hostCount= */ 1);
+    for (NodeConfig node : files.sequencers()) {
+      try (FileDisk disk = new FileDisk(files.cluster().directory().getDataDirectory(node))) {
+        LogDisks.formatAfter(disk, new Snapshot(BASE_INDEX, 1, new byte[0]));
+      }
+    }
+    return findEnd(files, recordedIndex);
+  }
+
+  private LocalFiles createLocalFiles(int hostCount) {
     List<Host> hosts =
         IntStream.rangeClosed(1, hostCount)
             .mapToObj(number -> Host.resolve("127.0.0." + number, "rack-" + number))
             .toList();
     ClusterConfig config =
         ClusterConfig.createDefault(1, 1, 1, Placement.placeNodesOn(hosts, 9100, 1));
-    LocalFiles files =
-        LocalFiles.of(new Cluster(new ClusterDirectory(directory), config), 0, _ -> true);
+    return LocalFiles.of(new Cluster(new ClusterDirectory(directory), config), 0, _ -> true);
+  }
+
+  private PartitionEnd findEndWithAllLogs(int hostCount) throws IOException {
+    LocalFiles files = createLocalFiles(hostCount);
     for (NodeConfig node : files.sequencers()) {
       Path data = Files.createDirectories(files.cluster().directory().getDataDirectory(node));
       Files.createFile(data.resolve("log-vote"));
     }
+    return findEnd(files, /* recordedIndex= */ 0);
+  }
+
+  private static PartitionEnd findEnd(LocalFiles files, long recordedIndex) throws IOException {
     try (WorkDirectory work = new WorkDirectory()) {
-      return new StoppedLogs(files, work, _ -> {}).findEnd(/* recordedIndex= */ 0);
+      return new StoppedLogs(files, work, _ -> {}).findEnd(recordedIndex);
     }
   }
 }

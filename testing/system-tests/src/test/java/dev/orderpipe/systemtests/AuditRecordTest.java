@@ -122,19 +122,26 @@ class AuditRecordTest {
         .containsSubsequence(",FIRST,", ",LAST,");
     assertThat(FileTrees.listTree(clusterPath.resolve("data"))).isEqualTo(dataFiles);
 
+    // The default range requires only days 3 and 4.
+    Path movedArchive =
+        Files.move(clusterPath.resolve("archive"), clusterPath.resolve("moved-archive"));
+    assertThat(runCommand("audit --id LAST", 0).output()).contains(",LAST,");
+    assertThat(runCommand("audit --trading-day 4", 0).output()).hasLineCount(2).contains(",LAST,");
+    Files.move(movedArchive, clusterPath.resolve("archive"));
+
     for (Path file : dataFiles) {
       if (file.toString().endsWith(".segment")) {
         Files.delete(file);
       }
     }
-    assertThat(runCommand("audit --id FIRST", 0).output()).contains(",FIRST,");
+    assertThat(runCommand("audit --id FIRST --to " + firstRequiredSequence, 0).output())
+        .contains(",FIRST,");
+    CommandProcess.Result unproved = runCommand("audit --account 7", 1);
+    assertThat(unproved.output()).containsSubsequence(",FIRST,", ",LAST,");
+    assertThat(unproved.errorOutput()).contains("may be missing").doesNotContain("lacks");
     FileTrees.deleteTree(clusterPath.resolve("archive"));
     assertThat(runCommand("audit --from 1 --id FIRST", 1).errorOutput())
         .contains("lacks sequence numbers 1 to");
-    assertThat(runCommand("audit --trading-day 4", 0).output()).hasLineCount(2).contains(",LAST,");
-
-    // The default range requires only days 3 and 4.
-    assertThat(runCommand("audit --id LAST", 0).output()).contains(",LAST,");
     for (String sequencer : SEQUENCERS) {
       Files.delete(findRecordFile(sequencer, firstRequiredSequence));
     }

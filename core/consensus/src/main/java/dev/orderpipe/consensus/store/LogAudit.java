@@ -62,6 +62,12 @@ public final class LogAudit {
     return audit.commitIndex;
   }
 
+  /** Returns the index after which the log begins, or 0 if its base is missing or corrupt. */
+  public static long readBaseIndex(Disk disk) throws IOException {
+    BaseFile file = BaseFile.read(disk);
+    return file == null ? 0 : file.base().snapshot().getIndex();
+  }
+
   private static LogAudit readSegments(List<Segment> segments, Consumer<Entry> handler)
       throws IOException {
     LogAudit audit = new LogAudit(handler);

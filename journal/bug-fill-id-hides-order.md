@@ -17,3 +17,7 @@ Its ID stays ambiguous: releasing the exposure could commit more than the balanc
 
 **Tests.** `EarlierRequestsTest.onlyAnOrderOfAClosedDayMakesAFillAmbiguous`. `depositFromBeforeAnUpgradeMakesNoFillAmbiguous` is
 expected to fail. `partition_model.py` had the product's mistake, and now demands the release.
+
+**Also open.** The next tester found the same effect after an order that got `id_conflict`, which the archive keeps as the first order with its ID.
+Archiving a conflict only under the key of its values released the order, but failed an assertion about a later retry, for an untraced cause, and was
+undone. `conflictingOrderOfAClosedDayMakesNoFillAmbiguous` is expected to fail.

@@ -1,6 +1,6 @@
 # A new cluster stalled at peak load
 
-**Found by** a measurement of the fixes' cost (a model).
+**Found by** a measurement of the fixes' cost (a model). It is partly fixed.
 
 **How it showed.** `benchmarks/run-lan 3 4` ran `bench` at 400,000 requests/s for 8 s without a warm-up, three times per build.
 
@@ -17,6 +17,14 @@ The pace of old retries was a wrong guess: no request was held.
 
 **Fix.** Up to nine runs of the archive can wait for the writer. Those beyond two take memory that the days' rings or locators do not use, and a run's pages
 are released soon after its flush, so the budget is unchanged. A ring of fixed size would have added 35 MiB per order replica to the minimum.
+
+**What remains.** The rerun took 12 s, on a host that was slower for both builds. It did not record the stalls, so the further cause is untraced.
+The archive's writes are urgent in that period, so all three replicas write unpaced beside the log.
+
+| Build | p99 of decided requests, ms | Refused, of 4,800,000 |
+|---|---|---|
+| `5851d0f4` | 19, 14, 11 | 0, 0, 0 |
+| `10b467de` | 623, 160, 48 | 73,781, 3,975, 0 |
 
 **Cost.** The archive's pages are faulted in again for each run, on a worker. With two large days and full locator memory the limit is two runs, as before,
 and one to two runs are cached instead of three. By then the archive usually takes only requests that move money.

@@ -37,3 +37,6 @@ Two of three machines that lose in both directions leave no clean link, and coun
 began to catch up, which left no active node. One is now recalled:
 `MembershipPolicyTest.recallsOneOfTwoLossyNodesIfTheThirdIsCatchingUp`. A lossy leader is also ejected if its only active
 peer is lossy, which costs a change of view.
+
+**On real processes,** an independent tester (a model) saw a healthy reply replica ejected for 1.1 s in one of 13 periods of general 1% loss, on an
+overloaded machine. No request was refused. A possible cause is that the gateways' losses count against reply replicas, but not as general loss.

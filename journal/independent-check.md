@@ -580,9 +580,11 @@ also ran during the last step.
 |--:|---|---|--:|---|--:|
 | 34 | `5851d0f4` | Fixed | 314 | P6 in the first three steps; P8 twice; P9 after `power-loss-all` | **619** |
 | 35 | `8b05683b` | Fixed | 249 | P6 in the first two steps; [P8](bug-lossy-machine-probes.md) twice; [P9](bug-slow-verification.md) six times | 339 |
-| 36 | `e88ffcc3` | Fixed | | By its status samples alone: P8 twice; P9 after `power-loss-all` and both empty disks | 315 |
+| 36 | `e88ffcc3` | Fixed | About 1,200 | P5 at `empty-disk`; P6 three times; P8 twice; P9 after `power-loss-all` and both empty disks | 315 |
+| 37 | `6024c7b5` | Random 2 | 685 | P6 twice; P8; P9 seven times; P5, with 103,012 refusals, because a machine lost power before another had rejoined | 307 |
 
-No fault of one machine refused a request. The delays that violate P6 also occur before the first fault, so their likely cause is the
+No other fault of one machine refused a request, and runs 36 and 37 had no wrong answer. Run 37's second violation of P6 is the end of the
+outage before it. The other delays that violate P6 also occur before the first fault, so their likely cause is the
 cold code. Only the availability and the memory of runs 34 and 35 were checked, not their answers.
 
 Three earlier trials of the injector, at 1,000 requests/s on a loaded machine, had right answers. The fixed schedule failed P6 and P9, with two

@@ -249,7 +249,7 @@ components:
         order_id: {$ref: "#/components/schemas/Id"}
         order_day:
           description: >-
-            The order's trading day, by default that of the fill. Set it if order IDs are reused,
+            The order's trading day, by default that of the fill. Set it in every fill,
             because a fill whose order is ambiguous releases no exposure.
           type: integer
           format: int32

@@ -293,6 +293,18 @@ class EarlierRequestsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "The archive keeps a conflict like an order", withExceptions = AssertionError.class)
+  void conflictingOrderOfAClosedDayMakesNoFillAmbiguous() {
+    startCurrentRules();
+    assertDecision(createOrder(day, 1, "FUNDS", 1, 5).withoutDate(), "id_conflict");
+    closeDays(30, 1);
+    assertExecutedOn(1, createOrder(day, 1, "FUNDS", 1, 5).withoutDate());
+    assertDecision(createOrder(day, 1, "FUNDS", 1, 5), "ok");
+
+    assertDecision(createFill(day, 1, "F", "FUNDS", 1, 5), "ok");
+  }
+
+  @Test
   void fillReleasesNothingOnceAnUnarchivedDayIsDropped() throws IOException {
     startCurrentRules();
     closeDays(5, 1);

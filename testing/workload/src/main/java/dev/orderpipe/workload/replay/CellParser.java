@@ -27,7 +27,8 @@ final class CellParser {
   private static final Pattern REFORMATTED_INTEGER =
       Pattern.compile(
           "[1-9]([.,][0-9]+)?[eE]\\+[0-9]{1,3}|[1-9][.,][0-9]+[eE][0-9]{1,3}|[0-9]+[.,]00?"
-              + "|[1-9][0-9]{0,2}([,' ][0-9]{3})+([.,]00?)?");
+              + "|[1-9][0-9]{0,2}(([,' ][0-9]{3})+|(\\.[0-9]{3}){2,}|(,[0-9]{2})+,[0-9]{3})"
+              + "([.,]00?)?");
 
   private static final String NUMBER_PUNCTUATION = "+.,' ";
   private static final int CENT_DECIMALS = 2;

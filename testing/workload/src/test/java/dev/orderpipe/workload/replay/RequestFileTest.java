@@ -264,6 +264,8 @@ class RequestFileTest {
             + "0,1,deposit,1,a,1,\"\n"
             + "0,1,deposit,1,b,1,\"' | line 2: a quoted field contains a line that may be a"
             + " request",
+        "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,1.234.567' | may be a number",
+        "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,\"12,34,567\"' | may be a number",
         "time_us,gateway,type,account,id,ID | id: the header has this column twice",
         "'time_us,gateway,type,account,id\n0,1,deposit,1,a' | amount: the row needs this column",
         "'time_us;gateway;type;account;id;amount\n0;1;deposit;1;a;1.234' | is ambiguous"

@@ -3,12 +3,9 @@ package dev.orderpipe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.control.policy.RestoredSchedule;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
-import java.util.concurrent.TimeUnit;
 import dev.orderpipe.audit.WorkDirectory;
+import dev.orderpipe.control.policy.RestoredSchedule;
+import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -21,11 +18,14 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,14 +91,16 @@ class RestoreTest {
     long modifiedMicros =
         point.getOpenDay().startMicros() + TimeUnit.HOURS.toMicros(hasAuditRecord ? 48 : 1);
     Files.setLastModifiedTime(
-        whole.resolve("partition-0/sequencer"), FileTime.from(modifiedMicros, TimeUnit.MICROSECONDS));
+        whole.resolve("partition-0/sequencer"),
+        FileTime.from(modifiedMicros, TimeUnit.MICROSECONDS));
 
     Restore.restoreCluster(whole, restored, /* acceptsAuditGap= */ true);
 
     byte[] expected =
         RestoredSchedule.addSchedule(point, backup.readConfig().endOfDay(), 0).getEncodedState();
     assertThat(expected).isNotEqualTo(point.getEncodedState());
-    assertThat(Files.readAllBytes(restored.resolve("data/sequencer-1/log-base"))).containsSequence(expected);
+    assertThat(Files.readAllBytes(restored.resolve("data/sequencer-1/log-base")))
+        .containsSequence(expected);
   }
 
   /** {@link ClusterSizes} does that if the machine's cluster.toml lacks a resize. */

@@ -293,7 +293,9 @@ class EarlierRequestsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The archive keeps a conflict like an order", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The archive keeps a conflict like an order",
+      withExceptions = AssertionError.class)
   void conflictingOrderOfAClosedDayMakesNoFillAmbiguous() {
     startCurrentRules();
     assertDecision(createOrder(day, 1, "FUNDS", 1, 5).withoutDate(), "id_conflict");

@@ -31,14 +31,14 @@
     <module>server/monitor</module>
     <module>server/audit</module>
     <module>server/backup</module>
+    <module>server/workload</module>
+    <module>server/chaos</module>
     <module>server/cli</module>
     <module>clients/client</module>
     <module>clients/subscriber</module>
     <module>clients/gateway</module>
     <module>clients/examples</module>
     <module>testing/simulated-io</module>
-    <module>testing/workload</module>
-    <module>testing/chaos</module>
     <module>testing/simulator</module>
     <module>testing/system-tests</module>
     <module>benchmarks</module>

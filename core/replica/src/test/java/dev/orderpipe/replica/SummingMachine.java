@@ -73,7 +73,17 @@ final class SummingMachine implements StateMachine, Responder {
   }
 
   @Override
-  public void applyRecord(BatchReader input, BatchWriter output) {
+  public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
+    for (int i = 0; input.next(); i++) {
+      if (input.isFirstInRun()) {
+        output.beginRun(input);
+      }
+      applyRecord(input, output);
+      stateHashes[i] = getStateHash();
+    }
+  }
+
+  private void applyRecord(BatchReader input, BatchWriter output) {
     recordCount++;
     if (input.getType() == VALUE_TYPE) {
       sum += input.getBuffer().getLong(input.getBodyOffset());

@@ -32,10 +32,11 @@ public record SingleRecordBatch(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    BatchWriter output = createWriter();
-    BatchReader reader = readFirstRecord(input);
+    BatchWriter output = new BatchWriter(2 * BatchLayout.MAX_RECORD_BYTES);
+    output.beginBatch(sequence, 0);
+    BatchReader reader = createReader(input);
     reader.setStreamDigest(streamDigest);
-    machine.applyRecord(reader, output);
+    machine.applyBatch(reader, output, new long[1]);
     return readFirstRecord(output);
   }
 

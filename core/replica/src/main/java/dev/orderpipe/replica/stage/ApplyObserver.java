@@ -10,7 +10,10 @@ public interface ApplyObserver {
   /** Any earlier state was discarded, and the next batch follows {@code position}. */
   default void onStateLoaded(StreamPosition position) {}
 
-  /** {@code input} is on the applied record, and must not be moved. */
+  /**
+   * Is called for each record after its whole batch was applied. {@code input} is on that record,
+   * and must not be moved.
+   */
   default void onRecordApplied(BatchReader input, long stageDigest) {}
 
   /** Follows {@link #onBatchApplied}. */

@@ -4,17 +4,20 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CheckpointDecoder;
 import java.io.IOException;
 
 /**
- * Applies consecutive batches to a state machine, and chains the digest after every record. It does
+ * Applies consecutive batches to a state machine. The stage digest chains the state hash after
+ * every record, and the output digest chains that and the output bytes after every batch. It does
  * no I/O, so a program that reads the log offline computes the same digests as a replica.
  */
 public final class BatchApplier {
+  private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private final long[] stateHashes = new long[StateMachine.MAX_BATCH_RECORDS];
   private final StateMachine machine;
   private final ApplyObserver observer;
   private final BatchWriter output;
@@ -29,9 +32,7 @@ public final class BatchApplier {
   public BatchApplier(StateMachine machine, StreamPosition start, ApplyObserver observer) {
     this.machine = machine;
     this.observer = observer;
-    output =
-        new BatchWriter(
-            Limits.getMaxPayloadBytes(Limits.MAX_DATAGRAM_BYTES) + RecordDigest.PADDING_BYTES);
+    output = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
     index = start.index();
     sequence = start.sequence();
     inputDigest = start.inputDigest();
@@ -59,11 +60,9 @@ public final class BatchApplier {
     }
     input.reset();
     input.setStreamDigest(batchDigest);
-    atCheckpoint = false;
     output.beginBatch(input.getFirstSequence(), input.getTimestampMicros());
-    while (input.next()) {
-      applyRecord(input);
-    }
+    machine.applyBatch(input, output, stateHashes);
+    chainRecordDigests(input);
     index++;
     sequence = input.getSequence();
     inputDigest = batchDigest;
@@ -81,25 +80,29 @@ public final class BatchApplier {
     return true;
   }
 
-  private void applyRecord(BatchReader input) {
-    if (input.isFirstInRun()) {
-      output.beginRun(input);
+  /** Leaves {@code input} on its last record. */
+  private void chainRecordDigests(BatchReader input) {
+    input.reset();
+    atCheckpoint = false;
+    int count = 0;
+    while (input.next()) {
+      stageDigest = chainDigest(stageDigest, stateHashes[count++]);
+      atCheckpoint |=
+          input.getSessionId() == Sessions.SEQUENCER
+              && input.getType() == CheckpointDecoder.TEMPLATE_ID;
+      observer.onRecordApplied(input, stageDigest);
     }
-    int offset = output.getLength();
-    machine.applyRecord(input, output);
-    int length = output.getLength() - offset;
     Invariants.check(
-        length == BatchLayout.getRecordLength(output.getBuffer(), offset),
-        "a stage emits one record per input record",
+        count == 0 || stateHashes[count - 1] == machine.getStateHash(),
+        "a stage reports its state hash after each record",
         input.getSequence(),
-        length);
-    stageDigest =
-        RecordDigest.chain(
-            stageDigest, machine.getStateHash(), output.getBuffer(), offset, offset + length);
-    atCheckpoint |=
-        input.getSessionId() == Sessions.SEQUENCER
-            && input.getType() == CheckpointDecoder.TEMPLATE_ID;
-    observer.onRecordApplied(input, stageDigest);
+        count);
+  }
+
+  /** A bijection of each argument, so that a difference in one state hash always remains. */
+  private static long chainDigest(long digest, long stateHash) {
+    long product = (digest ^ stateHash) * DIGEST_MULTIPLIER + 1;
+    return product ^ (product >>> Integer.SIZE);
   }
 
   /** Returns the output for the last batch, which is valid until the next one is applied. */

@@ -1,6 +1,8 @@
 package dev.orderpipe.replica.stage;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.storage.StoredFile;
@@ -13,6 +15,9 @@ import java.util.function.Consumer;
  * the records applied. {@link #doWork} advances background work, such as a snapshot.
  */
 public interface StateMachine extends Agent, AutoCloseable {
+  /** An upper bound of the records in one batch: each takes at least its header. */
+  int MAX_BATCH_RECORDS = Limits.MAX_DATAGRAM_BYTES / BatchLayout.RECORD_HEADER_BYTES;
+
   /**
    * Starts the disk reads that the next batch needs, and returns whether it can be applied now. The
    * runtime calls it with the same batch until it returns true, and then applies that whole batch.
@@ -38,8 +43,16 @@ public interface StateMachine extends Agent, AutoCloseable {
    */
   default void planAhead(BatchReader batch) {}
 
-  /** Applies the record that {@code input} is on, and appends exactly one to {@code output}. */
-  void applyRecord(BatchReader input, BatchWriter output);
+  /**
+   * Applies all records of the batch that {@link #prepareBatch} has just accepted.
+   *
+   * @param input is before its first record, and may be left anywhere
+   * @param output has the batch header. It receives the runs of {@code input}, with exactly one
+   *     record per input record
+   * @param stateHashes receives at index {@code i} the value that {@link #getStateHash} has after
+   *     record {@code i}. Its length is {@link #MAX_BATCH_RECORDS}
+   */
+  void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes);
 
   /** Returns the hash of the whole state, in constant time. */
   long getStateHash();

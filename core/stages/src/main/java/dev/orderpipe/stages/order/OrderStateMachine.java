@@ -130,7 +130,17 @@ public final class OrderStateMachine implements StateMachine {
   }
 
   @Override
-  public void applyRecord(BatchReader input, BatchWriter output) {
+  public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
+    for (int i = 0; input.next(); i++) {
+      if (input.isFirstInRun()) {
+        output.beginRun(input);
+      }
+      applyRecord(input, output);
+      stateHashes[i] = getStateHash();
+    }
+  }
+
+  private void applyRecord(BatchReader input, BatchWriter output) {
     PlannedRecord record = plan.getRecord(input);
     budgets.recordRequest(record.sessionId);
     if (record.validationResult != Reason.OK) {

@@ -125,7 +125,17 @@ public final class ReplyStateMachine implements StateMachine {
   }
 
   @Override
-  public void applyRecord(BatchReader input, BatchWriter output) {
+  public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
+    for (int i = 0; input.next(); i++) {
+      if (input.isFirstInRun()) {
+        output.beginRun(input);
+      }
+      applyRecord(input, output);
+      stateHashes[i] = getStateHash();
+    }
+  }
+
+  private void applyRecord(BatchReader input, BatchWriter output) {
     byte stored = decideRecord(input);
     decisions.append(input.getSequence(), stored);
     byte reason = StoredDecisions.getReasonCode(stored);

@@ -122,7 +122,17 @@ public final class RiskStateMachine implements StateMachine {
   }
 
   @Override
-  public void applyRecord(BatchReader input, BatchWriter output) {
+  public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
+    for (int i = 0; input.next(); i++) {
+      if (input.isFirstInRun()) {
+        output.beginRun(input);
+      }
+      applyRecord(input, output);
+      stateHashes[i] = getStateHash();
+    }
+  }
+
+  private void applyRecord(BatchReader input, BatchWriter output) {
     // With a case for null the compiler requires one for every type.
     switch (input.getRecordType()) {
       case NEW_ORDER -> output.appendOrderDecision(decideOrder(input));

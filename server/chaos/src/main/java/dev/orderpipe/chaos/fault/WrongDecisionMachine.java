@@ -3,7 +3,6 @@ package dev.orderpipe.chaos.fault;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DecisionEncoder;
@@ -17,6 +16,8 @@ import java.util.function.Consumer;
 
 /** For fault testing: makes a stage cause a wrong rejection whenever a trigger fires. */
 public final class WrongDecisionMachine implements StateMachine {
+  private final BatchReader reader = new BatchReader();
+  private final Buffer inputCopy = new Buffer(0);
   private final StateMachine delegate;
   private final Role role;
   private final BooleanSupplier trigger;
@@ -28,31 +29,30 @@ public final class WrongDecisionMachine implements StateMachine {
     this.trigger = trigger;
   }
 
+  /** The reply stage gets a corrupted copy, so that the fault is not its upstream's. */
   @Override
-  public void applyRecord(BatchReader input, BatchWriter output) {
-    int targetType = role == Role.ORDER ? NewOrderEncoder.TEMPLATE_ID : DecisionEncoder.TEMPLATE_ID;
-    if (role != Role.REPLY) {
-      int recordOffset = output.getLength();
-      int bodyOffset = output.getBodyOffset();
-      delegate.applyRecord(input, output);
-      if (BatchLayout.getRecordType(output.getBuffer(), recordOffset) == targetType
-          && trigger.getAsBoolean()) {
-        corruptBody(output.getBuffer(), bodyOffset);
-      }
-    } else if (input.getType() == targetType && trigger.getAsBoolean()) {
-      applyCorruptedInput(input, output);
+  public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
+    if (role == Role.REPLY) {
+      reader.wrap(inputCopy, 0, input.copyPayloadTo(inputCopy));
+      reader.setStreamDigest(input.getStreamDigest());
+      corruptRecords();
+      delegate.applyBatch(reader, output, stateHashes);
     } else {
-      delegate.applyRecord(input, output);
+      delegate.applyBatch(input, output, stateHashes);
+      reader.wrap(output.getBuffer(), 0, output.getLength());
+      corruptRecords();
     }
   }
 
-  /** Restores the input, so that the fault is this replica's and not its upstream's. */
-  private void applyCorruptedInput(BatchReader input, BatchWriter output) {
-    byte[] original = new byte[input.getBodyLength()];
-    input.getBuffer().getBytes(input.getBodyOffset(), original, 0, original.length);
-    corruptBody(input.getBuffer(), input.getBodyOffset());
-    delegate.applyRecord(input, output);
-    input.getBuffer().putBytes(input.getBodyOffset(), original, 0, original.length);
+  /** Leaves {@link #reader} before its first record. */
+  private void corruptRecords() {
+    int targetType = role == Role.ORDER ? NewOrderEncoder.TEMPLATE_ID : DecisionEncoder.TEMPLATE_ID;
+    while (reader.next()) {
+      if (reader.getType() == targetType && trigger.getAsBoolean()) {
+        corruptBody(reader.getBuffer(), reader.getBodyOffset());
+      }
+    }
+    reader.reset();
   }
 
   private void corruptBody(Buffer buffer, int offset) {

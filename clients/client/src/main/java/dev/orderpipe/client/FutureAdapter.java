@@ -28,6 +28,7 @@ final class FutureAdapter implements Agent {
   private final AssumedDays assumedDays = new AssumedDays();
   private final Semaphore submissionPermits;
 
+  private final FutureCompleter completer;
   private final Gateway gateway;
   private volatile boolean available;
   private volatile boolean closed;
@@ -36,7 +37,8 @@ final class FutureAdapter implements Agent {
   FutureAdapter(Environment environment, ClusterAccess access, GatewaySettings settings)
       throws IOException {
     submissionPermits = new Semaphore(settings.queueCapacity());
-
+    completer =
+        new FutureCompleter(environment.getClock(), "orderpipe-callback-" + access.principal());
     gateway = new Gateway(environment, access, settings, this::completeFuture);
   }
 
@@ -69,26 +71,22 @@ final class FutureAdapter implements Agent {
             record,
             assumedDays.restoreSign(record, request.getTradingDay()),
             new CompletableFuture<>());
-    if (closed) {
-      // Refusing other submissions would run their dependent actions, which may call this method.
-      refuseSubmission(submission, Reason.CLOSED);
+    if (closed || !submissionPermits.tryAcquire()) {
+      submission.future.complete(
+          createRefusal(submission, closed ? Reason.CLOSED : Reason.OVERLOADED));
       return submission.future;
     }
-    if (submissionPermits.tryAcquire()) {
-      submissions.add(submission);
-    } else {
-      refuseSubmission(submission, Reason.OVERLOADED);
-    }
+    submissions.add(submission);
     // Read after the insertion, so that either this thread or close() finds the submission.
-    if (closed) {
-      refuseQueuedSubmissions();
+    if (closed && submissions.remove(submission)) {
+      submission.future.complete(createRefusal(submission, Reason.CLOSED));
     }
     return submission.future;
   }
 
   @Override
   public int doWork(long nowNs) {
-    int workCount = transferSubmissions() + gateway.doWork(nowNs);
+    int workCount = transferSubmissions() + gateway.doWork(nowNs) + completer.doWork(nowNs);
     available = gateway.isAvailable();
 
     try {
@@ -103,15 +101,21 @@ final class FutureAdapter implements Agent {
 
   @Override
   public long getNextDeadlineNs() {
-    return gateway.getNextDeadlineNs();
+    return Math.min(gateway.getNextDeadlineNs(), completer.getNextDeadlineNs());
   }
 
   /** Completes every future. Polling thread only. */
   void close() {
     closed = true;
     available = false;
-    gateway.close();
-    refuseQueuedSubmissions();
+    try {
+      gateway.close();
+    } finally {
+      for (Submission next = submissions.poll(); next != null; next = submissions.poll()) {
+        completer.addCompletion(next.future, createRefusal(next, Reason.CLOSED));
+      }
+      completer.close();
+    }
   }
 
   private int transferSubmissions() {
@@ -124,7 +128,7 @@ final class FutureAdapter implements Agent {
       if (refusal == null) {
         submissionsByTag.put(nextTag++, submission);
       } else {
-        refuseSubmission(submission, refusal);
+        completer.addCompletion(submission.future, createRefusal(submission, refusal));
       }
     }
     submissionPermits.release(count);
@@ -132,24 +136,15 @@ final class FutureAdapter implements Agent {
   }
 
   private void completeFuture(long tag, Result result) {
-    completeSubmission(Objects.requireNonNull(submissionsByTag.remove(tag)), result.copy());
-  }
-
-  private void completeSubmission(Submission submission, Result result) {
+    Submission submission = Objects.requireNonNull(submissionsByTag.remove(tag));
     assumedDays.recordResult(submission.record, result.getTradingDay());
-    submission.future.complete(result);
+    completer.addCompletion(submission.future, result.copy());
   }
 
-  private void refuseQueuedSubmissions() {
-    for (Submission next = submissions.poll(); next != null; next = submissions.poll()) {
-      submissionPermits.release();
-      refuseSubmission(next, Reason.CLOSED);
-    }
-  }
-
-  private void refuseSubmission(Submission submission, Reason reason) {
+  private Result createRefusal(Submission submission, Reason reason) {
     int tradingDay =
         Request.resolveTradingDay(submission.tradingDay, getTradingDay(submission.partition));
-    completeSubmission(submission, new Result().reset(reason, submission.partition, tradingDay));
+    assumedDays.recordResult(submission.record, tradingDay);
+    return new Result().reset(reason, submission.partition, tradingDay);
   }
 }

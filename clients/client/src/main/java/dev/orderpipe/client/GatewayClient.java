@@ -14,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread-safe API. It runs a {@link Gateway} on its own daemon thread.
  *
- * <p>Every future completes normally, with one of the four {@link Outcome outcomes}. It completes
- * on the client's thread, so a dependent action that blocks must use an {@code Async} method of the
- * future. Within a partition, the requests of one thread are applied in the order of submission.
+ * <p>Every future completes normally, with one of the four {@link Outcome outcomes}. Within a
+ * partition, the requests of one thread are applied in the order of submission.
+ *
+ * <p>Dependent actions run in the order of the results, on a callback thread that does no other
+ * work. They may block, submit, join and close. If they delay a future by 20 ms, the waiting
+ * futures complete on other threads, in any order.
  */
 public final class GatewayClient implements AutoCloseable {
   private final SystemEnvironment environment;
   private final FutureAdapter adapter;
   private final Thread thread;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private volatile boolean isCloseRequested;
 
   private GatewayClient(ClusterAccess access, GatewaySettings settings) throws IOException {
     environment = new SystemEnvironment();
@@ -110,28 +115,32 @@ public final class GatewayClient implements AutoCloseable {
     return adapter.getCalendar(partition);
   }
 
-  /** Completes pending futures as unknown or refused, and ends the client's thread. */
+  /**
+   * Completes pending futures as unknown or refused, and ends the client's threads. Does not wait
+   * for dependent actions.
+   */
   @Override
   public void close() {
+    isCloseRequested = true;
     environment.stop();
-    if (!Thread.currentThread().equals(thread)) {
-      try {
-        thread.join();
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-    }
+    termination.join();
   }
 
   private void runPollingLoop() {
     try {
-      environment.run(adapter);
+      while (!isCloseRequested) {
+        environment.run(adapter);
+        // An interrupt, for example of the whole thread group, ends run() but not the client.
+        Thread.interrupted();
+      }
     } catch (RuntimeException | Error e) {
       adapter.getConnection().completeExceptionally(e);
       throw e;
     } finally {
       try (environment) {
         adapter.close();
+      } finally {
+        termination.complete(null);
       }
     }
   }

@@ -91,6 +91,9 @@ public final class GatewayConnection implements Agent, AutoCloseable {
   /** Sends and receives for all open gateways. */
   @Override
   public int doWork(long nowNs) {
+    if (polling) {
+      throw new IllegalStateException("a ResultHandler must not call doWork or runCycle");
+    }
     int workCount;
     polling = true;
     pollNs = nowNs;

@@ -1,5 +1,6 @@
 package dev.orderpipe.client;
 
+import java.lang.reflect.UndeclaredThrowableException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ final class HandlerFailures {
     return (tag, result) -> {
       try {
         handler.onResult(tag, result);
-      } catch (RuntimeException | Error e) {
+      } catch (Throwable e) {
         if (firstFailure == null) {
           firstFailure = e;
         }
@@ -29,6 +30,9 @@ final class HandlerFailures {
       throw exception;
     } else if (failure instanceof Error error) {
       throw error;
+    } else if (failure != null) {
+      // Other JVM languages throw checked exceptions without declaring them.
+      throw new UndeclaredThrowableException(failure);
     }
   }
 }

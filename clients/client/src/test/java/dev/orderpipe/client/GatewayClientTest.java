@@ -1,6 +1,7 @@
 package dev.orderpipe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.NodeId;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The future-based API, with real threads and loopback sockets. */
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GatewayClientTest {
   private final SystemEnvironment environment;
   private final Thread serverThread;
@@ -74,26 +75,58 @@ class GatewayClientTest {
   void closeCompletesEveryFutureWhoseDependentActionRetries() {
     Request query = new Request().setAccountQuery(1);
     List<CompletableFuture<Result>> retries = new ArrayList<>();
-    Thread testThread = Thread.currentThread();
-    // Submissions from the polling thread stay queued until it closes the client.
-    while (retries.isEmpty()) {
-      client
-          .submit(query)
-          .thenRun(
-              () -> {
-                if (!Thread.currentThread().equals(testThread)) {
-                  for (int i = 0; i < 20_000; i++) {
-                    retries.add(client.submit(query).thenCompose(_ -> client.submit(query)));
-                  }
-                  client.close();
-                }
-              })
-          .join();
-    }
+    runAsCallback(
+            () -> {
+              for (int i = 0; i < 20_000; i++) {
+                retries.add(client.submit(query).thenCompose(_ -> client.submit(query)));
+              }
+              client.close();
+            })
+        .join();
+
+    assertThat(retries).hasSize(20_000).map(CompletableFuture::join).doesNotContainNull();
+  }
+
+  @Test
+  void callbackCanJoinAnotherRequest() {
+    runAsCallback(() -> assertThat(submitQuery().join().getReason()).isEqualTo(Reason.OK)).join();
+  }
+
+  @Test
+  void blockedCallbacksDelayNeitherOtherRequestsNorClose() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    List<CompletableFuture<Void>> callbacks =
+        Stream.generate(() -> runAsCallback(release::join)).limit(5).toList();
+
+    assertThat(submitQuery().join().getReason()).isEqualTo(Reason.OK);
+    List<CompletableFuture<Result>> pending = Stream.generate(this::submitQuery).limit(99).toList();
     client.close();
 
-    assertThat(retries.stream().filter(retry -> retry.state() == Future.State.SUCCESS).count())
-        .isEqualTo(retries.size());
+    assertThat(pending).allMatch(Future::isDone);
+    assertThat(callbacks).noneMatch(Future::isDone);
+    release.complete(null);
+    callbacks.forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void callbackThatInterruptsItsThreadAffectsNoOtherRequest() {
+    runAsCallback(() -> Thread.currentThread().interrupt()).join();
+
+    runAsCallback(() -> assertThat(Thread.currentThread().isInterrupted()).isFalse()).join();
+    assertThat(submitQuery().join().getReason()).isEqualTo(Reason.OK);
+  }
+
+  @Test
+  void callbackThatThrowsAnErrorFailsOnlyItsOwnFuture() {
+    Error error = new StackOverflowError();
+    CompletableFuture<Void> callback =
+        runAsCallback(
+            () -> {
+              throw error;
+            });
+
+    assertThatThrownBy(callback::join).hasCause(error);
+    assertThat(submitQuery().join().getReason()).isEqualTo(Reason.OK);
   }
 
   @Test
@@ -116,6 +149,31 @@ class GatewayClientTest {
     assertThat(
             client.submit(deposit.setDeposit(1, "D-2", 1).setTradingDay(1)).join().getTradingDay())
         .isEqualTo(1);
+  }
+
+  private CompletableFuture<Result> submitQuery() {
+    return client.submit(new Request().setAccountQuery(1));
+  }
+
+  /** Returns once a thread of the client has started {@code action} as a dependent action. */
+  private CompletableFuture<Void> runAsCallback(Runnable action) {
+    Thread testThread = Thread.currentThread();
+    while (true) {
+      CompletableFuture<Boolean> isOnClientThread = new CompletableFuture<>();
+      CompletableFuture<Void> callback =
+          submitQuery()
+              .thenRun(
+                  () -> {
+                    // The action runs on testThread if the future is already complete.
+                    isOnClientThread.complete(!Thread.currentThread().equals(testThread));
+                    if (isOnClientThread.join()) {
+                      action.run();
+                    }
+                  });
+      if (isOnClientThread.join()) {
+        return callback;
+      }
+    }
   }
 
   private List<CompletableFuture<List<Result>>> startSubmitters() {

@@ -257,6 +257,20 @@ class GatewayOutcomeTest {
   }
 
   @Test
+  void aHandlerThatPollsGetsAnErrorAndEveryResultOnce() throws IOException {
+    GatewayFixture client = connect();
+    List<RuntimeException> failures = new ArrayList<>();
+    client.failureAction = failures::add;
+    client.resultAction = () -> client.gateway.doWork(client.process.getClock().getMonotonicNs());
+
+    client.submitDeposits(10);
+    simulation.runFor(ofSeconds(2));
+
+    assertThat(failures).isNotEmpty().hasOnlyElementsOfType(IllegalStateException.class);
+    assertThat(client.resultTags).hasSize(10).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aHandlerThatThrowsDuringACloseLosesNoResultOfAnotherGateway() throws IOException {
     List<Long> tags = new ArrayList<>();
     GatewayConnection connection =

@@ -14,6 +14,12 @@ public final class BatchLayout {
   public static final int MAX_BODY_BYTES = 255;
   public static final int MAX_RECORD_BYTES = RECORD_HEADER_BYTES + MAX_BODY_BYTES;
 
+  /** The format of the records that this build writes. The migration reads version 0. */
+  public static final int FORMAT_VERSION = 1;
+
+  /** The highest byte of the header's {@code firstSequence} is the batch's format version. */
+  static final int SEQUENCE_BITS = 56;
+
   private BatchLayout() {}
 
   /** Returns the length, with its header, of the record that starts at {@code offset}. */

@@ -34,7 +34,7 @@ public final class BatchReader {
     recordEnd = payloadOffset + BatchLayout.HEADER_BYTES;
     runRecordCount = 0;
     indexInRun = -1;
-    sequence = header.firstSequence() - 1;
+    sequence = getFirstSequence() - 1;
   }
 
   /** Moves to the next record. At the end it returns false, and stays on the last record. */
@@ -67,7 +67,16 @@ public final class BatchReader {
   }
 
   public long getFirstSequence() {
-    return header.firstSequence();
+    return header.firstSequence() & ((1L << BatchLayout.SEQUENCE_BITS) - 1);
+  }
+
+  public int getFormatVersion() {
+    return (int) (header.firstSequence() >>> BatchLayout.SEQUENCE_BITS);
+  }
+
+  /** Returns whether the records have a format that only the migration can read. */
+  public boolean isLegacy() {
+    return getFormatVersion() == 0;
   }
 
   /** Returns the leader's wall-clock time when it stamped the batch. */

@@ -23,7 +23,15 @@ public final class BatchWriter {
 
   /** Discards the previous payload and starts a new one. */
   public void beginBatch(long firstSequence, long timestampMicros) {
-    header.wrap(buffer, 0).firstSequence(firstSequence).timestampMicros(timestampMicros);
+    beginBatch(BatchLayout.FORMAT_VERSION, firstSequence, timestampMicros);
+  }
+
+  /** Starts a payload whose records have {@code formatVersion}. */
+  public void beginBatch(int formatVersion, long firstSequence, long timestampMicros) {
+    header
+        .wrap(buffer, 0)
+        .firstSequence((long) formatVersion << BatchLayout.SEQUENCE_BITS | firstSequence)
+        .timestampMicros(timestampMicros);
     length = BatchLayout.HEADER_BYTES;
   }
 

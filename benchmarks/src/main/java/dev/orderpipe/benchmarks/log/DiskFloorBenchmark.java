@@ -2,7 +2,7 @@ package dev.orderpipe.benchmarks.log;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package dev.orderpipe.benchmarks.log;
 
-import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.consensus.LogSettings;
+import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.io.DatagramSocket;
-import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;

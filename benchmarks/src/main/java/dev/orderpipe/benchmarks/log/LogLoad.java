@@ -1,7 +1,7 @@
 package dev.orderpipe.benchmarks.log;
 
 import dev.orderpipe.consensus.LogListener;
-import dev.orderpipe.consensus.LogMember;
+import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;

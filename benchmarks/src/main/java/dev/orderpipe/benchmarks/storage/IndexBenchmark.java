@@ -2,8 +2,8 @@ package dev.orderpipe.benchmarks.storage;
 
 import static dev.orderpipe.benchmarks.storage.IndexTraffic.BATCH_SIZE;
 
-import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;

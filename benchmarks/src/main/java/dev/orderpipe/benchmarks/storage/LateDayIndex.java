@@ -1,7 +1,7 @@
 package dev.orderpipe.benchmarks.storage;
 
-import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.replica.snapshot.Manifest;
 import dev.orderpipe.replica.snapshot.SnapshotStore;

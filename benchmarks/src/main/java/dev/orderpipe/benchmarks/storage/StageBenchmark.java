@@ -6,9 +6,9 @@ import static dev.orderpipe.benchmarks.storage.LoggedTraffic.CHECKPOINT_INTERVAL
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;

@@ -2,7 +2,7 @@ package dev.orderpipe.benchmarks.storage;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

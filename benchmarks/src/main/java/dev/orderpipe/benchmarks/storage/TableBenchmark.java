@@ -1,8 +1,8 @@
 package dev.orderpipe.benchmarks.storage;
 
 import dev.orderpipe.io.Invariants;
-import dev.orderpipe.io.system.FileDisk;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.TableSet;
 import dev.orderpipe.storage.FileStore;

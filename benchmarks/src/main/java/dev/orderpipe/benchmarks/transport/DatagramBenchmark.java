@@ -2,8 +2,8 @@ package dev.orderpipe.benchmarks.transport;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DatagramSocket;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -3,6 +3,7 @@ package dev.orderpipe.consensus;
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 import static dev.orderpipe.protocol.Ranges.checkRange;
 
+import dev.orderpipe.consensus.state.ProtocolClock;
 import dev.orderpipe.consensus.store.StoreSettings;
 import java.time.Duration;
 
@@ -74,7 +75,7 @@ public record LogSettings(
   }
 
   /** Returns the part of the cache that a leader leaves free, for followers that lag behind it. */
-  int getFollowerReserveBytes() {
+  public int getFollowerReserveBytes() {
     return store.cacheBytes() / 2;
   }
 }

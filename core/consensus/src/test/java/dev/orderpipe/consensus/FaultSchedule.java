@@ -1,5 +1,6 @@
 package dev.orderpipe.consensus;
 
+import dev.orderpipe.consensus.state.ViewState;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.consensus.store.StoreSettings;
 import dev.orderpipe.protocol.NodeId;

@@ -2,6 +2,7 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.consensus.store.LogStore;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.simulatedio.SimulatedProcess;

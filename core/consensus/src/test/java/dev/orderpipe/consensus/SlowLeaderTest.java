@@ -2,6 +2,7 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.state.ViewState;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;

@@ -21,8 +21,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Three members in a simulation, with a source of entries and a shared {@link CommitHistory}. */
-final class TestGroup {
-  static final int MAX_PAYLOAD_BYTES = Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES);
+public final class TestGroup {
+  public static final int MAX_PAYLOAD_BYTES = Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES);
   static final int NO_SNAPSHOTS = Integer.MAX_VALUE;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);

@@ -2,6 +2,7 @@ package dev.orderpipe.consensus;
 
 import static dev.orderpipe.io.Invariants.check;
 
+import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.BatchDigest;

@@ -2,6 +2,9 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.recovery.WitnessCheck;
+import dev.orderpipe.consensus.recovery.WitnessRequirement;
+import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;

@@ -2,6 +2,9 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.recovery.WitnessReports;
+import dev.orderpipe.consensus.recovery.WitnessResponse;
+import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;

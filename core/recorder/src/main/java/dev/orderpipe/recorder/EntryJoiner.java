@@ -1,6 +1,6 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.consensus.LogCursor;
+import dev.orderpipe.consensus.member.LogCursor;
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.feed.decisions.DecisionCollector;
 import dev.orderpipe.feed.decisions.DecisionQueue;

@@ -1,8 +1,8 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.consensus.LogCursor;
 import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.consensus.member.LogCursor;
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;

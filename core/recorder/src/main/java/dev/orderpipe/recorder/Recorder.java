@@ -1,9 +1,9 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.consensus.LogCursor;
-import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.consensus.member.LogCursor;
+import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.feed.decisions.DecisionCollector;
 import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.exchange.FeedEnvelope;

@@ -2,8 +2,8 @@ package dev.orderpipe.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.consensus.LogMember;
 import dev.orderpipe.consensus.LogSettings;
+import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.multicast.LinkSettings;

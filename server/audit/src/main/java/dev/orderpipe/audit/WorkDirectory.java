@@ -1,7 +1,7 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
 import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;

@@ -6,7 +6,7 @@ import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
 import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchWriter;

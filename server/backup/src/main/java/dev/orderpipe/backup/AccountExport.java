@@ -3,7 +3,7 @@ package dev.orderpipe.backup;
 import dev.orderpipe.audit.Exports;
 import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;

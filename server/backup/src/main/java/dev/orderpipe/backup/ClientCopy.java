@@ -2,7 +2,7 @@ package dev.orderpipe.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.io.system.Directories;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.Directories;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;

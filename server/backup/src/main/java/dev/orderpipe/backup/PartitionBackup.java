@@ -4,7 +4,7 @@ import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;

@@ -1,6 +1,6 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.PreUpgradeFiles;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.control.policy.RestoredSchedule;
 import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.operator.ClusterResize;

@@ -4,7 +4,7 @@ import static dev.orderpipe.chaos.Promises.checkPromise;
 
 import dev.orderpipe.chaos.fault.FaultSwitches;
 import dev.orderpipe.consensus.store.LogAudit;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;

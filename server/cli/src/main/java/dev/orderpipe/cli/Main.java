@@ -33,7 +33,7 @@ import dev.orderpipe.cli.traffic.BenchMergeCommand;
 import dev.orderpipe.cli.traffic.DemoCommand;
 import dev.orderpipe.cli.traffic.ReplayCommand;
 import dev.orderpipe.cli.traffic.SubmitCommand;
-import dev.orderpipe.io.system.PrivateFiles;
+import dev.orderpipe.io.system.disk.PrivateFiles;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import picocli.CommandLine;

@@ -1,7 +1,7 @@
 package dev.orderpipe.cli;
 
-import dev.orderpipe.io.system.NativeFunction;
-import dev.orderpipe.io.system.ProcessGroups;
+import dev.orderpipe.io.system.linux.NativeFunction;
+import dev.orderpipe.io.system.linux.ProcessGroups;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.ConfigParser;

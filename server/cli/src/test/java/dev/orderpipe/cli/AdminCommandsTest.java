@@ -2,7 +2,7 @@ package dev.orderpipe.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.support.FileTrees;

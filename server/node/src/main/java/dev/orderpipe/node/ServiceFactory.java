@@ -1,6 +1,6 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.consensus.LogMember;
+import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;

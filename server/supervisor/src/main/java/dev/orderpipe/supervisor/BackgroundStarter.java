@@ -1,6 +1,6 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.ProcessGroups;
+import dev.orderpipe.io.system.linux.ProcessGroups;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.KeyFiles;

@@ -1,6 +1,6 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.PrivateFiles;
+import dev.orderpipe.io.system.disk.PrivateFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.Failures;

@@ -2,7 +2,7 @@ package dev.orderpipe.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.orderpipe.io.system.ProcessGroups;
+import dev.orderpipe.io.system.linux.ProcessGroups;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;

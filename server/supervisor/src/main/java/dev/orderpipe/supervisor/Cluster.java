@@ -1,8 +1,8 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.Directories;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.Directories;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.ReportContent;

@@ -1,7 +1,7 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.Directories;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.Directories;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor;
 import dev.orderpipe.consensus.store.SegmentReserve;
 import dev.orderpipe.consensus.store.StoreSettings;
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;

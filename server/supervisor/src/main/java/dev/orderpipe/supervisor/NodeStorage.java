@@ -1,7 +1,7 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.FileDisk;
-import dev.orderpipe.io.system.PrivateFiles;
+import dev.orderpipe.io.system.disk.FileDisk;
+import dev.orderpipe.io.system.disk.PrivateFiles;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;

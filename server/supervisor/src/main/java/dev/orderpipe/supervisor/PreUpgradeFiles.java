@@ -1,6 +1,6 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;

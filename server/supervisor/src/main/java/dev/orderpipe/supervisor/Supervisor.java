@@ -1,8 +1,8 @@
 package dev.orderpipe.supervisor;
 
-import dev.orderpipe.io.system.FileDisk;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.support.CommandException;

@@ -1,7 +1,7 @@
 package dev.orderpipe.supervisor;
 
 import dev.orderpipe.io.Invariants;
-import dev.orderpipe.io.system.ThreadAffinity;
+import dev.orderpipe.io.system.scheduling.ThreadAffinity;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterConfig;

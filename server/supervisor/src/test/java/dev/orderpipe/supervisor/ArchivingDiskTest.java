@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.recorder.store.CopyInProgressException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Polling;

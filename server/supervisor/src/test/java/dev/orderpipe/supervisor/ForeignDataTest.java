@@ -2,7 +2,7 @@ package dev.orderpipe.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;

@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;

@@ -1,7 +1,7 @@
 package dev.orderpipe.tuning;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;

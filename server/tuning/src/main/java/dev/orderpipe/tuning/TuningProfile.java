@@ -1,6 +1,6 @@
 package dev.orderpipe.tuning;
 
-import dev.orderpipe.io.system.PollingSettings;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.time.Duration;
 import java.util.List;

@@ -7,7 +7,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;

@@ -1,8 +1,8 @@
 package dev.orderpipe.warmup;
 
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.replica.stage.BatchApplier;

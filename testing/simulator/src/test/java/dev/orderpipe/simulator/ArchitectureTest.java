@@ -16,8 +16,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
-import dev.orderpipe.io.system.MemoryPages;
-import dev.orderpipe.io.system.NativeFunction;
+import dev.orderpipe.io.system.linux.MemoryPages;
+import dev.orderpipe.io.system.linux.NativeFunction;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import java.nio.file.NoSuchFileException;
@@ -94,7 +94,7 @@ class ArchitectureTest {
   @Test
   void protocolCodeUsesNoSystemImplementationOfIo() {
     assertNoDependencyOn(
-        resideInAnyPackage("dev.orderpipe.io.system")
+        resideInAnyPackage("dev.orderpipe.io.system..")
             .and(not(belongToAnyOf(NativeFunction.class, MemoryPages.class))));
   }
 

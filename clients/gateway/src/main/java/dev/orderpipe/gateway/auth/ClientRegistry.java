@@ -1,6 +1,6 @@
 package dev.orderpipe.gateway.auth;
 
-import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.disk.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;

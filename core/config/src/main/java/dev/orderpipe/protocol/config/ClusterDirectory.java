@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;

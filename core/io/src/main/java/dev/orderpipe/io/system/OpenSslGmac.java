@@ -2,6 +2,9 @@ package dev.orderpipe.io.system;
 
 import dev.orderpipe.io.Gmac;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.system.linux.NativeFunction;
+import dev.orderpipe.io.system.linux.NativeStruct;
+import dev.orderpipe.io.system.socket.Poller;
 import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.orderpipe.io.system;
 
 import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.system.linux.Linux;
 import java.time.Instant;
 
 /** The operating system's clocks. All instances in a process share one monotonic origin. */

@@ -1,5 +1,7 @@
 package dev.orderpipe.io.system;
 
+import dev.orderpipe.io.system.linux.NativeFunction;
+import dev.orderpipe.io.system.linux.NativeStruct;
 import java.util.concurrent.TimeUnit;
 
 /** Linux's time since the boot. Unlike {@link System#nanoTime}, it includes suspensions. */

@@ -6,6 +6,8 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.LongCycleLog;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.io.system.linux.Linux;
+import dev.orderpipe.io.system.scheduling.ThreadUsage;
 import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Assumptions;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.io.system.scheduling.Threads;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.io.Metrics;
-import dev.orderpipe.io.system.FileDisk;
+import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.simulatedio.ReadFailingDisk;
 import dev.orderpipe.simulatedio.SimulatedDisk;

@@ -1,9 +1,9 @@
 package dev.orderpipe.storage.block;
 
-import static dev.orderpipe.io.system.MemoryPages.HUGE_PAGE_BYTES;
+import static dev.orderpipe.io.system.linux.MemoryPages.HUGE_PAGE_BYTES;
 
-import dev.orderpipe.io.system.MemoryPages;
-import dev.orderpipe.io.system.NativeFunction;
+import dev.orderpipe.io.system.linux.MemoryPages;
+import dev.orderpipe.io.system.linux.NativeFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;

@@ -1,6 +1,6 @@
 package dev.orderpipe.storage.index;
 
-import dev.orderpipe.io.system.MemoryPages;
+import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.NativeMemory;
 import java.nio.ByteBuffer;
 

@@ -1,7 +1,7 @@
 package dev.orderpipe.storage.index;
 
 import dev.orderpipe.io.Environment.Priority;
-import dev.orderpipe.io.system.MemoryPages;
+import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.io.Closeable;
 import java.nio.ByteBuffer;

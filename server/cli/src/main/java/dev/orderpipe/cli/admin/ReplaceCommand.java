@@ -1,8 +1,8 @@
 package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.OptionRanges;
-import dev.orderpipe.io.system.PollingSettings;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.slot.ReplaceClient;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;

@@ -1,6 +1,6 @@
 package dev.orderpipe.supervisor.operator;
 
-import dev.orderpipe.io.system.Directories;
+import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.SummaryMetrics;

@@ -1,0 +1,65 @@
+package dev.orderpipe.consensus.replication;
+
+import static dev.orderpipe.io.Invariants.check;
+
+import dev.orderpipe.consensus.codec.Phase;
+import dev.orderpipe.consensus.state.MemberContext;
+import dev.orderpipe.consensus.state.MemberStatus;
+import dev.orderpipe.consensus.state.Members;
+import dev.orderpipe.consensus.state.ViewState;
+import dev.orderpipe.consensus.store.LocalLog;
+import dev.orderpipe.protocol.NodeId;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Commits the entries that two members hold on disk in the current view. This member's own mark
+ * counts only once published, because the proof record then covers it.
+ */
+public final class CommitTracker {
+  private final LocalLog log;
+  private final ViewState view;
+  private final Members members;
+  private final LogMatcher matcher;
+  private final AtomicLong commitGauge;
+
+  public CommitTracker(MemberContext context, LogMatcher matcher) {
+    this.matcher = matcher;
+    log = context.getLog();
+    view = context.view();
+    members = context.members();
+    commitGauge = context.registerMetric("log_commit_index");
+  }
+
+  public void advanceCommitIndex() {
+    long index = NodeId.getMajorityMark(getMark(0), getMark(1), getMark(2));
+    MemberStatus source = matcher.getSource();
+    if (source != null) {
+      index = Math.max(index, source.getFields().commitIndex());
+    }
+    log.advanceCommitIndex(Math.min(index, getVerifiedIndex()));
+    commitGauge.setRelease(log.getCommitIndex());
+  }
+
+  private long getMark(int slot) {
+    MemberStatus member = members.getStatus(slot);
+    if (!member.isActiveIn(view.getNumber())) {
+      return 0;
+    }
+    long index = member.getFields().durableIndex();
+    if (index <= getVerifiedIndex() && log.hasDigest(index)) {
+      check(
+          log.getDigest(index) == member.getFields().durableDigest(),
+          "the logs of one view are equal",
+          slot,
+          index);
+    }
+    return index;
+  }
+
+  /** Returns the index through which the local log is known to be that of the current view. */
+  private long getVerifiedIndex() {
+    return view.isLeaderSlot() && view.getPhase() == Phase.ACTIVE
+        ? log.getLastIndex()
+        : matcher.getMatchedIndex();
+  }
+}

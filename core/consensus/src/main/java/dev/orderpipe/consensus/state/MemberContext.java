@@ -1,0 +1,64 @@
+package dev.orderpipe.consensus.state;
+
+import dev.orderpipe.consensus.LogSettings;
+import dev.orderpipe.consensus.store.LocalLog;
+import dev.orderpipe.consensus.store.LogStore;
+import dev.orderpipe.consensus.transfer.TransferClient;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.transport.Transport;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The state and services that the protocol's components share. */
+public record MemberContext(
+    LogSettings settings,
+    Environment environment,
+    ProtocolClock clock,
+    LogStore store,
+    ViewState view,
+    Members members,
+    Messenger messenger,
+    ReorderBuffer reorderBuffer,
+    LossLimit lossLimit,
+    TransferClient transferClient) {
+
+  public static MemberContext create(
+      int slot,
+      LogSettings settings,
+      Environment environment,
+      Transport transport,
+      LogStore store) {
+    ProtocolClock clock =
+        new ProtocolClock(environment.getClock().getMonotonicNs(), settings.heartbeatInterval());
+    return new MemberContext(
+        settings,
+        environment,
+        clock,
+        store,
+        new ViewState(slot, store.getVotes(), environment.getMetrics()),
+        new Members(
+            slot,
+            store.getVotes(),
+            clock,
+            settings.detection().minSilenceMargin(),
+            new DelayMeter(slot, environment)),
+        new Messenger(transport),
+        new ReorderBuffer(settings.store().cacheBytes() / 2),
+        new LossLimit(
+            Limits.getMaxPayloadBytes(transport.getMaxMessageLength()), environment.getMetrics()),
+        new TransferClient(transport.getBulkTransport()));
+  }
+
+  public LocalLog getLog() {
+    return store.getLog();
+  }
+
+  public AtomicLong registerMetric(String name) {
+    return environment.getMetrics().register(name);
+  }
+
+  /** For rare events: it looks the counter up by name. */
+  public void countEvent(String name) {
+    registerMetric(name).incrementAndGet();
+  }
+}

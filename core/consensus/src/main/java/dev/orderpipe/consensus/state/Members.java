@@ -1,0 +1,128 @@
+package dev.orderpipe.consensus.state;
+
+import dev.orderpipe.consensus.codec.Phase;
+import dev.orderpipe.consensus.codec.StatusDecoder;
+import dev.orderpipe.consensus.store.VoteStore;
+import dev.orderpipe.protocol.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The statuses of all three members. Marks and votes are read from here and never accumulated, so
+ * the first status of a new incarnation discards those of the earlier ones.
+ */
+public final class Members {
+  /** On a one-core machine under load, the compilers compete with the nodes for about this long. */
+  private static final long WARM_UP_NS = 60_000_000_000L;
+
+  private final List<MemberStatus> statuses =
+      IntStream.range(0, NodeId.GROUP_SIZE).mapToObj(MemberStatus::new).toList();
+  private final List<FailureDetector> detectors;
+  private final DelayMeter delayMeter;
+  private final int ownSlot;
+  private final VoteStore votes;
+  private final ProtocolClock clock;
+  private boolean joinedActiveGroup;
+
+  Members(
+      int ownSlot,
+      VoteStore votes,
+      ProtocolClock clock,
+      Duration minSilenceMargin,
+      DelayMeter delayMeter) {
+    detectors =
+        Stream.generate(() -> new FailureDetector(minSilenceMargin))
+            .limit(NodeId.GROUP_SIZE)
+            .toList();
+    this.delayMeter = delayMeter;
+    this.ownSlot = ownSlot;
+    this.votes = votes;
+    this.clock = clock;
+  }
+
+  public List<MemberStatus> getAll() {
+    return statuses;
+  }
+
+  public MemberStatus getStatus(int slot) {
+    return statuses.get(slot);
+  }
+
+  public MemberStatus getSelf() {
+    return statuses.get(ownSlot);
+  }
+
+  public MemberStatus getFirstPeer() {
+    return statuses.get((ownSlot + 1) % NodeId.GROUP_SIZE);
+  }
+
+  public MemberStatus getSecondPeer() {
+    return statuses.get((ownSlot + 2) % NodeId.GROUP_SIZE);
+  }
+
+  public MemberStatus getOtherPeer(MemberStatus peer) {
+    return peer.equals(getFirstPeer()) ? getSecondPeer() : getFirstPeer();
+  }
+
+  public List<MemberStatus> listResponsivePeers() {
+    return Stream.of(getFirstPeer(), getSecondPeer()).filter(this::isResponsive).toList();
+  }
+
+  public DelayMeter getDelayMeter() {
+    return delayMeter;
+  }
+
+  public FailureDetector getDetector(int slot) {
+    return detectors.get(slot);
+  }
+
+  public boolean isResponsive(MemberStatus member) {
+    return member.getSlot() == ownSlot
+        || (member.isPublished() && !getDetector(member.getSlot()).isSilent(clock.getNowNs()));
+  }
+
+  /** Returns whether {@code member} is responsive, and has heard from this incarnation. */
+  public boolean isInContact(MemberStatus member) {
+    return isResponsive(member)
+        && member.getFields().incarnations(ownSlot) == votes.getVote().incarnations().get(ownSlot);
+  }
+
+  public boolean hasFollower(long view) {
+    return isFollowing(getFirstPeer(), view) || isFollowing(getSecondPeer(), view);
+  }
+
+  public boolean isFollowing(MemberStatus peer, long view) {
+    return peer.isActiveIn(view) && isResponsive(peer);
+  }
+
+  /** Returns whether this process started recently, and later than its peers. */
+  public boolean isWarmingUp() {
+    return joinedActiveGroup && clock.getNowNs() < WARM_UP_NS;
+  }
+
+  public void onStatus(int slot, StatusDecoder received) {
+    MemberStatus status = statuses.get(slot);
+    long incarnation = received.incarnations(slot);
+    long knownIncarnation = votes.getVote().incarnations().get(slot);
+    boolean sameIncarnation = incarnation == status.getIncarnation();
+    if (Incarnations.isSuperseded(incarnation, knownIncarnation)) {
+      return;
+    }
+    // Under jitter, the statuses that arrive in order are those with the shortest delays.
+    delayMeter.recordStatus(slot, received, getSelf().getIncarnation());
+    if (sameIncarnation && received.statusNumber() <= status.getFields().statusNumber()) {
+      return;
+    }
+    if (incarnation > knownIncarnation) {
+      votes.setVote(votes.getVote().withIncarnation(slot, incarnation));
+    }
+    joinedActiveGroup |= !status.isPublished() && received.phase() == Phase.ACTIVE;
+    status
+        .getBuffer()
+        .putBytes(0, received.buffer(), received.offset(), StatusDecoder.BLOCK_LENGTH);
+    getDetector(slot)
+        .recordArrival(clock.getNowNs(), received.heartbeatIntervalNs(), sameIncarnation);
+  }
+}

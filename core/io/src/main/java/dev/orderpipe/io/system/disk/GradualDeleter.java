@@ -1,0 +1,125 @@
+package dev.orderpipe.io.system.disk;
+
+import dev.orderpipe.io.system.linux.Libc;
+import dev.orderpipe.io.system.linux.NativeFunction;
+import dev.orderpipe.io.system.scheduling.DiskAffinity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Unlinks a file at once, and frees its blocks in small steps on a background thread. A file system
+ * that discards freed blocks would otherwise stall the log's writes for milliseconds. Thread-safe,
+ * and for Linux only. See journal/disk-stalls.md.
+ */
+final class GradualDeleter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GradualDeleter.class);
+  private static final NativeFunction FCNTL = new NativeFunction("fcntl");
+  private static final NativeFunction FTRUNCATE = new NativeFunction("ftruncate");
+  private static final int F_SETSIG = 10;
+  private static final int F_SETLEASE = 1024;
+  private static final int F_WRLCK = 1;
+  private static final int F_UNLCK = 2;
+  private static final int SIGURG = 23;
+
+  private static final int STEP_BYTES = 128 << 10;
+  private static final long MAX_PAUSE_NS = 20_000_000;
+
+  /** Each holds a descriptor. Further files are freed in one step. */
+  private static final int MAX_QUEUED_FILES = 256;
+
+  /** Whatever remains of a file this long after its deletion is freed in one step. */
+  private static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
+
+  private final ExecutorService executor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(MAX_QUEUED_FILES),
+          Thread.ofPlatform().name("file-deleter").daemon().factory());
+
+  /** Deletes {@code path} if it exists. Open handles and hard links keep the whole content. */
+  void deleteFile(Path path) throws IOException {
+    int descriptor = Libc.openDescriptor(path, Libc.O_WRONLY | Libc.O_NONBLOCK);
+    try {
+      Files.deleteIfExists(path);
+    } finally {
+      if (descriptor >= 0) {
+        submitRelease(descriptor);
+      }
+    }
+  }
+
+  /** Ends the pauses. The queued files are still freed. */
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  /** Returns whether the file has no name, and no other open handle in any process. */
+  private static boolean isLastReference(int descriptor) throws IOException {
+    // Linux grants a write lease only to a file's sole handle. A conflicting open would signal the
+    // holder, and unlike the default SIGIO, SIGURG does not end the process.
+    return Files.getAttribute(getPath(descriptor), "unix:nlink").equals(0)
+        && FCNTL.call(descriptor, F_SETSIG, SIGURG) == 0
+        && FCNTL.call(descriptor, F_SETLEASE, F_WRLCK) == 0
+        && FCNTL.call(descriptor, F_SETLEASE, F_UNLCK) == 0;
+  }
+
+  private void submitRelease(int descriptor) {
+    long deadlineNs = System.nanoTime() + MAX_DELAY_NS;
+    try {
+      executor.execute(() -> releaseFile(descriptor, deadlineNs));
+    } catch (RejectedExecutionException _) {
+      Libc.closeDescriptor(descriptor);
+    }
+  }
+
+  private void releaseFile(int descriptor, long deadlineNs) {
+    try {
+      DiskAffinity.excludeCurrentThread();
+      tryPause(deadlineNs);
+      long length = Files.size(getPath(descriptor));
+      if (length > STEP_BYTES && isLastReference(descriptor)) {
+        truncateInSteps(descriptor, length, deadlineNs);
+      }
+    } catch (IOException e) {
+      LOG.debug("Freeing a deleted file in one step", e);
+    } finally {
+      Libc.closeDescriptor(descriptor);
+    }
+  }
+
+  private void truncateInSteps(int descriptor, long initialLength, long deadlineNs)
+      throws IOException {
+    for (long length = initialLength / STEP_BYTES * STEP_BYTES;
+        length >= 0 && tryPause(deadlineNs);
+        length -= STEP_BYTES) {
+      FTRUNCATE.callChecked(descriptor, length);
+    }
+  }
+
+  /** Returns false if no time is left. Replicas delete together, so the duration is random. */
+  private boolean tryPause(long deadlineNs) {
+    if (executor.isShutdown() || System.nanoTime() - deadlineNs >= 0) {
+      return false;
+    }
+    LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_PAUSE_NS));
+    return true;
+  }
+
+  private static Path getPath(int descriptor) {
+    return Path.of("/proc/self/fd/" + descriptor);
+  }
+}

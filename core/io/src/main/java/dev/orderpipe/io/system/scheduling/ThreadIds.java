@@ -1,0 +1,34 @@
+package dev.orderpipe.io.system.scheduling;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The kernel's IDs of this process's threads. Without {@code /proc}, there are none. */
+final class ThreadIds {
+  private static final Path THREADS = Path.of("/proc/self/task");
+
+  private ThreadIds() {}
+
+  static List<Integer> listIds() {
+    try (Stream<Path> threads = Files.list(THREADS)) {
+      return threads.map(ThreadIds::parseId).toList();
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+
+  static int getCurrentId() {
+    try {
+      return parseId(Files.readSymbolicLink(Path.of("/proc/thread-self")));
+    } catch (IOException _) {
+      return ThreadAffinity.CURRENT_THREAD;
+    }
+  }
+
+  private static int parseId(Path threadDirectory) {
+    return Integer.parseInt(String.valueOf(threadDirectory.getFileName()));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.orderpipe.io.system.socket;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive datagrams to one target, which pass through the network stack as one packet (UDP
+ * generic segmentation offload). All but the last must have the same length.
+ */
+final class SegmentBuffer {
+  private static final int MAX_SEGMENTS = 64;
+  private static final int MAX_BYTES = 65_507;
+
+  private final SocketMessage message = new SocketMessage();
+  private final int descriptor;
+  private final IntSupplier spareDescriptors;
+  private final SocketAddressCodec addressCodec;
+  private final boolean isOffloadSupported;
+  private final AtomicLong failedSends;
+  private @Nullable InetSocketAddress target;
+  private int segmentLength;
+  private int totalLength;
+
+  /** {@code spareDescriptors} returns the descriptor for repeating a failed send, or -1. */
+  SegmentBuffer(
+      int descriptor,
+      IntSupplier spareDescriptors,
+      SocketAddressCodec addressCodec,
+      boolean isOffloadSupported,
+      AtomicLong failedSends) {
+    this.failedSends = failedSends;
+    this.descriptor = descriptor;
+    this.spareDescriptors = spareDescriptors;
+    this.addressCodec = addressCodec;
+    this.isOffloadSupported = isOffloadSupported;
+  }
+
+  boolean hasTarget(InetSocketAddress address) {
+    return address.equals(target);
+  }
+
+  /** Sends the earlier datagrams first if this one cannot join them. */
+  void append(InetSocketAddress address, byte[] data, int offset, int length) {
+    if (!hasTarget(address) || !canAppend(length)) {
+      flush();
+      target = address;
+      segmentLength = length;
+    }
+    message.getData().put(totalLength, data, offset, length);
+    totalLength += length;
+  }
+
+  void flush() {
+    if (target == null) {
+      return;
+    }
+    addressCodec.writeAddress(target, message.getAddress());
+    if (!sendTogether(descriptor)) {
+      int spareDescriptor = spareDescriptors.getAsInt();
+      if (spareDescriptor < 0) {
+        sendSeparately(descriptor);
+      } else if (!sendTogether(spareDescriptor)) {
+        sendSeparately(spareDescriptor);
+      }
+    }
+    target = null;
+    totalLength = 0;
+  }
+
+  private boolean sendTogether(int socketDescriptor) {
+    return totalLength == segmentLength
+        ? message.sendDatagram(socketDescriptor, 0, totalLength)
+        : message.sendSegments(socketDescriptor, totalLength, segmentLength);
+  }
+
+  /** Offload fails if the device lacks checksum offload, or if the segments exceed the MTU. */
+  private void sendSeparately(int socketDescriptor) {
+    int offset = 0;
+    do {
+      if (totalLength == segmentLength
+          || !message.sendDatagram(
+              socketDescriptor, offset, Math.min(segmentLength, totalLength - offset))) {
+        failedSends.incrementAndGet();
+      }
+      offset += segmentLength;
+    } while (offset < totalLength);
+  }
+
+  private boolean canAppend(int length) {
+    return isOffloadSupported
+        && length > 0
+        && length <= segmentLength
+        && totalLength % segmentLength == 0
+        && totalLength + length <= Math.min(MAX_BYTES, MAX_SEGMENTS * segmentLength);
+  }
+}

@@ -1,0 +1,37 @@
+package dev.orderpipe.io.system.scheduling;
+
+import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.orderpipe.io.system.linux.Linux;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
+
+class ThreadAffinityTest {
+  @Test
+  void childProcessInheritsTheInitialMaskOnlyWhileItIsRestored() throws IOException {
+    assumeTrue(Linux.isAvailable());
+    try (Closeable _ = ThreadAffinity.restoreInitialMask()) {
+      String initialMask = readChildProcessMask();
+      BitSet mask = ThreadAffinity.getMask(CURRENT_THREAD);
+      int firstProcessor = mask.nextSetBit(0);
+      ThreadAffinity.setMask(CURRENT_THREAD, mask.get(0, firstProcessor + 1));
+
+      try (Closeable _ = ThreadAffinity.restoreInitialMask()) {
+        assertThat(readChildProcessMask()).isEqualTo(initialMask);
+      }
+      assertThat(readChildProcessMask()).endsWith("\t" + firstProcessor);
+    }
+  }
+
+  private static String readChildProcessMask() throws IOException {
+    Process child = new ProcessBuilder("grep", "Cpus_allowed_list", "/proc/self/status").start();
+    try (BufferedReader output = child.inputReader()) {
+      return output.readLine();
+    }
+  }
+}

@@ -523,7 +523,7 @@
                     <fileset id="schemas" dir="src/main/sbe" includes="*.xml"/>
                     <pathconvert property="schema.paths" refid="schemas" pathsep="' '"/>
                     <uptodate property="codecs.current" targetfile="${sbe.directory}/timestamp">
-                      <srcfiles refid="schemas"/>
+                      <srcfiles dir="src/main/sbe"/>
                     </uptodate>
                     <sequential unless:set="codecs.current">
                       <delete dir="${sbe.directory}"/>

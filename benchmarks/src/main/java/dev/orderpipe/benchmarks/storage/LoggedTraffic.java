@@ -1,24 +1,20 @@
 package dev.orderpipe.benchmarks.storage;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
-import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
-import dev.orderpipe.protocol.record.FillEncoder;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
-import java.util.Objects;
 
 /**
  * Encodes a workload as the batches that the sequencer would log. The sessions take turns, and the
@@ -34,9 +30,10 @@ final class LoggedTraffic {
   private final BatchWriter batch = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
   private final Buffer buffer = batch.getBuffer();
   private final BatchReader reader = new BatchReader();
-  private final OrderEncoder order = new OrderEncoder();
-  private final FillEncoder fill = new FillEncoder();
-  private final DepositEncoder deposit = new DepositEncoder();
+  private final RequestEncoder encoder = new RequestEncoder();
+  private final TextField idText = new TextField();
+  private final TextField orderIdText = new TextField();
+  private final TextField text = new TextField();
   private final long[] requestNumbers = new long[1 + SESSION_COUNT];
   private final Workload workload;
   private final GeneratedRequest request;
@@ -114,8 +111,10 @@ final class LoggedTraffic {
       if (fundedAccountCount < workload.getAccounts().last()) {
         appendFunding(++fundedAccountCount);
       } else if (recordCount > massCancelStart && massCancelCount < fundedAccountCount) {
-        int idOffset = batch.getBodyOffset() + RecordType.MASS_CANCEL.getBlockLength();
-        endRequest(RecordType.MASS_CANCEL, ++massCancelCount, putText(idOffset, "mass-cancel"));
+        encoder
+            .encodeIdentity(
+                RecordType.MASS_CANCEL, ++massCancelCount, idText.copyFrom("mass-cancel"))
+            .appendTo(batch);
       } else {
         request.moveTo(requestCount++);
         appendRequest();
@@ -124,61 +123,47 @@ final class LoggedTraffic {
   }
 
   private void appendFunding(int account) {
-    deposit.wrap(buffer, batch.getBodyOffset()).amount(workload.getFunding(account));
-    int end = putText(batch.getBodyOffset() + DepositEncoder.BLOCK_LENGTH, "funding");
-    endRequest(RecordType.DEPOSIT, account, end);
+    encoder
+        .encodeTransfer(
+            RecordType.DEPOSIT, account, idText.copyFrom("funding"), workload.getFunding(account))
+        .appendTo(batch);
   }
 
   private void appendRequest() {
     RecordType type = RecordType.valueOf(request.getType().name());
-    putValues();
-    int end = putText(batch.getBodyOffset() + type.getBlockLength(), id.moveTo(request.getKey()));
+    long account = request.getAccount();
+    idText.copyFrom(id.moveTo(request.getKey()));
     if (type.hasOrderId()) {
-      end = putText(end, id.moveTo(request.getOrderKey()));
+      orderIdText.copyFrom(id.moveTo(request.getOrderKey()));
     }
-    String symbol = type == RecordType.CANCEL ? request.getCancelSymbol() : null;
-    if (symbol != null || request.getClient() != null) {
-      end = putText(end, Objects.requireNonNullElse(request.getClient(), ""));
-    }
-    if (symbol != null) {
-      buffer.putByte(end, (byte) Side.NULL_VAL.value());
-      buffer.putLong(end + 1, FieldRules.encodeSymbol(symbol));
-      end += RequestReader.CANCEL_CONDITION_BYTES;
-    }
-    endRequest(type, request.getAccount(), end);
-  }
-
-  private void putValues() {
     switch (request.getType()) {
       case ORDER ->
-          order
-              .wrap(buffer, batch.getBodyOffset())
-              .side(request.isBuy() ? Side.BUY : Side.SELL)
-              .symbol(FieldRules.encodeSymbol(request.getSymbol()))
-              .quantity(request.getQuantity())
-              .price(request.getPrice());
+          encoder.encodeOrder(
+              account,
+              idText,
+              text.copyFrom(request.getSymbol()),
+              request.isBuy() ? Side.BUY : Side.SELL,
+              request.getQuantity(),
+              request.getPrice());
+      case CANCEL -> {
+        String symbol = request.getCancelSymbol();
+        encoder.encodeCancel(
+            account,
+            idText,
+            orderIdText,
+            symbol == null ? null : text.copyFrom(symbol),
+            Side.NULL_VAL);
+      }
       case FILL ->
-          fill.wrap(buffer, batch.getBodyOffset())
-              .quantity(request.getFillQuantity())
-              .price(request.getFillPrice())
-              .orderDay(0);
+          encoder.encodeFill(
+              account, idText, orderIdText, request.getFillQuantity(), request.getFillPrice());
       case DEPOSIT, WITHDRAWAL, SETTLEMENT ->
-          deposit.wrap(buffer, batch.getBodyOffset()).amount(request.getAmount());
-      case CANCEL, MASS_CANCEL -> {}
+          encoder.encodeTransfer(type, account, idText, request.getAmount());
+      case MASS_CANCEL -> encoder.encodeIdentity(type, account, idText);
     }
-  }
-
-  /** Returns the offset after {@code text}. */
-  private int putText(int offset, CharSequence text) {
-    buffer.putByte(offset, (byte) text.length());
-    return offset + 1 + buffer.putStringWithoutLengthAscii(offset + 1, text);
-  }
-
-  private void endRequest(RecordType type, long account, int endOffset) {
-    order
-        .wrap(buffer, batch.getBodyOffset())
-        .tradingDay(tradingDay | RequestReader.UNDATED_FLAG)
-        .account(account);
-    batch.endRecord(type.getCode(), endOffset - batch.getBodyOffset());
+    if (request.getClient() != null) {
+      encoder.setClient(text.copyFrom(request.getClient()));
+    }
+    encoder.appendTo(batch);
   }
 }

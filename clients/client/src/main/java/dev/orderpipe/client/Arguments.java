@@ -1,6 +1,5 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.record.Side;
 import java.nio.charset.StandardCharsets;
@@ -8,19 +7,6 @@ import java.nio.charset.StandardCharsets;
 /** Checks of the public API's arguments. */
 final class Arguments {
   private Arguments() {}
-
-  static long encodeSymbol(CharSequence symbol) {
-    // One pass, and a check of the whole word: the branches per character are unpredictable.
-    int length = symbol.length() <= Limits.MAX_SYMBOL_LENGTH ? symbol.length() : 0;
-    long encoded = 0;
-    for (int index = length - 1; index >= 0; index--) {
-      encoded = (encoded << Byte.SIZE) | Math.clamp(symbol.charAt(index), 1, Byte.MAX_VALUE);
-    }
-    if (length == 0 || !FieldRules.isValidSymbol(encoded)) {
-      throw createError("symbol", FieldRules.SYMBOL_RULE, "'" + symbol + "'");
-    }
-    return encoded;
-  }
 
   static void checkSide(Side side) {
     if (side != Side.BUY && side != Side.SELL) {

@@ -1,7 +1,7 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.TextField;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
@@ -43,14 +43,7 @@ public final class AsciiText implements CharSequence {
     return new String(buffer.byteArray(), offset, length, StandardCharsets.ISO_8859_1);
   }
 
-  boolean isValidId() {
-    return FieldRules.isValidId(buffer, offset, length);
-  }
-
-  /** Writes the length byte and the characters at {@code targetOffset}, and returns their end. */
-  int encodeTo(Buffer target, int targetOffset) {
-    target.putByte(targetOffset, (byte) length);
-    target.putBytes(targetOffset + 1, buffer, offset, length);
-    return targetOffset + 1 + length;
+  TextField wrapField(TextField field) {
+    return field.wrap(buffer, offset, length);
   }
 }

@@ -2,7 +2,6 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -15,8 +14,6 @@ import java.util.SequencedMap;
  */
 final class AssumedDays {
   private static final int MAX_REQUESTS = 1 << 16;
-  private static final int DAY_OFFSET =
-      BatchLayout.RECORD_HEADER_BYTES + OrderEncoder.tradingDayEncodingOffset();
 
   /** Negative days, oldest first. */
   private final SequencedMap<ByteBuffer, Integer> daysByRecord = new LinkedHashMap<>();
@@ -49,6 +46,6 @@ final class AssumedDays {
 
   /** The day field has no defined content before the transmission. */
   private static ByteBuffer createKey(Buffer record) {
-    return ByteBuffer.wrap(record.byteArray().clone()).putInt(DAY_OFFSET, 0);
+    return ByteBuffer.wrap(record.byteArray().clone());
   }
 }

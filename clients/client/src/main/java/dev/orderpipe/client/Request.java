@@ -8,19 +8,17 @@ import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
-import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
-import dev.orderpipe.protocol.record.FillEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchEncoder;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Arrays;
@@ -46,20 +44,15 @@ public final class Request {
   private static final int PARTITION_OF_ACCOUNT = -1;
 
   private final Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
-  private final OrderEncoder order = new OrderEncoder().wrap(record, BODY_OFFSET);
-  private final CancelEncoder cancel = new CancelEncoder().wrap(record, BODY_OFFSET);
-  private final DepositEncoder deposit = new DepositEncoder().wrap(record, BODY_OFFSET);
-  private final FillEncoder fill = new FillEncoder().wrap(record, BODY_OFFSET);
+  private final RequestEncoder encoder = new RequestEncoder(record);
   private final AccountQueryEncoder accountQuery =
       new AccountQueryEncoder().wrap(record, BODY_OFFSET);
 
-  private final IdEncoder idEncoder = new IdEncoder("id");
-  private final IdEncoder orderIdEncoder = new IdEncoder("orderId");
-  private final IdEncoder clientEncoder = new IdEncoder("client");
+  private final TextArgument idArgument = new TextArgument("id", Limits.MAX_ID_LENGTH);
+  private final TextArgument orderIdArgument = new TextArgument("orderId", Limits.MAX_ID_LENGTH);
+  private final TextArgument symbolArgument = new TextArgument("symbol", Limits.MAX_SYMBOL_LENGTH);
+  private final TextArgument clientArgument = new TextArgument("client", Limits.MAX_ID_LENGTH);
   private RecordType type = RecordType.UNKNOWN;
-  private int clientOffset;
-  private long cancelSymbol;
-  private Side cancelSide = Side.NULL_VAL;
   private int recordLength;
   private long account;
   private int tradingDay;
@@ -68,17 +61,17 @@ public final class Request {
   /** Makes this an order, which is accepted if the account can cover quantity times price. */
   public Request setOrder(
       long account, CharSequence id, CharSequence symbol, Side side, long quantity, long price) {
-    AsciiText idText = idEncoder.encodeId(id);
+    TextField idText = idArgument.convertText(id);
     checkAtLeast("quantity", quantity, 1);
     checkAtLeast("price", price, 1);
     Arguments.checkSide(side);
-    order.symbol(Arguments.encodeSymbol(symbol)).side(side).quantity(quantity).price(price);
-    return finishWithId(RecordType.ORDER, order.limit(), idText, account);
+    encoder.encodeOrder(account, idText, symbolArgument.convertText(symbol), side, quantity, price);
+    return finishRequest(RecordType.ORDER, account);
   }
 
   /** Makes this a cancel of the open order {@code orderId}. {@code id} is the cancel's own ID. */
   public Request setCancel(long account, CharSequence id, CharSequence orderId) {
-    return finishWithIds(RecordType.CANCEL, cancel.limit(), account, id, orderId);
+    return setCancel(account, id, orderId, null, null);
   }
 
   /**
@@ -91,13 +84,13 @@ public final class Request {
       CharSequence orderId,
       @Nullable CharSequence symbol,
       @Nullable Side side) {
-    long encodedSymbol = symbol == null ? 0 : Arguments.encodeSymbol(symbol);
-    setCancel(account, id, orderId);
-    cancelSymbol = encodedSymbol;
-    cancelSide = side == null ? Side.NULL_VAL : side;
-    record.putByte(clientOffset, (byte) 0);
-    appendCancelCondition(clientOffset + 1);
-    return this;
+    encoder.encodeCancel(
+        account,
+        idArgument.convertText(id),
+        orderIdArgument.convertText(orderId),
+        symbol == null ? null : symbolArgument.convertText(symbol),
+        side == null ? Side.NULL_VAL : side);
+    return finishRequest(RecordType.CANCEL, account);
   }
 
   /** Makes this a cancel of all open orders of {@code account}. */
@@ -126,10 +119,16 @@ public final class Request {
       int orderDay) {
     checkAtLeast("quantity", quantity, 1);
     checkAtLeast("price", price, 1);
-    checkAtLeast("orderDay", orderDay, CURRENT_TRADING_DAY);
-    finishWithIds(RecordType.FILL, fill.limit(), account, id, orderId);
-    fill.quantity(quantity).price(price).orderDay(orderDay);
-    return this;
+    int orderEpochDay = TradingDays.toEpochDay(orderDay);
+    encoder
+        .encodeFill(
+            account,
+            idArgument.convertText(id),
+            orderIdArgument.convertText(orderId),
+            quantity,
+            price)
+        .setOrderEpochDay(orderEpochDay);
+    return finishRequest(RecordType.FILL, account);
   }
 
   /** Makes this a deposit, which adds {@code amount} to the balance. */
@@ -210,7 +209,7 @@ public final class Request {
    */
   public Request setClientKillSwitch(
       String client, boolean engaged, String operator, String cause) {
-    AsciiText name = clientEncoder.encodeId(client);
+    TextField name = clientArgument.convertText(client);
     Arguments.checkTextLength("cause", cause, Limits.MAX_CLIENT_SWITCH_CAUSE_BYTES);
     setKillSwitch(KillScope.CLIENT, 0, engaged, operator, cause);
     setRecordLength(name.encodeTo(record, recordLength));
@@ -260,8 +259,7 @@ public final class Request {
     if (!type.hasRequestId()) {
       throw new IllegalStateException("only a request with an ID has a client");
     }
-    setRecordLength(clientEncoder.encodeId(client).encodeTo(record, clientOffset));
-    appendCancelCondition(recordLength);
+    recordLength = encoder.setClient(clientArgument.convertText(client)).getRecordLength();
     return this;
   }
 
@@ -274,7 +272,9 @@ public final class Request {
    *     While an assumed day is open, the request counts as undated.
    */
   public Request setTradingDay(int tradingDay) {
-    checkAtLeast("tradingDay", tradingDay, RequestReader.MIN_ASSUMED_DAY);
+    if (type.hasRequestId()) {
+      encoder.setEpochDay(TradingDays.toEpochDay(tradingDay));
+    }
     this.tradingDay = tradingDay;
     return this;
   }
@@ -327,41 +327,19 @@ public final class Request {
     return account == 0 && type.getSender() == RecordType.Sender.OPERATOR;
   }
 
-  /** The types without further fields have one layout. */
   private Request setIdentity(RecordType type, long account, CharSequence id) {
-    return finishWithId(type, BODY_OFFSET + type.getBlockLength(), idEncoder.encodeId(id), account);
+    encoder.encodeIdentity(type, account, idArgument.convertText(id));
+    return finishRequest(type, account);
   }
 
-  /** The types with an amount have one layout. */
   private Request setAmount(RecordType type, long account, CharSequence id, long amount) {
     checkAtLeast("amount", amount, 1);
-    setIdentity(type, account, id);
-    deposit.amount(amount);
-    return this;
+    encoder.encodeTransfer(type, account, idArgument.convertText(id), amount);
+    return finishRequest(type, account);
   }
 
-  private void appendCancelCondition(int offset) {
-    if (cancelSymbol != 0 || cancelSide != Side.NULL_VAL) {
-      record.putByte(offset, (byte) cancelSide.value());
-      record.putLong(offset + 1, cancelSymbol);
-      setRecordLength(offset + RequestReader.CANCEL_CONDITION_BYTES);
-    }
-  }
-
-  private Request finishWithIds(
-      RecordType type, int idOffset, long account, CharSequence id, CharSequence orderId) {
-    AsciiText idText = idEncoder.encodeId(id);
-    AsciiText orderIdText = orderIdEncoder.encodeId(orderId);
-    return finishWithId(type, idText.encodeTo(record, idOffset), orderIdText, account);
-  }
-
-  /** The account is at the same offset in all types that have an ID. */
-  private Request finishWithId(RecordType type, int idOffset, AsciiText lastId, long account) {
-    order.account(account);
-    clientOffset = lastId.encodeTo(record, idOffset);
-    cancelSymbol = 0;
-    cancelSide = Side.NULL_VAL;
-    return finishRecord(type, clientOffset - BODY_OFFSET, account);
+  private Request finishRequest(RecordType type, long account) {
+    return finishRecord(type, encoder.getRecordLength() - BODY_OFFSET, account);
   }
 
   private void setRecordLength(int length) {

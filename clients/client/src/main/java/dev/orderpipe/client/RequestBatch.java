@@ -3,9 +3,6 @@ package dev.orderpipe.client;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
-import dev.orderpipe.protocol.record.OrderEncoder;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestReader;
 
 /**
  * Consecutive requests that form one {@code Requests} message. A batch is queued, transmitted,
@@ -14,9 +11,8 @@ import dev.orderpipe.protocol.record.RequestReader;
 final class RequestBatch {
   static final int MAX_REQUESTS = Long.SIZE;
 
-  /** The trading day is at the same offset in every record type that has one. */
   private static final int TRADING_DAY_OFFSET =
-      BatchLayout.RECORD_HEADER_BYTES + OrderEncoder.tradingDayEncodingOffset();
+      BatchLayout.RECORD_HEADER_BYTES + EndOfDayEncoder.tradingDayEncodingOffset();
 
   private final long[] tags = new long[MAX_REQUESTS];
   private final int[] tradingDays = new int[MAX_REQUESTS];
@@ -62,13 +58,8 @@ final class RequestBatch {
   void assignNumbersAndDay(long firstNumber, int currentDay) {
     startNumber = firstNumber;
     for (int index = 0, offset = 0; index < count; index++) {
-      boolean isUndated = tradingDays[index] == Request.CURRENT_TRADING_DAY;
       tradingDays[index] = Request.resolveTradingDay(tradingDays[index], currentDay);
-      if (RecordType.fromCode(BatchLayout.getRecordType(records, offset)).hasRequestId()) {
-        records.putInt(
-            offset + TRADING_DAY_OFFSET,
-            isUndated ? currentDay | RequestReader.UNDATED_FLAG : tradingDays[index]);
-      } else if (isEndOfDay(index)) {
+      if (isEndOfDay(index)) {
         records.putInt(offset + TRADING_DAY_OFFSET, Math.abs(tradingDays[index]));
       }
       offset += BatchLayout.getRecordLength(records, offset);

@@ -55,7 +55,7 @@ final class FakePartition {
   private static final long CLUSTER_ID = 1;
   private static final int VERSION = RequestsDecoder.SCHEMA_VERSION;
 
-  /** The bodies of the stamped records. */
+  /** The stamped records. */
   final List<Buffer> records = new ArrayList<>();
 
   /** By slot: the reason with which a reply replica answers, or null if it is silent. */
@@ -220,11 +220,7 @@ final class FakePartition {
     for (int offset = requests.limit(); offset < body.capacity(); number++) {
       int length = BatchLayout.getRecordLength(body, offset);
       if (number == getNextRequestNumber()) {
-        records.add(
-            copyRange(
-                body,
-                offset + BatchLayout.RECORD_HEADER_BYTES,
-                length - BatchLayout.RECORD_HEADER_BYTES));
+        records.add(copyRange(body, offset, length));
       }
       offset += length;
     }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.DepositDecoder;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.simulatedio.NetworkConditions;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
 import dev.orderpipe.simulatedio.Simulation;
@@ -233,7 +233,7 @@ class GatewayDeliveryTest {
     assertThat(client.countResults(Reason.OK)).isEqualTo(count);
     assertThat(client.results).map(Result::getSequence).isEqualTo(numbers);
     assertThat(partition.records)
-        .map(body -> body.getLong(DepositDecoder.amountEncodingOffset()))
+        .map(record -> new RequestReader().wrap(record, 0).getAmount())
         .isEqualTo(numbers);
   }
 }

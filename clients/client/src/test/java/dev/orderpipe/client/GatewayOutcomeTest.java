@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.protocol.record.DepositDecoder;
-import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -173,29 +171,6 @@ class GatewayOutcomeTest {
     simulation.runFor(ofMillis(10));
 
     assertThat(client.results).extracting(Result::getTradingDay).containsExactly(7, 6);
-    assertThat(partition.records)
-        .map(body -> body.getInt(DepositDecoder.tradingDayEncodingOffset()))
-        .containsExactly(7 | RequestReader.UNDATED_FLAG, 6);
-  }
-
-  @Test
-  void anAssumedDayStaysAssumedUntilTheClusterAnswers() throws IOException {
-    partition.tradingDay = 7;
-    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withRequestTimeout(ofMillis(50)));
-    Request deposit = new Request().setDeposit(1, "D-1", 1);
-    for (Reason reply : Arrays.asList(null, null, Reason.OK)) {
-      Arrays.fill(partition.replyReasons, reply);
-      client.submit(deposit);
-      simulation.runFor(ofMillis(100));
-      deposit.setTradingDay(client.results.getLast().getTradingDay());
-      Arrays.fill(partition.replyReasons, Reason.OK);
-      simulation.runFor(ofMillis(500));
-    }
-
-    assertThat(client.results).extracting(Result::getTradingDay).containsExactly(-7, -7, 7);
-    assertThat(partition.records)
-        .map(body -> body.getInt(DepositDecoder.tradingDayEncodingOffset()))
-        .containsExactly(7 | RequestReader.UNDATED_FLAG, -7, -7);
   }
 
   @ParameterizedTest

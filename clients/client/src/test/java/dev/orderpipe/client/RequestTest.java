@@ -12,12 +12,7 @@ import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelEncoder;
-import dev.orderpipe.protocol.record.DecisionQueryEncoder;
-import dev.orderpipe.protocol.record.DepositEncoder;
-import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.KillScope;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.Side;
 import java.nio.charset.StandardCharsets;
@@ -94,17 +89,6 @@ class RequestTest {
         .hasMessageContaining("ORDER-0001\u00e9");
     assertThatThrownBy(() -> new Request().setDeposit(1, "\u0141", 1))
         .isInstanceOf(IllegalArgumentException.class);
-  }
-
-  @Test
-  void allDatedRecordsHaveTheTradingDayAtOneOffset() {
-    assertThat(
-            List.of(
-                CancelEncoder.tradingDayEncodingOffset(),
-                DepositEncoder.tradingDayEncodingOffset(),
-                DecisionQueryEncoder.tradingDayEncodingOffset(),
-                EndOfDayEncoder.tradingDayEncodingOffset()))
-        .containsOnly(OrderEncoder.tradingDayEncodingOffset());
   }
 
   @Test

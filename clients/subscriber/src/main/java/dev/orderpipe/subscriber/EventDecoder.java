@@ -1,7 +1,6 @@
 package dev.orderpipe.subscriber;
 
 import dev.orderpipe.feed.exchange.FeedReader;
-import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.ScratchAccounts;
 import dev.orderpipe.protocol.Sessions;
@@ -74,39 +73,7 @@ public final class EventDecoder {
       case KILL_SWITCH -> EventType.KILL_SWITCH;
       case ORDER_LIMIT -> EventType.ORDER_LIMIT;
       case RESIZE -> EventType.RESIZE;
-      case ACCOUNT_QUERY,
-          DECISION_QUERY,
-          ORDER_STATUS_QUERY,
-          CONTROL_QUERY,
-          CONFIGURE,
-          SESSION_OPENED,
-          SESSION_CLOSED,
-          MEMBERSHIP_CHANGED,
-          CHECKPOINT,
-          CHECKPOINT_STABLE,
-          REWIND,
-          SLOT_REPLACED,
-          OPEN_ORDER_LIMIT,
-          TEST_CLUSTER,
-          DAY_PLANNED,
-          DAY_STARTED,
-          NEW_ORDER,
-          NEW_CANCEL,
-          NEW_FILL,
-          ORDER_LOOKUP,
-          NEW_DEPOSIT,
-          NEW_WITHDRAWAL,
-          NEW_SETTLEMENT,
-          NEW_MASS_CANCEL,
-          RETRY,
-          DATED_DECISION,
-          DECISION,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
-          null;
+      default -> null;
     };
   }
 
@@ -122,6 +89,6 @@ public final class EventDecoder {
     event.amount = request.getAmount();
     event.orderId = request.getOrderId();
     event.orderDay = request.getOrderDay();
-    event.symbol = request.getSymbol() == 0 ? "" : FieldRules.decodeSymbol(request.getSymbol());
+    event.symbol = request.getSymbol().toString();
   }
 }

@@ -92,6 +92,19 @@ public final class Buffer {
     return getLong(index);
   }
 
+  /** Returns the unsigned number in {@code length} bytes, which may be 0 to 8. */
+  public long getPartialLong(int index, int length) {
+    if (index + Long.BYTES <= bytes.length) {
+      // Two shifts, because a shift by 64 would change nothing.
+      return getLong(index) & ~(-1L << (length * 4) << (length * 4));
+    }
+    long value = 0;
+    for (int i = length - 1; i >= 0; i--) {
+      value = (value << Byte.SIZE) | Byte.toUnsignedLong(bytes[index + i]);
+    }
+    return value;
+  }
+
   public void putLong(int index, long value) {
     LONGS.set(bytes, index, value);
   }

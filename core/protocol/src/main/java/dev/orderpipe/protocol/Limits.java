@@ -12,7 +12,7 @@ public final class Limits {
   public static final int MAX_ACCOUNTS = 1_000_000_000;
   public static final int MAX_OPEN_ORDERS = 1_000_000_000;
   public static final int MAX_ID_LENGTH = 64;
-  public static final int MAX_SYMBOL_LENGTH = 8;
+  public static final int MAX_SYMBOL_LENGTH = 24;
 
   /** The UTF-8 lengths of the operator name and the cause that an operator command records. */
   public static final int MAX_OPERATOR_BYTES = 64;

@@ -50,8 +50,14 @@ public enum Reason {
   EXCESS_SETTLEMENT(18, REJECTED),
   /** The partition stores its maximum number of accounts or controls. */
   TOO_MANY_ACCOUNTS(19, REJECTED),
-  /** The archive of undated requests that move money is full. Date it; the ID stays unused. */
+  /** The permanent index of undated requests is full. Date the request; its ID stays unused. */
   DAY_REQUIRED(20, REJECTED),
+  /** A fill omits the day of an order that was dated. Add it; the fill's ID stays unused. */
+  ORDER_DAY_REQUIRED(21, REJECTED),
+  /** An open order of the account, with another trading day, has this order's ID. */
+  ID_IN_USE(22, REJECTED),
+  /** A flagged FIX resend is unknown in its date, but equals a request of the previous date. */
+  POSSIBLE_DUPLICATE(23, REJECTED),
 
   /** The request is of a day whose decisions are no longer kept. Nothing was executed now. */
   DAY_EXPIRED(32, UNKNOWN),
@@ -64,6 +70,8 @@ public enum Reason {
    * undated attempt. A retry with the result's trading day gets the decision.
    */
   DAY_CHANGED(35, UNKNOWN),
+  /** The request's date does not accept requests yet. Nothing was executed or recorded. */
+  DAY_NOT_STARTED(36, UNKNOWN),
 
   /** A group lacks a majority, or nothing has progressed for a second. */
   UNAVAILABLE(48, REFUSED),
@@ -110,7 +118,7 @@ public enum Reason {
 
   /** Returns whether the cluster gives this answer. The library determines the others itself. */
   public boolean isFromCluster() {
-    return hasSequence() || this == DAY_EXPIRED;
+    return hasSequence() || this == DAY_EXPIRED || this == DAY_NOT_STARTED;
   }
 
   /** Returns whether a result with this reason has a position in its partition's total order. */

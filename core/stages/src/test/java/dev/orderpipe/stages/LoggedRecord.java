@@ -1,30 +1,27 @@
 package dev.orderpipe.stages;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
 import dev.orderpipe.protocol.record.DayPlannedEncoder;
-import dev.orderpipe.protocol.record.DecisionQueryEncoder;
-import dev.orderpipe.protocol.record.DepositEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
-import dev.orderpipe.protocol.record.FillEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchEncoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /** One input record of the order stage. */
 public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
@@ -69,63 +66,41 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
         Sessions.SEQUENCER, DayPlannedEncoder.TEMPLATE_ID, _ -> DayPlannedEncoder.BLOCK_LENGTH);
   }
 
+  /** {@code day} is an epoch day, or 0. */
+  public static LoggedRecord createRequest(int day, RequestEncoder request) {
+    Buffer record = request.setEpochDay(day).getRecord();
+    int length = request.getRecordLength() - BatchLayout.RECORD_HEADER_BYTES;
+    Buffer body = new Buffer(BatchLayout.MAX_BODY_BYTES);
+    body.putBytes(0, record, BatchLayout.RECORD_HEADER_BYTES, length);
+    return new LoggedRecord(GATEWAY, BatchLayout.getRecordType(record, 0), body, length);
+  }
+
   public static LoggedRecord createOrder(
       int day, long account, String id, long quantity, long price) {
-    return encode(
-        GATEWAY,
-        OrderEncoder.TEMPLATE_ID,
-        body ->
-            new OrderEncoder()
-                .wrap(body, 0)
-                .tradingDay(day)
-                .account(account)
-                .side(Side.BUY)
-                .symbol(FieldRules.encodeSymbol("BRK.B"))
-                .quantity(quantity)
-                .price(price)
-                .id(id)
-                .limit());
+    return createRequest(
+        day,
+        new RequestEncoder()
+            .encodeOrder(
+                account, TextField.of(id), TextField.of("BRK.B"), Side.BUY, quantity, price));
   }
 
   public static LoggedRecord createCancel(int day, long account, String id, String orderId) {
-    return encode(
-        GATEWAY,
-        CancelEncoder.TEMPLATE_ID,
-        body ->
-            new CancelEncoder()
-                .wrap(body, 0)
-                .tradingDay(day)
-                .account(account)
-                .id(id)
-                .orderId(orderId)
-                .limit());
+    return createRequest(
+        day,
+        new RequestEncoder()
+            .encodeCancel(account, TextField.of(id), TextField.of(orderId), null, Side.NULL_VAL));
   }
 
   public static LoggedRecord createDeposit(int day, long account, String id, long amount) {
-    return encode(
-        GATEWAY,
-        DepositEncoder.TEMPLATE_ID,
-        body ->
-            new DepositEncoder()
-                .wrap(body, 0)
-                .tradingDay(day)
-                .account(account)
-                .amount(amount)
-                .id(id)
-                .limit());
+    return createRequest(
+        day,
+        new RequestEncoder().encodeTransfer(RecordType.DEPOSIT, account, TextField.of(id), amount));
   }
 
   public static LoggedRecord createDecisionQuery(int day, long account, String id) {
-    return encode(
-        GATEWAY,
-        DecisionQueryEncoder.TEMPLATE_ID,
-        body ->
-            new DecisionQueryEncoder()
-                .wrap(body, 0)
-                .tradingDay(day)
-                .account(account)
-                .id(id)
-                .limit());
+    return createRequest(
+        day,
+        new RequestEncoder().encodeIdentity(RecordType.DECISION_QUERY, account, TextField.of(id)));
   }
 
   public static LoggedRecord createEndOfDay(int day) {
@@ -143,19 +118,10 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
 
   public static LoggedRecord createFill(
       int day, long account, String id, String orderId, long quantity, long price) {
-    return encode(
-        GATEWAY,
-        FillEncoder.TEMPLATE_ID,
-        body ->
-            new FillEncoder()
-                .wrap(body, 0)
-                .tradingDay(day)
-                .account(account)
-                .quantity(quantity)
-                .price(price)
-                .id(id)
-                .orderId(orderId)
-                .limit());
+    return createRequest(
+        day,
+        new RequestEncoder()
+            .encodeFill(account, TextField.of(id), TextField.of(orderId), quantity, price));
   }
 
   public static LoggedRecord createAccountQuery(long account) {
@@ -220,33 +186,67 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
   }
 
   public LoggedRecord withoutDate() {
-    LoggedRecord copy = copyWithLength(length);
-    copy.body.putInt(0, body.getInt(0) | RequestReader.UNDATED_FLAG);
-    return copy;
+    return withDay(0);
   }
 
-  public LoggedRecord withOrderDay(int orderDay) {
-    LoggedRecord copy = copyWithLength(length);
-    copy.body.putInt(FillEncoder.orderDayEncodingOffset(), orderDay);
-    return copy;
+  public LoggedRecord withDay(int epochDay) {
+    return changeRequest(encoder -> encoder.setEpochDay(epochDay));
+  }
+
+  public LoggedRecord withOrderDay(int epochDay) {
+    return changeRequest(encoder -> encoder.setOrderEpochDay(epochDay));
+  }
+
+  public LoggedRecord withPossibleResend() {
+    return changeRequest(encoder -> encoder.setPossibleResend(true));
   }
 
   public LoggedRecord withClient(String name) {
-    LoggedRecord copy = copyWithLength(length + 1 + name.length());
-    copy.body.putByte(length, (byte) copy.body.putStringWithoutLengthAscii(length + 1, name));
-    return copy;
+    return changeRequest(encoder -> encoder.setClient(TextField.of(name)));
   }
 
-  /** Must follow {@link #withClient}. An empty symbol and {@code NULL_VAL} are absent. */
+  /** Replaces the symbol and side. An empty symbol and {@code NULL_VAL} are absent. */
   public LoggedRecord withCondition(String symbol, Side side) {
-    LoggedRecord copy = copyWithLength(length + RequestReader.CANCEL_CONDITION_BYTES);
-    copy.body.putByte(length, (byte) side.value());
-    copy.body.putLong(length + 1, symbol.isEmpty() ? 0 : FieldRules.encodeSymbol(symbol));
-    return copy;
+    return toRecord(encodeAgain(TextField.of(symbol), side));
   }
 
-  private LoggedRecord copyWithLength(int newLength) {
-    return new LoggedRecord(sessionId, type, new Buffer(body.byteArray().clone()), newLength);
+  private LoggedRecord changeRequest(UnaryOperator<RequestEncoder> change) {
+    RequestReader request = readRequest();
+    return toRecord(change.apply(encodeAgain(request.getSymbol(), request.getSide())));
+  }
+
+  private LoggedRecord toRecord(RequestEncoder encoder) {
+    int day = new RequestReader().wrap(encoder.getRecord(), 0).getEpochDay();
+    return createRequest(day, encoder).withSession(sessionId);
+  }
+
+  private RequestReader readRequest() {
+    Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
+    BatchLayout.putRecordHeader(record, 0, type, length);
+    record.putBytes(BatchLayout.RECORD_HEADER_BYTES, body, 0, length);
+    return new RequestReader().wrap(record, 0);
+  }
+
+  private RequestEncoder encodeAgain(TextField symbol, Side side) {
+    RequestReader request = readRequest();
+    RequestEncoder encoder = new RequestEncoder();
+    long account = request.getAccount();
+    TextField id = request.decodeId();
+    long quantity = request.getQuantity();
+    long price = request.getPriceOrAmount();
+    switch (request.getType()) {
+      case ORDER -> encoder.encodeOrder(account, id, symbol, side, quantity, price);
+      case CANCEL ->
+          encoder.encodeCancel(
+              account, id, request.decodeOrderId(), symbol.getLength() == 0 ? null : symbol, side);
+      case FILL -> encoder.encodeFill(account, id, request.decodeOrderId(), quantity, price);
+      default -> encoder.encodeTransfer(request.getType(), account, id, price);
+    }
+    return encoder
+        .setEpochDay(request.getEpochDay())
+        .setOrderEpochDay(request.getOrderEpochDay())
+        .setPossibleResend(request.isPossibleResend())
+        .setClient(TextField.of(request.getClient()));
   }
 
   public LoggedRecord withSession(int otherSessionId) {

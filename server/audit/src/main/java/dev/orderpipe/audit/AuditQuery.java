@@ -47,8 +47,7 @@ public record AuditQuery(
     return record ->
         account == null
             || !record.getRecordType().hasRequestId()
-            || (record.getBodyLength() >= record.getRecordType().getBlockLength()
-                && request.wrap(record).getAccount() == account);
+            || (request.wrap(record).isValid() && request.getAccount() == account);
   }
 
   boolean includesEvent(FeedEvent event) {

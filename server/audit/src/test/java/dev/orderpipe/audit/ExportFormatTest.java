@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.RequestEncoder;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.subscriber.EventDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -50,13 +52,9 @@ class ExportFormatTest {
 
   private static BatchWriter encodeCancel(String id) {
     BatchWriter batch = beginBatch(/* sessionId= */ 1);
-    CancelEncoder cancel =
-        new CancelEncoder()
-            .wrap(batch.getBuffer(), batch.getBodyOffset())
-            .account(1)
-            .id(id)
-            .orderId(id);
-    batch.endRecord(CancelEncoder.TEMPLATE_ID, cancel.encodedLength());
+    new RequestEncoder()
+        .encodeCancel(1, TextField.of(id), TextField.of(id), null, Side.NULL_VAL)
+        .appendTo(batch);
     return batch;
   }
 

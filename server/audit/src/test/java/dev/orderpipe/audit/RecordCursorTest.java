@@ -10,7 +10,7 @@ import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelEncoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.recorder.store.RecordAppender;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
@@ -143,7 +143,7 @@ class RecordCursorTest {
     for (long index = 1; index <= sequence; index++) {
       batch.beginBatch(index, 0);
       batch.beginRun(/* sessionId= */ 1, 0, 0);
-      batch.endRecord(CancelEncoder.TEMPLATE_ID, 0);
+      batch.endRecord(RecordType.CANCEL.getCode(), 0);
       digest = BatchDigest.chain(digest, index, 0, 0, batch.getBuffer(), 0, batch.getLength());
     }
     Buffer entry = new Buffer(DecidedEntry.HEADER_BYTES + batch.getLength() + 1);

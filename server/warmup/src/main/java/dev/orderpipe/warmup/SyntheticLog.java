@@ -1,15 +1,13 @@
 package dev.orderpipe.warmup;
 
-import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
-import dev.orderpipe.protocol.record.DepositEncoder;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Arrays;
@@ -20,13 +18,15 @@ final class SyntheticLog {
   private static final int ACCOUNT_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 24;
   private static final int ID_LETTERS = 5;
-  private static final long SYMBOL = FieldRules.encodeSymbol("BRK.B");
+  private static final String SYMBOL = "BRK.B";
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final BatchWriter batch = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
   private final BatchReader reader = new BatchReader();
-  private final OrderEncoder order = new OrderEncoder();
-  private final DepositEncoder deposit = new DepositEncoder();
+  private final RequestEncoder request = new RequestEncoder();
+  private final TextField symbol = TextField.of(SYMBOL);
+  private final TextField id = new TextField();
+  private final TextField orderId = new TextField();
   private int nextNumber;
 
   /** Returns a batch that is valid until the next call. */
@@ -56,36 +56,27 @@ final class SyntheticLog {
 
   /** Most even numbers are orders. */
   private void appendRequest(int number) {
-    RecordType type = number % 2 == 0 ? RecordType.ORDER : RecordType.CANCEL;
-    int orderNumber = number & -2;
-    order.wrap(batch.getBuffer(), batch.getBodyOffset());
+    int orderNumber = number % 2 == 0 ? number : (number & -2) - 2 * (number % 5);
+    long account = 1 + Math.floorMod(orderNumber / 2, ACCOUNT_COUNT);
+    formatId(number, id);
     if (number % 21 == 0 || number < 2 * ACCOUNT_COUNT) {
-      type = RecordType.DEPOSIT;
-      deposit.wrap(batch.getBuffer(), batch.getBodyOffset()).amount(1_000_000);
-    } else if (type == RecordType.ORDER) {
-      order
-          .side(number % 4 == 0 ? Side.BUY : Side.SELL)
-          .symbol(SYMBOL)
-          .quantity(1 + number % 97)
-          .price(1 + number * 31L % 9973);
+      request.encodeTransfer(RecordType.DEPOSIT, account, id, 1_000_000);
+    } else if (number % 2 == 0) {
+      Side side = number % 4 == 0 ? Side.BUY : Side.SELL;
+      request.encodeOrder(account, id, symbol, side, 1 + number % 97, 1 + number * 31L % 9973);
     } else {
-      orderNumber -= 2 * (number % 5);
+      request.encodeCancel(account, id, formatId(orderNumber, orderId), null, Side.NULL_VAL);
     }
-    order.tradingDay(1 | RequestReader.UNDATED_FLAG).account(1 + orderNumber / 2 % ACCOUNT_COUNT);
-    int end = putId(batch.getBodyOffset() + type.getBlockLength(), number);
-    end = type.hasOrderId() ? putId(end, orderNumber) : end;
-    batch.endRecord(type.getCode(), end - batch.getBodyOffset());
+    request.appendTo(batch);
   }
 
-  /** Returns the offset after the ID. */
-  private int putId(int offset, int number) {
-    byte[] bytes = batch.getBuffer().byteArray();
+  private static TextField formatId(int number, TextField target) {
     int length = ID_LETTERS + number % 27;
-    bytes[offset] = (byte) length;
-    Arrays.fill(bytes, offset + 1, offset + 1 + length, (byte) '0');
+    byte[] bytes = target.useStorage(length).byteArray();
+    Arrays.fill(bytes, 0, length, (byte) '0');
     for (int i = 0; i < ID_LETTERS; i++) {
-      bytes[offset + 1 + i] = (byte) ('A' + ((number >>> (4 * i)) & 15));
+      bytes[i] = (byte) ('A' + ((number >>> (4 * i)) & 15));
     }
-    return offset + 1 + length;
+    return target;
   }
 }

@@ -1,7 +1,6 @@
 package dev.orderpipe.gateway.input;
 
 import dev.orderpipe.protocol.Money;
-import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Locale;
 
@@ -18,12 +17,8 @@ public final class FieldParser {
     return (int) parsePositive(name, text, Integer.MAX_VALUE);
   }
 
-  /** Parses a trading day, which is negative if it was only assumed. */
   public static int parseTradingDay(String name, String text) {
-    return text.startsWith("-")
-        ? -(int)
-            parsePositive("the negated " + name, text.substring(1), -RequestReader.MIN_ASSUMED_DAY)
-        : parsePositiveInt(name, text);
+    return parsePositiveInt(name, text);
   }
 
   public static long parsePositiveMoney(String name, CharSequence text) {

@@ -110,7 +110,7 @@ public final class BatchReader {
     return run.firstRequestNumber() - run.unansweredCount();
   }
 
-  /** Returns the template ID of the record's message in {@code records.xml}. */
+  /** Returns the code of the record's {@link RecordType}. */
   public int getType() {
     return type;
   }

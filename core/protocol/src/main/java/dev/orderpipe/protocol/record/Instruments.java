@@ -20,8 +20,8 @@ public final class Instruments {
   private Instruments() {}
 
   public static long pack(RequestReader request) {
-    long side = request.hasValidSide() ? request.getSideCode() : 0;
-    return Long.compress(request.getSymbol(), CHARACTER_BITS) | (side << SYMBOL_BITS);
+    long side = request.getSideCode();
+    return Long.compress(request.getSymbol().getWord(0), CHARACTER_BITS) | (side << SYMBOL_BITS);
   }
 
   /** Returns whether {@code instrument} has each part that {@code expected} has. */
@@ -32,7 +32,7 @@ public final class Instruments {
     return (instrument & mask) == expected;
   }
 
-  /** Returns the symbol in the form of {@link dev.orderpipe.protocol.FieldRules#encodeSymbol}. */
+  /** Returns the symbol in the form of {@link dev.orderpipe.protocol.TextField#getWord}. */
   public static long getSymbol(long instrument) {
     long characters = Long.expand(instrument, CHARACTER_BITS);
     // A letter is a non-zero character without the bit 0x20.

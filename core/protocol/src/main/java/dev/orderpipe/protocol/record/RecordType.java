@@ -1,29 +1,41 @@
 package dev.orderpipe.protocol.record;
 
-import dev.orderpipe.protocol.Limits;
+import static dev.orderpipe.protocol.record.RequestFields.AMOUNT;
+import static dev.orderpipe.protocol.record.RequestFields.ID;
+import static dev.orderpipe.protocol.record.RequestFields.ORDER_DAY;
+import static dev.orderpipe.protocol.record.RequestFields.ORDER_ID;
+import static dev.orderpipe.protocol.record.RequestFields.PRICE;
+import static dev.orderpipe.protocol.record.RequestFields.QUANTITY;
+import static dev.orderpipe.protocol.record.RequestFields.SIDE;
+import static dev.orderpipe.protocol.record.RequestFields.SYMBOL;
+
 import java.util.Arrays;
 
-/** The records of {@code records.xml}. The stages switch on it without a default case. */
+/**
+ * The codes of all records. Code that handles a whole group tests {@link #getSender} or {@link
+ * #hasRequestId}, so that a new type changes only the files that know its fields.
+ */
 public enum RecordType {
-  ORDER(OrderEncoder.TEMPLATE_ID, OrderEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  CANCEL(CancelEncoder.TEMPLATE_ID, CancelEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  DEPOSIT(DepositEncoder.TEMPLATE_ID, DepositEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  WITHDRAWAL(WithdrawalEncoder.TEMPLATE_ID, WithdrawalEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  FILL(FillEncoder.TEMPLATE_ID, FillEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  SETTLEMENT(SettlementEncoder.TEMPLATE_ID, SettlementEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  MASS_CANCEL(MassCancelEncoder.TEMPLATE_ID, MassCancelEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  ACCOUNT_QUERY(AccountQueryEncoder.TEMPLATE_ID, AccountQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  DECISION_QUERY(
-      DecisionQueryEncoder.TEMPLATE_ID, DecisionQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  ORDER_STATUS_QUERY(
-      OrderStatusQueryEncoder.TEMPLATE_ID, OrderStatusQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  // RequestLayout: the code, the required fields, and the optional fields.
+  ORDER(1, ID | QUANTITY | PRICE | SIDE | SYMBOL, 0),
+  CANCEL(2, ID | ORDER_ID, SIDE | SYMBOL),
+  DEPOSIT(3, ID | AMOUNT, 0),
+  WITHDRAWAL(6, ID | AMOUNT, 0),
+  FILL(7, ID | ORDER_ID | QUANTITY | PRICE, ORDER_DAY),
+  SETTLEMENT(8, ID | AMOUNT, 0),
+  MASS_CANCEL(9, ID, 0),
+  DECISION_QUERY(5, ID, 0),
+  ORDER_STATUS_QUERY(13, ID, 0),
 
+  // commands.xml
+  ACCOUNT_QUERY(AccountQueryEncoder.TEMPLATE_ID, AccountQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
   END_OF_DAY(EndOfDayEncoder.TEMPLATE_ID, EndOfDayEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   KILL_SWITCH(KillSwitchEncoder.TEMPLATE_ID, KillSwitchEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   ORDER_LIMIT(OrderLimitEncoder.TEMPLATE_ID, OrderLimitEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   CONTROL_QUERY(ControlQueryEncoder.TEMPLATE_ID, ControlQueryEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   RESIZE(ResizeEncoder.TEMPLATE_ID, ResizeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
 
+  // control-entries.xml
   CONFIGURE(ConfigureEncoder.TEMPLATE_ID, ConfigureEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   SESSION_OPENED(
       SessionOpenedEncoder.TEMPLATE_ID, SessionOpenedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
@@ -45,6 +57,7 @@ public enum RecordType {
   DAY_PLANNED(DayPlannedEncoder.TEMPLATE_ID, DayPlannedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   DAY_STARTED(DayStartedEncoder.TEMPLATE_ID, DayStartedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
 
+  // stage-outputs.xml
   NEW_ORDER(NewOrderEncoder.TEMPLATE_ID, NewOrderEncoder.BLOCK_LENGTH, Sender.STAGE),
   NEW_CANCEL(NewCancelEncoder.TEMPLATE_ID, NewCancelEncoder.BLOCK_LENGTH, Sender.STAGE),
   NEW_FILL(NewFillEncoder.TEMPLATE_ID, NewFillEncoder.BLOCK_LENGTH, Sender.STAGE),
@@ -75,27 +88,37 @@ public enum RecordType {
 
   private static final RecordType[] BY_CODE = new RecordType[256];
 
-  // Tables, because a switch on the types of mixed requests would be mispredicted.
-  private static final int[] ID_COUNTS = new int[BY_CODE.length];
+  /** A table, because a switch on the types of mixed requests would be mispredicted. */
   private static final int[] MAX_OUTPUT_BYTES = new int[BY_CODE.length];
 
   static {
     Arrays.fill(BY_CODE, UNKNOWN);
     for (RecordType type : values()) {
       BY_CODE[type.code] = type;
-      ID_COUNTS[type.code] = countIds(type);
-      MAX_OUTPUT_BYTES[type.code] = computeMaxOutputBytes(type);
+      MAX_OUTPUT_BYTES[type.code] = OutputSizes.computeMaxOutputBytes(type);
     }
   }
 
   private final int code;
   private final int blockLength;
   private final Sender sender;
+  private final int requiredFields;
+  private final int optionalFields;
+
+  RecordType(int code, int requiredFields, int optionalFields) {
+    this(code, 0, Sender.CLIENT, requiredFields, optionalFields);
+  }
 
   RecordType(int code, int blockLength, Sender sender) {
+    this(code, blockLength, sender, 0, 0);
+  }
+
+  RecordType(int code, int blockLength, Sender sender, int requiredFields, int optionalFields) {
     this.code = code;
     this.blockLength = blockLength;
     this.sender = sender;
+    this.requiredFields = requiredFields;
+    this.optionalFields = optionalFields;
   }
 
   /** {@code code} is an unsigned byte. */
@@ -107,7 +130,7 @@ public enum RecordType {
     return code;
   }
 
-  /** Returns the length of the fixed fields. */
+  /** Returns the length of the fixed fields of a type that has a schema. */
   public int getBlockLength() {
     return blockLength;
   }
@@ -118,118 +141,21 @@ public enum RecordType {
 
   /** Returns whether a {@link RequestReader} reads this type. */
   public boolean hasRequestId() {
-    return ID_COUNTS[code] > 0;
+    return (requiredFields & ID) != 0;
   }
 
   /** Returns whether the ID of an order follows the request's own. */
   public boolean hasOrderId() {
-    return ID_COUNTS[code] > 1;
+    return (requiredFields & ORDER_ID) != 0;
   }
 
-  /**
-   * Returns the length of the longest body, other than a copy, that a stage emits for this type. A
-   * log of format 1 reserved 24 bytes for every type, so the output for its records must not exceed
-   * that or their own length.
-   */
+  /** Returns the length of the longest body, other than a copy, that a stage emits for it. */
   public int getMaxOutputBytes() {
     return MAX_OUTPUT_BYTES[code];
   }
 
-  private static int countIds(RecordType type) {
-    return switch (type) {
-      case CANCEL, FILL -> 2;
-      case ORDER,
-          DEPOSIT,
-          WITHDRAWAL,
-          SETTLEMENT,
-          MASS_CANCEL,
-          DECISION_QUERY,
-          ORDER_STATUS_QUERY ->
-          1;
-      case ACCOUNT_QUERY,
-          END_OF_DAY,
-          KILL_SWITCH,
-          ORDER_LIMIT,
-          CONTROL_QUERY,
-          RESIZE,
-          CONFIGURE,
-          SESSION_OPENED,
-          SESSION_CLOSED,
-          MEMBERSHIP_CHANGED,
-          CHECKPOINT,
-          CHECKPOINT_STABLE,
-          REWIND,
-          SLOT_REPLACED,
-          OPEN_ORDER_LIMIT,
-          TEST_CLUSTER,
-          DAY_PLANNED,
-          DAY_STARTED,
-          NEW_ORDER,
-          NEW_CANCEL,
-          NEW_FILL,
-          ORDER_LOOKUP,
-          NEW_DEPOSIT,
-          NEW_WITHDRAWAL,
-          NEW_SETTLEMENT,
-          NEW_MASS_CANCEL,
-          RETRY,
-          DATED_DECISION,
-          DECISION,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
-          0;
-    };
-  }
-
-  private static int computeMaxOutputBytes(RecordType type) {
-    return switch (type) {
-      case ORDER -> OrderFields.MAX_ORDER_BYTES;
-      case CANCEL -> OrderFields.MAX_CANCEL_BYTES;
-      case FILL -> NewFillEncoder.BLOCK_LENGTH;
-      case ACCOUNT_QUERY -> AccountStateEncoder.BLOCK_LENGTH;
-      case ORDER_STATUS_QUERY -> OrderStateEncoder.BLOCK_LENGTH;
-      case CONTROL_QUERY -> ControlStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_ID_LENGTH;
-      case DEPOSIT,
-          WITHDRAWAL,
-          SETTLEMENT,
-          MASS_CANCEL,
-          DECISION_QUERY,
-          END_OF_DAY,
-          KILL_SWITCH,
-          ORDER_LIMIT,
-          RESIZE,
-          CONFIGURE,
-          SESSION_OPENED,
-          SESSION_CLOSED,
-          MEMBERSHIP_CHANGED,
-          CHECKPOINT,
-          CHECKPOINT_STABLE,
-          REWIND,
-          SLOT_REPLACED,
-          OPEN_ORDER_LIMIT,
-          TEST_CLUSTER,
-          DAY_PLANNED,
-          DAY_STARTED,
-          NEW_ORDER,
-          NEW_CANCEL,
-          NEW_FILL,
-          ORDER_LOOKUP,
-          NEW_DEPOSIT,
-          NEW_WITHDRAWAL,
-          NEW_SETTLEMENT,
-          NEW_MASS_CANCEL,
-          RETRY,
-          DATED_DECISION,
-          DECISION,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
-          RetryEncoder.BLOCK_LENGTH;
-    };
+  /** Returns whether a request of this type may have exactly these {@link RequestFields}. */
+  boolean matchesFields(int presentFields) {
+    return (presentFields & ~optionalFields) == requiredFields;
   }
 }

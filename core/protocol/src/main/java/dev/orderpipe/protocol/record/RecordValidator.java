@@ -4,15 +4,17 @@ import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
 
 /**
  * The checks of a logged record that need no state. The log holds whatever an authenticated client
  * framed as a record, so every reader of the log validates a record before it decodes one.
  */
 public final class RecordValidator {
-  private static final int VERSION = OrderDecoder.SCHEMA_VERSION;
+  private static final int VERSION = KillSwitchDecoder.SCHEMA_VERSION;
 
   private final RequestReader request = new RequestReader();
+  private final TextField clientName = new TextField();
   private final KillSwitchDecoder killSwitch = new KillSwitchDecoder();
   private final OrderLimitDecoder orderLimit = new OrderLimitDecoder();
 
@@ -29,10 +31,11 @@ public final class RecordValidator {
     if (!isPermitted) {
       return Reason.NOT_PERMITTED;
     }
-    if (type.hasRequestId() && !request.wrap(input).hasValidLayout()) {
-      return Reason.MALFORMED;
-    }
-    return hasValidFields(type, input) ? Reason.OK : Reason.MALFORMED;
+    boolean isValid =
+        type.hasRequestId()
+            ? request.wrap(input).isValid()
+            : type.getSender() == RecordType.Sender.SEQUENCER || isValidCommand(type, input);
+    return isValid ? Reason.OK : Reason.MALFORMED;
   }
 
   /** Returns the view of the last validated record, if that is valid and has a request ID. */
@@ -53,55 +56,15 @@ public final class RecordValidator {
     return offset;
   }
 
-  private boolean hasValidFields(RecordType type, BatchReader input) {
+  private boolean isValidCommand(RecordType type, BatchReader input) {
     return switch (type) {
-      case ORDER ->
-          request.hasValidSide()
-              && FieldRules.isValidSymbol(request.getSymbol())
-              && hasQuantityAndPrice();
-      case FILL -> hasQuantityAndPrice() && request.getOrderDay() >= 0;
-      case DEPOSIT, WITHDRAWAL, SETTLEMENT -> request.getAmount() > 0;
-      case CANCEL, MASS_CANCEL, DECISION_QUERY, ORDER_STATUS_QUERY -> true;
       case ACCOUNT_QUERY, CONTROL_QUERY -> input.getBodyLength() == type.getBlockLength();
       case END_OF_DAY, RESIZE -> endsWithOperatorAndCause(input);
       case KILL_SWITCH ->
           skipOperatorAndCause(input) <= getEndOffset(input) && isValidKillSwitch(input);
       case ORDER_LIMIT -> endsWithOperatorAndCause(input) && isValidOrderLimit(input);
-      case CONFIGURE,
-          SESSION_OPENED,
-          SESSION_CLOSED,
-          MEMBERSHIP_CHANGED,
-          CHECKPOINT,
-          CHECKPOINT_STABLE,
-          REWIND,
-          SLOT_REPLACED,
-          OPEN_ORDER_LIMIT,
-          TEST_CLUSTER,
-          DAY_PLANNED,
-          DAY_STARTED ->
-          true;
-      case NEW_ORDER,
-          NEW_CANCEL,
-          NEW_FILL,
-          ORDER_LOOKUP,
-          NEW_DEPOSIT,
-          NEW_WITHDRAWAL,
-          NEW_SETTLEMENT,
-          NEW_MASS_CANCEL,
-          RETRY,
-          DATED_DECISION,
-          DECISION,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
-          false;
+      default -> false;
     };
-  }
-
-  private boolean hasQuantityAndPrice() {
-    return request.getQuantity() > 0 && request.getPrice() > 0;
   }
 
   private boolean isValidKillSwitch(BatchReader input) {
@@ -123,11 +86,11 @@ public final class RecordValidator {
     return orderLimit.maxQuantity() >= 0 && orderLimit.maxValue() >= 0;
   }
 
-  private static boolean endsWithClientName(BatchReader input) {
+  private boolean endsWithClientName(BatchReader input) {
     int offset = skipOperatorAndCause(input);
     int length = input.getBuffer().getByte(offset);
     return offset + 1 + length == getEndOffset(input)
-        && FieldRules.isValidId(input.getBuffer(), offset + 1, length);
+        && FieldRules.isValidId(clientName.wrap(input.getBuffer(), offset + 1, length));
   }
 
   private static boolean endsWithOperatorAndCause(BatchReader input) {

@@ -3,10 +3,10 @@ package dev.orderpipe.protocol.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +86,7 @@ class RecordValidatorTest {
           side,     symbol, quantity, price, id, expected
           SELL,     A,      1,        1,     a,  OK
           NULL_VAL, A,      1,        1,     a,  MALFORMED
-          BUY,      a,      1,        1,     a,  MALFORMED
+          BUY,      '',     1,        1,     a,  MALFORMED
           BUY,      A,      0,        1,     a,  MALFORMED
           BUY,      A,      1,        0,     a,  MALFORMED
           BUY,      A,      -1,       -1,    a,  MALFORMED
@@ -169,32 +169,31 @@ class RecordValidatorTest {
   }
 
   private Header encodeOrder(Side side, String symbol, long quantity, long price, String id) {
-    OrderEncoder encoder = new OrderEncoder().wrap(body, 0);
-    encoder
-        .side(side)
-        .symbol(FieldRules.encodeSymbol(symbol))
-        .quantity(quantity)
-        .price(price)
-        .id(id);
-    return new Header(OrderEncoder.TEMPLATE_ID, encoder.encodedLength());
+    return copyRequest(
+        new RequestEncoder()
+            .encodeOrder(1, TextField.of(id), TextField.of(symbol), side, quantity, price));
   }
 
   private Header encodeCancel(String id, String orderId) {
-    CancelEncoder encoder = new CancelEncoder().wrap(body, 0);
-    encoder.id(id).orderId(orderId);
-    return new Header(CancelEncoder.TEMPLATE_ID, encoder.encodedLength());
+    return copyRequest(
+        new RequestEncoder()
+            .encodeCancel(1, TextField.of(id), TextField.of(orderId), null, Side.NULL_VAL));
   }
 
   private Header encodeDeposit(long amount) {
-    DepositEncoder encoder = new DepositEncoder().wrap(body, 0);
-    encoder.amount(amount).id("id");
-    return new Header(DepositEncoder.TEMPLATE_ID, encoder.encodedLength());
+    return copyRequest(
+        new RequestEncoder().encodeTransfer(RecordType.DEPOSIT, 1, TextField.of("id"), amount));
   }
 
   private Header encodeDecisionQuery() {
-    DecisionQueryEncoder encoder = new DecisionQueryEncoder().wrap(body, 0);
-    encoder.id("id");
-    return new Header(DecisionQueryEncoder.TEMPLATE_ID, encoder.encodedLength());
+    return copyRequest(
+        new RequestEncoder().encodeIdentity(RecordType.DECISION_QUERY, 1, TextField.of("id")));
+  }
+
+  private Header copyRequest(RequestEncoder request) {
+    int bodyLength = request.getRecordLength() - BatchLayout.RECORD_HEADER_BYTES;
+    body.putBytes(0, request.getRecord(), BatchLayout.RECORD_HEADER_BYTES, bodyLength);
+    return new Header(BatchLayout.getRecordType(request.getRecord(), 0), bodyLength);
   }
 
   private Header encodeEndOfDay() {

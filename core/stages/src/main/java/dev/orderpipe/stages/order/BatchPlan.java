@@ -118,7 +118,7 @@ final class BatchPlan {
   private void planRequest(BatchReader input, OrderStageState state, PlannedRecord record) {
     RequestReader request = validator.getRequest();
     record.account = AccountNumbers.narrow(request.getAccount(), record.sessionId);
-    record.tradingDay = request.getTradingDay();
+    record.tradingDay = request.getEpochDay() == 0 ? state.tradingDay() : request.getEpochDay();
     hasher.hashRequest(input, request, record);
     addLookups(request, state, record);
     selectEarlierLookups(request, state, record);
@@ -144,18 +144,15 @@ final class BatchPlan {
   private void addLookups(RequestReader request, OrderStageState state, PlannedRecord record) {
     record.currentDay = state.tradingDay();
     record.rulesVersion = state.rulesVersion();
-    int day = request.isUndated() ? state.tradingDay() : request.getTradingDay();
+    int day = request.getEpochDay() == 0 ? state.tradingDay() : request.getEpochDay();
     record.lookupIndex = addLookup(record, day, record.keyHigh, record.keyLow);
     record.orderLookupIndex =
         state.hasMigratedOrders() && request.getType().hasOrderId()
             ? addLookup(record, day, record.orderKeyHigh, record.orderKeyLow)
             : NO_LOOKUP;
-    record.nextDayLookupIndex =
-        request.assumesDay(state.tradingDay() - 1)
-            ? addLookup(record, state.tradingDay(), record.keyHigh, record.keyLow)
-            : NO_LOOKUP;
+    record.nextDayLookupIndex = NO_LOOKUP;
     record.previousDayLookupIndex = NO_LOOKUP;
-    if ((request.isUndated() || request.assumesDay(state.tradingDay())) && day > 1) {
+    if ((request.getEpochDay() == 0) && day > 1) {
       undatedRequests.add(record);
     }
   }
@@ -178,7 +175,7 @@ final class BatchPlan {
     record.movesMoney = MONEY_TYPES.contains(record.type);
     boolean usesArchive = record.movesMoney || state.archivesAllTypes();
     record.firstSearchedDay = usesArchive ? 0 : state.retainedDays().firstKeptDay();
-    record.searchesEarlierDays = request.isUndated() || request.assumesDay(record.tradingDay);
+    record.searchesEarlierDays = request.getEpochDay() == 0;
     if (record.searchesEarlierDays) {
       earlierDayRequests.add(record);
     }

@@ -127,7 +127,7 @@ final class OrderOutput {
     putOrderKey(plan, output);
     fill.wrap(output.getBuffer(), output.getBodyOffset())
         .orderSequence(order == null ? 0 : order.getSequence())
-        .orderDay(request.getOrderDay() == 0 ? defaultOrderDay : request.getOrderDay())
+        .orderDay(request.getOrderEpochDay() == 0 ? defaultOrderDay : request.getOrderEpochDay())
         .quantity(request.getQuantity())
         .price(request.getPrice());
     output.endRecord(RecordType.NEW_FILL);

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.order;
 
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.Instruments;
@@ -68,7 +69,7 @@ final class RequestHasher {
 
   /** Sets the keys and hashes of {@code target}. {@code request} is the record of {@code input}. */
   void hashRequest(BatchReader input, RequestReader request, PlannedRecord target) {
-    hashId(input.getBuffer(), request.getAccount(), request.getIdOffset());
+    hashId(request.getAccount(), request.decodeId());
     target.keyHigh = identityHash.getFirstHalf();
     target.keyLow = (int) identityHash.getSecondHalf();
     RecordType type = request.getType();
@@ -76,9 +77,14 @@ final class RequestHasher {
     target.valueHash =
         type == RecordType.CANCEL
             ? 0
-            : valueHasher.hashFixedFields(type, input.getBuffer(), input.getBodyOffset());
+            : valueHasher.hashValues(
+                type,
+                request.getSideCode(),
+                request.getSymbol().getWord(0),
+                request.getQuantity(),
+                request.getPriceOrAmount());
     if (type.hasOrderId()) {
-      hashId(input.getBuffer(), request.getAccount(), request.getOrderIdOffset());
+      hashId(request.getAccount(), request.decodeOrderId());
       target.valueHash += identityHash.getFirstHalf();
     }
     // The two hashes are not independent, because an order ID may equal the request's ID.
@@ -86,11 +92,11 @@ final class RequestHasher {
     target.orderKeyHigh = identityHash.getFirstHalf();
     target.orderKeyLow = (int) identityHash.getSecondHalf();
     if (type == RecordType.ORDER) {
-      splitOrderId(input.getBuffer(), request.getIdOffset(), target);
+      splitOrderId(request.decodeId(), target);
     } else if (type == RecordType.FILL) {
-      splitOrderId(input.getBuffer(), request.getOrderIdOffset(), target);
+      splitOrderId(request.decodeOrderId(), target);
     }
-    target.orderDay = request.getOrderDay();
+    target.orderDay = request.getOrderEpochDay();
     target.clientHash = valueHasher.hashOptionalField(request.getClientHash());
     long condition = type == RecordType.CANCEL ? Instruments.pack(request) : 0;
     target.symbolHash = valueHasher.hashOptionalField(Instruments.getSymbol(condition));
@@ -98,8 +104,10 @@ final class RequestHasher {
   }
 
   /** Each digit counts one more than its value, so "A", "A0" and "A00" get ascending numbers. */
-  private void splitOrderId(Buffer buffer, int offset, PlannedRecord target) {
-    int length = buffer.getByte(offset);
+  private void splitOrderId(TextField id, PlannedRecord target) {
+    Buffer buffer = id.getBuffer();
+    int offset = id.getOffset() - 1;
+    int length = id.getLength();
     int digitCount = 0;
     target.orderNumber = 0;
     for (int weight = 1; digitCount < Math.min(length, MAX_NUMBER_DIGITS); weight *= 10) {
@@ -116,7 +124,7 @@ final class RequestHasher {
     target.orderPrefixKey = OrderIdRanges.createKey(prefixLength, identityHash.getFirstHalf());
   }
 
-  private void hashId(Buffer buffer, long account, int offset) {
-    identityHash.hash(account, buffer, offset + 1, buffer.getByte(offset));
+  private void hashId(long account, TextField id) {
+    identityHash.hash(account, id.getBuffer(), id.getOffset(), id.getLength());
   }
 }

@@ -1,8 +1,6 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.Instruments;
-import dev.orderpipe.protocol.record.OrderEncoder;
 import dev.orderpipe.protocol.record.OrderFields;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
@@ -15,8 +13,8 @@ import java.util.function.LongPredicate;
  * divisors is tried as the quantity. See journal/request-identity.md.
  */
 final class MigratedOrderMatcher {
-  private final Buffer candidateBody = new Buffer(OrderEncoder.BLOCK_LENGTH);
-  private final OrderEncoder candidate = new OrderEncoder().wrap(candidateBody, 0);
+  private long symbol;
+  private Side side = Side.BUY;
   private final Divisors divisors = new Divisors();
   private final LongPredicate quantityPredicate = this::matchesQuantity;
   private ValueHasher hasher = new ValueHasher(0);
@@ -32,7 +30,7 @@ final class MigratedOrderMatcher {
     orderValue = originalValue;
     orderFingerprint = cancel.getOrderFingerprint();
     long instrument = cancel.getInstrument();
-    candidate.symbol(Instruments.getSymbol(instrument));
+    symbol = Instruments.getSymbol(instrument);
     return Instruments.getSideCode(instrument) == 0
         ? matchesSide(Side.BUY) || matchesSide(Side.SELL)
         : matchesSide(Instruments.getSide(instrument));
@@ -44,13 +42,14 @@ final class MigratedOrderMatcher {
   }
 
   private boolean matchesSide(Side side) {
-    candidate.side(side);
+    this.side = side;
     return divisors.anyMatch(orderValue, quantityPredicate);
   }
 
   private boolean matchesQuantity(long quantity) {
     candidateQuantity = quantity;
-    candidate.quantity(quantity).price(orderValue / quantity);
-    return hasher.hashFixedFields(RecordType.ORDER, candidateBody, 0) == orderFingerprint;
+    return hasher.hashValues(
+            RecordType.ORDER, side.value(), symbol, quantity, orderValue / quantity)
+        == orderFingerprint;
   }
 }

@@ -18,7 +18,6 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.ScratchAccounts;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
-import dev.orderpipe.protocol.record.FillEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
@@ -165,10 +164,8 @@ class RiskRulesTest {
     assertDecision(createEndOfDay(day++), "ok");
     openOrder("A");
     LoggedRecord fill = createFill(day, 1, "F", "A", 10, 10);
-    new FillEncoder().wrap(fill.body(), 0).orderDay(3);
-    assertDecision(fill, "malformed");
-    new FillEncoder().wrap(fill.body(), 0).orderDay(1);
-    assertDecision(fill, "late_fill");
+    assertDecision(fill.withOrderDay(3), "malformed");
+    assertDecision(fill.withOrderDay(1), "late_fill");
     assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
     assertThat(chain.queryOrder(2, 1, "A")).isEqualTo("open 10 0");
   }

@@ -2,7 +2,6 @@ package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.FieldRules;
-import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestType;
 import java.io.IOException;
@@ -112,7 +111,7 @@ final class RowParser {
   }
 
   private int parseTradingDay() throws MalformedFileException {
-    int day = parseDay(Column.TRADING_DAY, RequestReader.MIN_ASSUMED_DAY);
+    int day = parseDay(Column.TRADING_DAY, 0);
     if (day == 0) {
       throw cells.createError(Column.TRADING_DAY, "at least 1, or the negative day of a result");
     }

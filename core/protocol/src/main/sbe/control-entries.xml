@@ -1,0 +1,95 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
+    xmlns:xi="http://www.w3.org/2001/XInclude"
+    package="dev.orderpipe.protocol.record" id="1" version="0" byteOrder="littleEndian">
+  <xi:include href="include/record-types.xml"/>
+
+  <!-- The sequencer's own records. Every stage copies them. -->
+
+  <!-- Precedes every session. The hash key is the secret of the request index. -->
+  <sbe:message name="Configure" id="20">
+    <field name="partition" id="1" type="int32"/>
+    <field name="partitionCount" id="2" type="int32"/>
+    <field name="accountCount" id="3" type="int64"/>
+    <field name="maxOpenOrders" id="4" type="int64"/>
+    <field name="hashKeyHigh" id="5" type="int64"/>
+    <field name="hashKeyLow" id="6" type="int64"/>
+  </sbe:message>
+
+  <!-- Replaces any earlier session with this ID. Replies go to address and port. One byte
+       follows; see RulesVersion. -->
+  <sbe:message name="SessionOpened" id="21">
+    <field name="sessionId" id="1" type="uint16"/>
+    <field name="sessionNumber" id="2" type="int64"/>
+    <field name="nonce" id="3" type="int64"/>
+    <field name="address" id="4" type="IpAddress"/>
+    <field name="port" id="5" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="SessionClosed" id="22">
+    <field name="sessionId" id="1" type="uint16"/>
+  </sbe:message>
+
+  <!-- cause NONE readmits the node. -->
+  <sbe:message name="MembershipChanged" id="23">
+    <field name="nodeIndex" id="1" type="int8"/>
+    <field name="cause" id="2" type="EjectionCause"/>
+  </sbe:message>
+
+  <!-- Every node takes a snapshot after the batch that holds this record. -->
+  <sbe:message name="Checkpoint" id="24"/>
+
+  <!-- digests are the stages' batch digests at checkpointIndex. -->
+  <sbe:message name="CheckpointStable" id="25">
+    <field name="checkpointIndex" id="1" type="int64"/>
+    <field name="digests" id="2" type="StageDigests"/>
+  </sbe:message>
+
+  <!-- Opens an epoch, in which all stages start from checkpointIndex: the stable checkpoint, or
+       the one before it, which then is the stable one again. Stages learn of it from ClusterState,
+       and ignore the record. -->
+  <sbe:message name="Rewind" id="26">
+    <field name="epoch" id="1" type="int32"/>
+    <field name="checkpointIndex" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Gives the slot a new occupant, and raises the version of the slot table by 1. -->
+  <sbe:message name="SlotReplaced" id="27">
+    <field name="nodeIndex" id="1" type="int8"/>
+    <field name="address" id="2" type="IpAddress"/>
+    <field name="port" id="3" type="uint16"/>
+  </sbe:message>
+
+  <!-- The limits in effect, which follow from the risk replicas' memory. Lower ones evict nothing. -->
+  <sbe:message name="OpenOrderLimit" id="28">
+    <field name="maxOpenOrders" id="1" type="int64"/>
+    <field name="maxAccountRows" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Permits generated load, for good. It has an effect only before Configure. -->
+  <sbe:message name="TestCluster" id="29"/>
+
+  <!-- The date and start of the current day, by two sequencers' clocks, and its ClosePlan. It follows
+       Configure and each EndOfDay, and is repeated when the schedule changes or the clocks step. -->
+  <sbe:message name="DayPlanned" id="38">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="epochDay" id="2" type="int32"/>
+    <field name="startMicros" id="3" type="int64"/>
+    <field name="previousStartMicros" id="4" type="int64"/>
+    <field name="scheduleId" id="5" type="int64"/>
+    <field name="clockStepMicros" id="6" type="int64"/>
+    <field name="originalEpochDay" id="7" type="int32"/>
+    <field name="originalStartMicros" id="8" type="int64"/>
+    <field name="originalPreviousStartMicros" id="9" type="int64"/>
+    <field name="bootMicros" id="10" type="int64"/>
+    <field name="startKind" id="11" type="int8"/>
+    <field name="closedEpochDay" id="12" type="int32"/>
+  </sbe:message>
+
+  <!-- A DayPlanned without a ClosePlan, in older logs. -->
+  <sbe:message name="DayStarted" id="30">
+    <field name="tradingDay" id="1" type="int32"/>
+    <field name="epochDay" id="2" type="int32"/>
+    <field name="startMicros" id="3" type="int64"/>
+    <field name="previousStartMicros" id="4" type="int64"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -1,0 +1,119 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
+    xmlns:xi="http://www.w3.org/2001/XInclude"
+    package="dev.orderpipe.protocol.record" id="1" version="0" byteOrder="littleEndian">
+  <xi:include href="include/record-types.xml"/>
+
+  <!-- Starts the replies that a reply replica sends for a run; see ReplyRuns. digest is the stage's
+       state hash at the last of them, and runLength includes this header. -->
+  <sbe:message name="ReplyRun" id="202">
+    <field name="firstRequestNumber" id="1" type="int64"/>
+    <field name="firstSequence" id="2" type="int64"/>
+    <field name="digest" id="3" type="int64"/>
+    <field name="replyCount" id="4" type="uint16"/>
+    <field name="runLength" id="5" type="uint16"/>
+  </sbe:message>
+
+  <!-- The order stage's output. keyHigh and keyLow are the secret hash of an order's account and
+       ID. OrderFields describes the packed fields that follow in NewOrder and NewCancel. -->
+  <sbe:message name="NewOrder" id="40">
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="NewCancel" id="41">
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="NewFill" id="47">
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+    <field name="orderSequence" id="4" type="int64"/>
+    <field name="orderDay" id="5" type="int32"/>
+    <field name="quantity" id="6" type="int64"/>
+    <field name="price" id="7" type="int64"/>
+  </sbe:message>
+  <sbe:message name="OrderLookup" id="48">
+    <field name="account" id="1" type="int32"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+    <field name="orderSequence" id="4" type="int64"/>
+    <field name="orderDay" id="5" type="int32"/>
+    <field name="earlierSequence" id="6" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewDeposit" id="42">
+    <field name="account" id="1" type="int32"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewWithdrawal" id="49">
+    <field name="account" id="1" type="int32"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewSettlement" id="50">
+    <field name="account" id="1" type="int32"/>
+    <field name="amount" id="2" type="int64"/>
+  </sbe:message>
+  <sbe:message name="NewMassCancel" id="51">
+    <field name="account" id="1" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Retry" id="43">
+    <field name="originalSequence" id="1" type="int64"/>
+    <field name="tradingDay" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- A decision whose result has another trading day than the one that the client assumed.
+       A conflict with a closed day that the client only assumed has that day negated. -->
+  <sbe:message name="DatedDecision" id="52">
+    <field name="reason" id="1" type="int8"/>
+    <field name="tradingDay" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- The risk stage's output. reason includes BatchWriter.ORDER_DECISION_FLAG. -->
+  <sbe:message name="Decision" id="44">
+    <field name="reason" id="1" type="int8"/>
+  </sbe:message>
+
+  <!-- The record ends before filledExposure if that is 0; see RecordType. -->
+  <sbe:message name="AccountState" id="45">
+    <field name="balance" id="1" type="int64"/>
+    <field name="exposure" id="2" type="int64"/>
+    <field name="openOrderCount" id="3" type="int32"/>
+    <field name="tradingDay" id="5" type="int32"/>
+    <field name="filledExposure" id="4" type="int64"/>
+  </sbe:message>
+
+  <!-- The risk stage assumes that the request at sequence is an accepted order. The reply stage
+       knows, and corrects status and decision. If it is no order, the answer is about the previous
+       day's request with that ID, at earlierSequence, unless that is 0. -->
+  <sbe:message name="OrderState" id="53">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="tradingDay" id="2" type="int32"/>
+    <field name="status" id="3" type="int8"/>
+    <field name="decision" id="4" type="int8"/>
+    <field name="side" id="5" type="Side"/>
+    <field name="symbol" id="6" type="int64"/>
+    <field name="price" id="7" type="int64"/>
+    <field name="openQuantity" id="8" type="int64"/>
+    <field name="filledQuantity" id="9" type="int64"/>
+    <field name="filledValue" id="10" type="int64"/>
+    <field name="earlierSequence" id="11" type="int64"/>
+  </sbe:message>
+  <sbe:message name="ControlState" id="54">
+    <field name="nextCursor" id="1" type="int64"/>
+    <field name="scope" id="2" type="KillScope"/>
+    <field name="target" id="3" type="int64"/>
+    <field name="engaged" id="4" type="int8"/>
+    <field name="maxQuantity" id="5" type="int64"/>
+    <field name="maxValue" id="6" type="int64"/>
+    <data name="client" id="7" type="Ascii"/>
+  </sbe:message>
+
+  <!-- The reply stage's output, which only its digest and the audit read. -->
+  <sbe:message name="Reply" id="46">
+    <field name="sequence" id="1" type="int64"/>
+    <field name="reason" id="2" type="int8"/>
+    <field name="duplicate" id="3" type="int8"/>
+  </sbe:message>
+</sbe:messageSchema>

@@ -104,6 +104,9 @@
     <!-- From the leader: the time since the session was opened. The maximum if that is unknown. -->
     <field name="holderAgeNanos" id="34" type="int64"/>
     <field name="testCluster" id="31" type="int8"/>
+    <!-- The fixed settings that the client must share. The count is 0 until it is logged. -->
+    <field name="partitionCount" id="35" type="uint16"/>
+    <field name="datagramBytes" id="36" type="uint16"/>
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
     <field name="committedSequence" id="40" type="int64"/>
     <field name="committedRequestNumber" id="41" type="int64"/>

@@ -50,7 +50,7 @@ public final class Gateway implements Agent, AutoCloseable {
   /** Why every request is refused from now on. */
   private @Nullable Reason closeReason;
 
-  private SessionRefusedException.@Nullable Kind refusal;
+  private @Nullable SessionRefusedException refusal;
 
   /**
    * The time of the first submission since the last poll: a clock read costs a tenth of a request.
@@ -112,7 +112,7 @@ public final class Gateway implements Agent, AutoCloseable {
    */
   public boolean finishConnect() throws ConnectException {
     if (refusal != null) {
-      throw new SessionRefusedException(refusal, access.principal());
+      throw refusal;
     }
     long elapsedNs = clock.getMonotonicNs() - startNs;
     if (Arrays.stream(partitions).anyMatch(PartitionClient::hasResponded)) {
@@ -303,9 +303,18 @@ public final class Gateway implements Agent, AutoCloseable {
     // The ID was free in another partition, so a process may have left this session in an outage.
     boolean blocksOnlyPartition = isConnected && guard.isBlockedBySilentHolder();
     if (closeReason == null && guard.getRefusal() != null && !blocksOnlyPartition) {
-      refusal = guard.getRefusal();
+      refusal = new SessionRefusedException(guard.getRefusal(), access.principal());
       closeReason =
-          refusal == SessionRefusedException.Kind.GATEWAY_IN_USE ? Reason.FENCED : Reason.CLOSED;
+          refusal.getKind() == SessionRefusedException.Kind.GATEWAY_IN_USE
+              ? Reason.FENCED
+              : Reason.CLOSED;
+    }
+    String mismatch = partitions[partition].getSettingsMismatch();
+    if (closeReason == null && mismatch != null) {
+      refusal =
+          new SessionRefusedException(
+              SessionRefusedException.Kind.CONFIGURATION_MISMATCH, mismatch);
+      closeReason = Reason.CLOSED;
     }
     if (closeReason == null && partitions[partition].isFenced()) {
       closeReason = Reason.FENCED;

@@ -34,6 +34,7 @@ final class PartitionClient {
   private final OpenGuard openGuard;
   private Session session;
   private RequestSender sender;
+  private @Nullable String settingsMismatch;
 
   private volatile long openOrderLimit;
   private long nowNs;
@@ -148,7 +149,12 @@ final class PartitionClient {
         && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
       status.wrap(buffer, offset, length, SessionStatusDecoder.SCHEMA_VERSION);
-      onStatus(node.slot());
+      if (settingsMismatch == null) {
+        settingsMismatch = SettingsCheck.findMismatch(context.access().config(), status);
+      }
+      if (settingsMismatch == null) {
+        onStatus(node.slot());
+      }
     }
     publishDeadline();
     context.messageListener().accept(partition);
@@ -168,6 +174,10 @@ final class PartitionClient {
 
   boolean hasLostDecisions() {
     return replies.hasLostDecisions();
+  }
+
+  @Nullable String getSettingsMismatch() {
+    return settingsMismatch;
   }
 
   OpenGuard getOpenGuard() {

@@ -73,6 +73,8 @@ final class FakePartition {
   boolean available = true;
   boolean lowDisk;
   boolean testCluster;
+  int partitionCount;
+  int datagramBytes;
   boolean relaysProbes = true;
   int tradingDay = 1;
   int requestMessageCount;
@@ -291,6 +293,8 @@ final class FakePartition {
         .holderPort(holder.getPort())
         .holderAgeNanos(clock.getMonotonicNs() - sessionOpenNs)
         .testCluster(Flags.encode(testCluster))
+        .partitionCount(partitionCount)
+        .datagramBytes(datagramBytes)
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
         .committedRequestNumber(getNextRequestNumber())
         .nextRequestNumber(getNextRequestNumber())

@@ -43,6 +43,24 @@ class OpenGuardTest {
   }
 
   @Test
+  void refusesAClusterWithAnotherPartitionCount() throws IOException {
+    partition.partitionCount = 2;
+
+    assertThatThrownBy(startTool(GatewaySettings.DEFAULT)::finishConnect)
+        .isInstanceOf(SessionRefusedException.class)
+        .hasMessageContainingAll("has partitions = 1", "has partitions = 2");
+  }
+
+  @Test
+  void refusesAClusterWithAnotherDatagramSize() throws IOException {
+    partition.datagramBytes = 1201;
+
+    assertThatThrownBy(startTool(GatewaySettings.DEFAULT)::finishConnect)
+        .isInstanceOf(SessionRefusedException.class)
+        .hasMessageContaining("datagram_bytes = 1201");
+  }
+
+  @Test
   void takesOverInATestCluster() throws IOException {
     partition.testCluster = true;
 

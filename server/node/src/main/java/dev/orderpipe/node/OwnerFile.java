@@ -8,6 +8,9 @@ import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +23,7 @@ import java.util.regex.Pattern;
 public final class OwnerFile {
   public static final String NAME = "owner-info";
   private static final int MAX_LENGTH = 4096;
+  private static final int SETTING_COUNT = 6;
 
   /** The log holds these settings, and {@code resize} changes them. */
   private static final Pattern INITIAL_SETTING = Pattern.compile("(accounts|max_open_orders) = .*");
@@ -33,12 +37,30 @@ public final class OwnerFile {
     this.node = node;
     expectedLines =
         List.of(
-            "cluster_id = " + HexFormat.of().toHexDigits(cluster.clusterId()),
-            "partitions = " + cluster.getPartitionCount(),
+            formatClusterId(cluster),
+            formatPartitionCount(cluster),
             "node = " + node.name(),
             "accounts = " + cluster.accountCount(),
-            "datagram_bytes = " + cluster.datagramBytes(),
+            formatDatagramBytes(cluster),
             "max_open_orders = " + cluster.limits().maxOpenOrders());
+  }
+
+  public static String formatClusterId(ClusterConfig cluster) {
+    return "cluster_id = " + HexFormat.of().toHexDigits(cluster.clusterId());
+  }
+
+  /** Returns the lines that all nodes of {@code cluster} record, and that may never change. */
+  public static List<String> formatFixedSettings(ClusterConfig cluster) {
+    return List.of(formatPartitionCount(cluster), formatDatagramBytes(cluster));
+  }
+
+  /** Returns the recorded lines, or none. It takes no lock, so the node may be running. */
+  public static List<String> readSettings(Path dataDirectory) {
+    try (InputStream input = Files.newInputStream(dataDirectory.resolve(NAME))) {
+      return parseLines(input.readNBytes(MAX_LENGTH));
+    } catch (IOException _) {
+      return List.of();
+    }
   }
 
   /** Returns the recorded cluster ID, in hexadecimal, if it is not that of this cluster. */
@@ -77,18 +99,28 @@ public final class OwnerFile {
 
   /** Returns the recorded settings, or none if the file is missing, unreadable or corrupt. */
   private List<String> readLines() throws IOException {
-    byte[] content;
     try {
-      content = disk.readFileIfExists(NAME, MAX_LENGTH).orElse(new byte[0]);
+      return parseLines(disk.readFileIfExists(NAME, MAX_LENGTH).orElse(new byte[0]));
     } catch (IOException _) {
       return List.of();
     }
+  }
+
+  private static List<String> parseLines(byte[] content) {
     List<String> lines = new String(content, US_ASCII).lines().toList();
-    if (lines.size() != expectedLines.size() + 1) {
+    if (lines.size() != SETTING_COUNT + 1) {
       return List.of();
     }
-    List<String> settings = lines.subList(0, expectedLines.size());
+    List<String> settings = lines.subList(0, SETTING_COUNT);
     return lines.getLast().equals(formatChecksum(settings)) ? settings : List.of();
+  }
+
+  private static String formatPartitionCount(ClusterConfig cluster) {
+    return "partitions = " + cluster.getPartitionCount();
+  }
+
+  private static String formatDatagramBytes(ClusterConfig cluster) {
+    return "datagram_bytes = " + cluster.datagramBytes();
   }
 
   private static String formatChecksum(List<String> lines) {

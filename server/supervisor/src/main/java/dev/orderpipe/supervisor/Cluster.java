@@ -30,8 +30,11 @@ import org.slf4j.LoggerFactory;
 
 /** A cluster directory and its configuration. */
 public record Cluster(ClusterDirectory directory, ClusterConfig config) {
+  /** Fails if the configuration contradicts the data on this machine. */
   public static Cluster open(ClusterDirectory directory) throws IOException {
-    return new Cluster(directory, directory.readConfig());
+    Cluster cluster = new Cluster(directory, directory.readConfig());
+    FixedSettings.checkUnchanged(cluster);
+    return cluster;
   }
 
   /** Writes the keys and the configuration, and formats a single-machine cluster. */
@@ -56,6 +59,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
 
   /** Formats all of {@code nodes}, or none if one of them already has data. */
   public void formatNodes(List<NodeConfig> nodes) throws IOException {
+    FixedSettings.checkNoMovedData(this);
     checkUnformatted(nodes);
     syncConfiguration();
     for (NodeConfig node : nodes) {

@@ -60,7 +60,8 @@ public final class ClientEndpoint {
     this.transport = transport;
     clock = environment.getClock();
     relay = new Relay(transport);
-    statusSender = new StatusSender(log, committed, relay, environment.getClock());
+    statusSender =
+        new StatusSender(log, committed, relay, clock, transport.getSettings().datagramBytes());
     Metrics metrics = environment.getMetrics();
     invalidCount = metrics.register("sequencer_invalid_messages_total");
     forwardedCount = metrics.register("sequencer_forwarded_messages_total");

@@ -28,7 +28,9 @@ final class StatusSender {
   private boolean lowDisk;
   private long clusterTimeMicros = ClusterClock.NO_TIME;
 
-  StatusSender(ReplicatedLog log, SequencerState committed, Relay relay, Clock clock) {
+  StatusSender(
+      ReplicatedLog log, SequencerState committed, Relay relay, Clock clock, int datagramBytes) {
+    status.datagramBytes(datagramBytes);
     this.clock = clock;
     this.log = log;
     this.committed = committed;
@@ -97,6 +99,7 @@ final class StatusSender {
         .fromLeader(Flags.encode(log.isLeader()))
         .available(Flags.encode(available))
         .lowDisk(Flags.encode(lowDisk))
+        .partitionCount(settings == null ? 0 : settings.partitionCount())
         .testCluster(Flags.encode(committed.isTestCluster()))
         .accountCount(settings == null ? 0 : settings.accountCount())
         .openOrderLimit(committed.getOpenOrderLimit().maxOpenOrders());

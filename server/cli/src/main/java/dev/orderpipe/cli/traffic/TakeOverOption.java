@@ -19,6 +19,7 @@ final class TakeOverOption {
     String advice =
         switch (refusal.getKind()) {
           case GATEWAY_IN_USE -> "Use other gateway IDs, or pass --take-over to fence that process";
+          case CONFIGURATION_MISMATCH -> "Copy cluster.toml from a server; nothing was sent";
           case NOT_A_TEST_CLUSTER ->
               "Generated load would change its balances, so nothing was sent";
         };

@@ -13,11 +13,13 @@
 
   <!-- Operator commands. The order stage copies a valid one. -->
 
-  <!-- Closes tradingDay if it is the current day. Otherwise the order stage emits DAY_CLOSED for an
-       earlier day and MALFORMED for a later one, so later stages see only those that take effect.
-       The sequencer's own session sends it on schedule. -->
+  <!-- Expires the open orders if number follows that of the last one that did. Otherwise the order
+       stage emits DAY_CLOSED for a lower number and MALFORMED for a higher one, so later stages see
+       only those that take effect. tradingDay is the sender's current epoch day, for the audit. The
+       sequencer's own session sends it on schedule, before the TradingDayChanged. -->
   <sbe:message name="EndOfDay" id="10">
-    <field name="tradingDay" id="1" type="int32"/>
+    <field name="number" id="4" type="int32"/>
+    <field name="tradingDay" id="1" type="uint16"/>
     <data name="operator" id="2" type="Utf8"/>
     <data name="cause" id="3" type="Utf8"/>
   </sbe:message>
@@ -44,6 +46,13 @@
   <!-- The risk stage emits the first ControlState from cursor on, or NOT_FOUND. -->
   <sbe:message name="ControlQuery" id="14">
     <field name="cursor" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Asks the leader for a VersionActivated. The stages accept it and change nothing. -->
+  <sbe:message name="ActivateVersion" id="18">
+    <field name="version" id="1" type="uint8"/>
+    <data name="operator" id="2" type="Utf8"/>
+    <data name="cause" id="3" type="Utf8"/>
   </sbe:message>
 
   <!-- Raises the numbers of accounts and gateways, and sets the ceiling of the open-order limit. A

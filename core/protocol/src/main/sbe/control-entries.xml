@@ -16,8 +16,7 @@
     <field name="hashKeyLow" id="6" type="int64"/>
   </sbe:message>
 
-  <!-- Replaces any earlier session with this ID. Replies go to address and port. One byte
-       follows; see RulesVersion. -->
+  <!-- Replaces any earlier session with this ID. Replies go to address and port. -->
   <sbe:message name="SessionOpened" id="21">
     <field name="sessionId" id="1" type="uint16"/>
     <field name="sessionNumber" id="2" type="int64"/>
@@ -68,28 +67,36 @@
   <!-- Permits generated load, for good. It has an effect only before Configure. -->
   <sbe:message name="TestCluster" id="29"/>
 
-  <!-- The date and start of the current day, by two sequencers' clocks, and its ClosePlan. It follows
-       Configure and each EndOfDay, and is repeated when the schedule changes or the clocks step. -->
-  <sbe:message name="DayPlanned" id="38">
-    <field name="tradingDay" id="1" type="int32"/>
-    <field name="epochDay" id="2" type="int32"/>
-    <field name="startMicros" id="3" type="int64"/>
-    <field name="previousStartMicros" id="4" type="int64"/>
-    <field name="scheduleId" id="5" type="int64"/>
-    <field name="clockStepMicros" id="6" type="int64"/>
-    <field name="originalEpochDay" id="7" type="int32"/>
-    <field name="originalStartMicros" id="8" type="int64"/>
-    <field name="originalPreviousStartMicros" id="9" type="int64"/>
-    <field name="bootMicros" id="10" type="int64"/>
-    <field name="startKind" id="11" type="int8"/>
-    <field name="closedEpochDay" id="12" type="int32"/>
+  <!-- Epoch days, with retainedDay <= currentDay <= latestDay. One precedes every session. Each can
+       decrease after a clock error. A new day order of a date before currentDay is rejected. An
+       unused date after latestDay gets no decision. No date from retainedDay on is dropped. -->
+  <sbe:message name="TradingDayChanged" id="31">
+    <field name="currentDay" id="1" type="uint16"/>
+    <field name="latestDay" id="2" type="uint16"/>
+    <field name="retainedDay" id="3" type="uint16"/>
   </sbe:message>
 
-  <!-- A DayPlanned without a ClosePlan, in older logs. -->
-  <sbe:message name="DayStarted" id="30">
-    <field name="tradingDay" id="1" type="int32"/>
-    <field name="epochDay" id="2" type="int32"/>
-    <field name="startMicros" id="3" type="int64"/>
-    <field name="previousStartMicros" id="4" type="int64"/>
+  <!-- A BoundaryTable.Range, which only sequencers and gateways use. -->
+  <sbe:message name="DayBoundaries" id="32">
+    <field name="firstDay" id="1" type="uint16"/>
+    <field name="lastDay" id="2" type="uint16"/>
+    <field name="endOffsetSeconds" id="3" type="int32"/>
+    <field name="expiresOrders" id="4" type="int8"/>
   </sbe:message>
+
+  <!-- The capacity of the permanent index, which follows from the order replicas' memory. A lower
+       one evicts nothing. -->
+  <sbe:message name="UndatedIdLimit" id="33">
+    <field name="maxUndatedIds" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Answers an ActivateVersion. All later batches have this version, which is the one that was
+       active unless every node supports the requested one. -->
+  <sbe:message name="VersionActivated" id="34">
+    <field name="version" id="1" type="uint8"/>
+  </sbe:message>
+
+  <!-- Never logged. They go with their last users. -->
+  <sbe:message name="DayPlanned" id="38"/>
+  <sbe:message name="DayStarted" id="30"/>
 </sbe:messageSchema>

@@ -14,6 +14,7 @@
     <type name="NodeCounters" primitiveType="int32" length="12" description="By node index; cumulative per boot ID, and wrapping"/>
     <type name="NodeNonces" primitiveType="int32" length="12" description="By node index"/>
     <type name="Samples" primitiveType="int64" length="4" description="Newest first"/>
+    <type name="BoundaryWords" primitiveType="int64" length="8" description="See BoundaryTable"/>
     <enum name="ReplicaState" encodingType="uint8">
       <validValue name="EMPTY">1</validValue>
       <validValue name="LOADING">2</validValue>
@@ -82,12 +83,13 @@
     <field name="available" id="4" type="int8"/>
     <field name="lowDisk" id="5" type="int8"/>
     <field name="gap" id="6" type="int8"/>
-    <field name="tradingDay" id="7" type="int32"/>
-    <field name="dayStartMicros" id="8" type="int64"/>
-    <field name="previousDayStartMicros" id="9" type="int64"/>
-    <!-- epochDay is null until the day's start is confirmed, and clusterTimeMicros while no two
-         clocks agree. The day and the settings are those at committedSequence. -->
-    <field name="epochDay" id="50" type="int32" presence="optional"/>
+    <!-- The calendar and the settings are those at committedSequence. Days are epoch days, and 0
+         in a new log. clusterTimeMicros is null while no two clocks agree. -->
+    <field name="currentDay" id="7" type="uint16"/>
+    <field name="latestDay" id="8" type="uint16"/>
+    <field name="boundaries" id="9" type="BoundaryWords"/>
+    <field name="endOfDayCount" id="50" type="int32"/>
+    <field name="lastEndOfDayMicros" id="52" type="int64"/>
     <field name="clusterTimeMicros" id="51" type="int64" presence="optional"/>
     <field name="accountCount" id="54" type="int64"/>
     <field name="openOrderLimit" id="55" type="int64"/>
@@ -110,8 +112,6 @@
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
     <field name="committedSequence" id="40" type="int64"/>
     <field name="committedRequestNumber" id="41" type="int64"/>
-    <!-- Whether gateways may trade, or have traded, on this day without dayStartMicros. -->
-    <field name="startUncertain" id="56" type="int8"/>
   </sbe:message>
 
   <!-- Reply replica to client. Reply runs follow, to the end of the message. The client releases a
@@ -140,7 +140,7 @@
     <field name="receivedCounts" id="12" type="NodeCounters"/>
     <field name="lostCounts" id="13" type="NodeCounters"/>
     <field name="stateNonce" id="14" type="int32"/>
-    <!-- The open orders for which a risk replica has memory, or 0. -->
+    <!-- What it has memory for: open orders in a risk replica, undated IDs in an order replica. -->
     <field name="openOrderCapacity" id="50" type="int64"/>
     <!-- This process has written or read every file of the checkpoint at checkpointIndex. -->
     <field name="filesVerified" id="70" type="int8"/>

@@ -37,8 +37,7 @@
     <field name="view" id="7" type="int64"/>
     <field name="epoch" id="8" type="int32"/>
     <field name="appliedSequence" id="9" type="int64"/>
-    <field name="tradingDay" id="17" type="int32"/>
-    <field name="tradingDate" id="18" type="int32" description="Days since 1970; 0 if unknown"/>
+    <field name="tradingDay" id="17" type="int32" description="yyyymmdd; 0 if unknown"/>
     <field name="lowDisk" id="19" type="int8"/>
     <field name="stalled" id="20" type="int8"/>
     <group name="digests" id="10">

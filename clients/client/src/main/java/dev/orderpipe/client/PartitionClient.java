@@ -5,6 +5,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
@@ -225,7 +226,7 @@ final class PartitionClient {
   }
 
   private void updateTradingDay() {
-    reporter.advanceTradingDay(status.tradingDay());
+    reporter.advanceTradingDay(TradingDays.fromEpochDay(status.currentDay()));
     calendar.applyStatus(status);
   }
 

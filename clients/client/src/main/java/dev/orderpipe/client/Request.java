@@ -183,9 +183,14 @@ public final class Request {
 
   /** Makes this an operator command that closes the request's trading day in one partition. */
   public Request setEndOfDay(String operator, String cause) {
+    return setEndOfDay(1, operator, cause);
+  }
+
+  /** {@code number} is {@link TradingCalendar#getEndOfDayCount} + 1. */
+  public Request setEndOfDay(int number, String operator, String cause) {
     Arguments.checkOperatorAndCause(operator, cause);
     EndOfDayEncoder command = new EndOfDayEncoder().wrap(record, BODY_OFFSET);
-    command.operator(operator).cause(cause);
+    command.number(number).tradingDay(0).operator(operator).cause(cause);
     return finishRecord(RecordType.END_OF_DAY, command.encodedLength(), 0);
   }
 

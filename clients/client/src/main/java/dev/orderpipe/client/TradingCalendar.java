@@ -1,60 +1,142 @@
 package dev.orderpipe.client;
 
+import dev.orderpipe.protocol.BoundaryTable;
+import dev.orderpipe.protocol.TradingDays;
 import java.time.Instant;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The trading days whose decisions a partition keeps, with start times on the cluster's clock.
- *
- * @param currentDay the open day, counted from 1
- * @param currentDayStart when {@code currentDay} began
- * @param previousDayStart when the day before began; without meaning on day 1
- * @param currentDate the calendar date of {@code currentDay}, or null until two sequencers' clocks
- *     have agreed on its start. Until then {@code currentDayStart} is a lower bound
- * @param clusterTime when the partition sent this calendar, or null if no two clocks agreed
- * @param isStartUncertain whether no two clocks agreed when {@code currentDay} began, or its start
- *     was corrected. Other gateways may then have assigned a time to another day
+ * A partition's trading days, as of one sequence number. All days are dates as yyyymmdd. Immutable.
  */
-public record TradingCalendar(
-    int currentDay,
-    Instant currentDayStart,
-    Instant previousDayStart,
-    @Nullable LocalDate currentDate,
-    @Nullable Instant clusterTime,
-    boolean isStartUncertain) {
-  public TradingCalendar(
-      int currentDay,
-      Instant currentDayStart,
-      Instant previousDayStart,
-      @Nullable LocalDate currentDate,
+public final class TradingCalendar {
+  private final int currentEpochDay;
+  private final int currentDay;
+  private final int latestDay;
+  private final BoundaryTable boundaries;
+  private final int endOfDayCount;
+  private final @Nullable Instant lastEndOfDayTime;
+  private final @Nullable Instant clusterTime;
+
+  TradingCalendar(
+      int currentEpochDay,
+      int latestEpochDay,
+      BoundaryTable boundaries,
+      int endOfDayCount,
+      @Nullable Instant lastEndOfDayTime,
       @Nullable Instant clusterTime) {
-    this(
-        currentDay,
-        currentDayStart,
-        previousDayStart,
-        currentDate,
-        clusterTime,
-        /* isStartUncertain= */ false);
-  }
-
-  public TradingCalendar(int currentDay, Instant currentDayStart, Instant previousDayStart) {
-    this(currentDay, currentDayStart, previousDayStart, null, null);
-  }
-
-  /** Returns whether {@code currentDayStart} is exact, so that {@link #findDay} is reliable. */
-  public boolean isStartConfirmed() {
-    return currentDate != null;
+    this.currentEpochDay = currentEpochDay;
+    currentDay = TradingDays.fromEpochDay(currentEpochDay);
+    latestDay = TradingDays.fromEpochDay(latestEpochDay);
+    this.boundaries = boundaries;
+    this.endOfDayCount = endOfDayCount;
+    this.lastEndOfDayTime = lastEndOfDayTime;
+    this.clusterTime = clusterTime;
   }
 
   /**
-   * Returns the day that was open at {@code time}. All times before {@code previousDayStart} map to
-   * the latest expired day, or to day 1 if none has expired.
+   * Returns a calendar for tests and warm-ups, whose days through {@code latestDay} end at midnight
+   * UTC.
+   */
+  public static TradingCalendar createUtc(int currentDay, int latestDay) {
+    int latestEpochDay = TradingDays.toEpochDay(latestDay);
+    BoundaryTable boundaries =
+        BoundaryTable.EMPTY.withRange(
+            new BoundaryTable.Range(
+                1, latestEpochDay, BoundaryTable.SECONDS_PER_DAY, /* expiresOrders= */ false));
+    return new TradingCalendar(
+        TradingDays.toEpochDay(currentDay), latestEpochDay, boundaries, 0, null, null);
+  }
+
+  /** Returns the date for new requests. It can decrease after an error of two servers' clocks. */
+  public int getCurrentDay() {
+    return currentDay;
+  }
+
+  /** Returns the latest date that accepts requests: the next one shortly before it starts. */
+  public int getLatestDay() {
+    return latestDay;
+  }
+
+  /**
+   * Returns the trading day that contains {@code time}, or 0 if the partition has not logged its
+   * boundaries. Any other result is final: every gateway computes it, now and later.
    */
   public int findDay(Instant time) {
-    if (!time.isBefore(currentDayStart)) {
-      return currentDay;
-    }
-    return Math.max(1, currentDay - (time.isBefore(previousDayStart) ? 2 : 1));
+    return findDayOfSecond(time.getEpochSecond());
+  }
+
+  /** Like {@link #findDay(Instant)}. It does not allocate for a time of the current day. */
+  public int findDayOfSecond(long epochSeconds) {
+    int epochDay = boundaries.findDay(epochSeconds);
+    return epochDay == currentEpochDay ? currentDay : TradingDays.fromEpochDay(epochDay);
+  }
+
+  public boolean isAfterCurrentDay(Instant time) {
+    return !time.isBefore(getCurrentDayEnd());
+  }
+
+  /** Returns the first instant after the current day. */
+  public Instant getCurrentDayEnd() {
+    BoundaryTable.Range range = boundaries.findRange(currentEpochDay);
+    return Instant.ofEpochSecond(
+        range == null
+            ? (currentEpochDay + 1L) * BoundaryTable.SECONDS_PER_DAY
+            : range.getEndSeconds(currentEpochDay));
+  }
+
+  /** Returns how often the open orders have expired. The next {@code end-of-day} has this + 1. */
+  public int getEndOfDayCount() {
+    return endOfDayCount;
+  }
+
+  /** Returns when the open orders last expired, or null if they never have. */
+  public @Nullable Instant getLastEndOfDayTime() {
+    return lastEndOfDayTime;
+  }
+
+  /** Returns when the partition sent this calendar, or null if no two of its clocks agreed. */
+  public @Nullable Instant getClusterTime() {
+    return clusterTime;
+  }
+
+  @Override
+  public String toString() {
+    return "TradingCalendar[currentDay=%d, currentDayEnd=%s, latestDay=%d, endOfDayCount=%d]"
+        .formatted(currentDay, getCurrentDayEnd(), latestDay, endOfDayCount);
+  }
+
+  // The former API, which goes with its last users.
+
+  public TradingCalendar(int day, Instant start, Instant previousStart, Object... _unused) {
+    this(day, day, BoundaryTable.EMPTY, 0, null, null);
+  }
+
+  public int currentDay() {
+    return currentDay;
+  }
+
+  public boolean isStartConfirmed() {
+    return true;
+  }
+
+  public boolean isStartUncertain() {
+    return false;
+  }
+
+  public @Nullable Instant clusterTime() {
+    return clusterTime;
+  }
+
+  public Instant currentDayStart() {
+    return Instant.EPOCH;
+  }
+
+  public Instant previousDayStart() {
+    return Instant.EPOCH;
+  }
+
+  public LocalDate currentDate() {
+    return LocalDate.ofEpochDay(currentEpochDay);
   }
 }

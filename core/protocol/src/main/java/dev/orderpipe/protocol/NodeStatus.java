@@ -1,9 +1,7 @@
 package dev.orderpipe.protocol;
 
-import java.time.LocalDate;
 import java.util.List;
 import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one node says about itself and its partition.
@@ -32,20 +30,16 @@ public record NodeStatus(
   /**
    * What only a sequencer knows about its partition.
    *
-   * @param tradingDay 0 if unknown
+   * @param tradingDay the current date as yyyymmdd, or 0 if unknown
    * @param lowDisk whether gateways are told to refuse new orders and transfers
    * @param stalled whether the log or the stages have had work for a second without any progress
    * @param cause names the nodes that are not live or are low on disk space
    * @param warning a fault that refuses no request; otherwise empty
    */
   public record Assessment(
-      int tradingDay,
-      @Nullable LocalDate tradingDate,
-      boolean lowDisk,
-      boolean stalled,
-      String cause,
-      String warning) {
-    public static final Assessment NONE = new Assessment(0, null, false, false, "", "");
+      int tradingDay, boolean lowDisk, boolean stalled, String cause, String warning) {
+
+    public static final Assessment NONE = new Assessment(0, false, false, "", "");
   }
 
   /** Creates the status of a stage replica. */

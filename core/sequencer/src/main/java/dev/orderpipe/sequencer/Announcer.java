@@ -52,8 +52,8 @@ final class Announcer {
     this.monitor = monitor;
   }
 
-  boolean needsUpgradeCheckpoint() {
-    return committed.needsUpgradeCheckpoint();
+  boolean acceptsSessions() {
+    return committed.acceptsSessions();
   }
 
   boolean isAuditRecordAtLimit() {

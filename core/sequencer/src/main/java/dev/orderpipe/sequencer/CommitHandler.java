@@ -7,7 +7,7 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -16,6 +16,8 @@ import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
+import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Metrics;
@@ -67,6 +69,7 @@ final class CommitHandler {
   void restoreSnapshot(long index, long digest, byte[] snapshot) {
     state.restoreSnapshot(snapshot);
     restorePoints.recordBase(index, snapshot, state.getStableCheckpoint());
+    monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
     catchUpIndex = Long.MAX_VALUE;
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
     applyMembership();
@@ -110,8 +113,16 @@ final class CommitHandler {
       }
       case CheckpointStable _ -> trimLog();
       case Rewind _ -> restartStream(stable.index(), stable.logDigest());
-      case EndOfDay _, DayStarted _, Resize _, OpenOrderLimit _ -> clients.notifyAllClients();
-      case Configure _, SessionClosed _, SlotReplaced _, ControlRecord.TestCluster _ -> {}
+      case TradingDayChanged _ -> {
+        monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
+        clients.notifyAllClients();
+      }
+      case EndOfDay _, DayBoundaries _, Resize _, OpenOrderLimit _ -> clients.notifyAllClients();
+      case Configure _,
+          SessionClosed _,
+          SlotReplaced _,
+          UndatedIdLimit _,
+          ControlRecord.TestCluster _ -> {}
     }
   }
 

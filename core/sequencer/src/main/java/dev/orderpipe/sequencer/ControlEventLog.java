@@ -4,7 +4,7 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -13,13 +13,15 @@ import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
+import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.HostAndPort;
 import dev.orderpipe.protocol.record.EjectionCause;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,22 +83,32 @@ final class ControlEventLog {
               Level.WARN,
               "rewinds",
               "epoch " + rewind.epoch() + " starts at checkpoint " + rewind.checkpointIndex());
-      case EndOfDay endOfDay ->
-          new Event(Level.INFO, "closed_days", "trading day " + endOfDay.tradingDay() + " closed");
-      case DayStarted started when !started.confirmsStart() ->
+      case EndOfDay end ->
           new Event(
               Level.INFO,
-              "dated_days",
-              "trading day " + started.tradingDay() + " has no start until two clocks agree");
-      case DayStarted started ->
+              "closed_days",
+              "the orders through " + LocalDate.ofEpochDay(end.tradingDay()) + " expire");
+      case DayBoundaries(BoundaryTable.Range range) ->
           new Event(
               Level.INFO,
-              "dated_days",
-              "trading day %d is dated %s, and began at %s"
+              "day_boundaries",
+              "trading day %s ends at %s"
                   .formatted(
-                      started.tradingDay(),
-                      LocalDate.ofEpochDay(started.epochDay()),
-                      Instant.EPOCH.plus(started.startMicros(), ChronoUnit.MICROS)));
+                      LocalDate.ofEpochDay(range.lastDay()),
+                      Instant.ofEpochSecond(range.getEndSeconds(range.lastDay()))));
+      case TradingDayChanged change ->
+          new Event(
+              Level.INFO,
+              "day_changes",
+              "the trading day is %s, and dates through %s accept requests"
+                  .formatted(
+                      LocalDate.ofEpochDay(change.currentDay()),
+                      LocalDate.ofEpochDay(change.latestDay())));
+      case UndatedIdLimit limit ->
+          new Event(
+              Level.INFO,
+              "limit_changes",
+              "the limit is " + limit.maxUndatedIds() + " undated IDs");
       case Resize resize -> new Event(Level.INFO, "resizes", resize.toString());
       case OpenOrderLimit limit ->
           new Event(

@@ -78,7 +78,7 @@ final class Heartbeat {
     announcer.sendReport(caughtUp, diskSpace.isLow());
     monitor.updateAssessment();
     lossProber.probeSuspects();
-    updateAvailability(caughtUp && monitor.isAvailable() && !announcer.needsUpgradeCheckpoint());
+    updateAvailability(caughtUp && monitor.isAvailable() && announcer.acceptsSessions());
     clients.setClusterTime(monitor.getClusterClock().getAgreedMicros());
     clients.setSignals(available, monitor.hasLowDisk());
     if (caughtUp && nowNs >= nextClusterStateNs) {

@@ -10,6 +10,7 @@ import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.policy.RejoinDetector;
 import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.control.policy.TradingDayPolicy;
+import dev.orderpipe.control.policy.UndatedIdLimitPolicy;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Role;
@@ -44,8 +45,7 @@ final class Leader {
       Stamper stamper,
       SessionIntake intake,
       BatchController batching,
-      List<Policy> abdicatingPolicies,
-      long lastRequestMicros) {
+      List<Policy> abdicatingPolicies) {
     this.log = log;
     this.monitor = monitor;
     this.stamper = stamper;
@@ -62,11 +62,9 @@ final class Leader {
     policies.addAll(abdicatingPolicies);
     policies.add(
         new TradingDayPolicy(
-            settings.endOfDay(),
-            monitor.getClusterClock(),
-            settings.sharedClock(),
-            lastRequestMicros));
+            settings.endOfDay(), monitor.getClusterClock(), settings.sharedClock(), nowNs));
     policies.add(new OpenOrderLimitPolicy());
+    policies.add(new UndatedIdLimitPolicy());
   }
 
   /** Reacts to a new assessment of the monitor. */
@@ -133,8 +131,7 @@ final class Leader {
   private boolean stampClientInput() {
     return !awaitingRound
         && log.canAppend()
-        && stamper.getState().getSettings() != null
-        && !stamper.getState().needsUpgradeCheckpoint()
+        && stamper.getState().acceptsSessions()
         && stamper.isWindowOpen(monitor.getPipelineIndex())
         && intake.stampNextBatch();
   }

@@ -9,7 +9,6 @@ import dev.orderpipe.control.replacement.ReplacementContext;
 import dev.orderpipe.control.replacement.SlotReplacer;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecordEncoder;
-import dev.orderpipe.control.state.LastRequestTime;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Disk;
@@ -50,7 +49,6 @@ import org.slf4j.LoggerFactory;
 public final class SequencerService implements NodeService, LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(SequencerService.class);
 
-  private final LastRequestTime lastRequest = new LastRequestTime();
   private final SequencerState committed = new SequencerState();
   private final StallDetector stallDetector = new StallDetector();
   private final SequencerSettings settings;
@@ -184,14 +182,14 @@ public final class SequencerService implements NodeService, LogListener {
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     window.recordBatch(index, length);
     batching.recordCommit(index);
-    lastRequest.recordBatch(payload, offset, length);
+
     link.growRing(ringSizer.recordBatch(payload, offset, length));
     if (commits.applyEntry(index, view, digest, payload, offset, length)) {
       heartbeat.requestTick();
     } else {
       heartbeat.markBusy();
     }
-    auditRecord.onEntry(index, committed.getTradingDay().number());
+    auditRecord.onEntry(index, committed.getCalendar().getDays().currentDay());
     if (index == (committed.isTestCluster() ? 2 : 1)) {
       warnIfSettingsDiffer();
     }
@@ -200,8 +198,8 @@ public final class SequencerService implements NodeService, LogListener {
   @Override
   public void restoreSnapshot(long index, long digest, byte[] state) {
     commits.restoreSnapshot(index, digest, state);
-    lastRequest.recordSnapshot();
-    auditRecord.onSnapshot(index, committed.getTradingDay().number());
+
+    auditRecord.onSnapshot(index, committed.getCalendar().getDays().currentDay());
     warnIfSettingsDiffer();
   }
 
@@ -216,17 +214,7 @@ public final class SequencerService implements NodeService, LogListener {
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
     SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
     List<Policy> policies = List.of(replacer.startLeading(log::abdicate));
-    leader =
-        new Leader(
-            settings,
-            environment,
-            log,
-            monitor,
-            stamper,
-            intake,
-            batching,
-            policies,
-            lastRequest.getEpochMicros());
+    leader = new Leader(settings, environment, log, monitor, stamper, intake, batching, policies);
   }
 
   private void warnIfSettingsDiffer() {

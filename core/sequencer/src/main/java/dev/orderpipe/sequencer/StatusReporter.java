@@ -10,6 +10,7 @@ import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.sequencer.stream.Emitter;
 import java.util.EnumSet;
 import java.util.List;
@@ -39,8 +40,7 @@ record StatusReporter(
         listEjections(),
         describeActivity(),
         new NodeStatus.Assessment(
-            committed.getTradingDay().number(),
-            committed.getTradingDay().getDate(),
+            TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()),
             monitor.hasLowDisk(),
             stallDetector.isStalled(),
             describeCause(),
@@ -57,7 +57,7 @@ record StatusReporter(
         "clock off by over 1 s",
         node -> node.role() == Role.SEQUENCER && clock.isOutvoted(node.slot()));
     if (heartbeat.isAvailable() && clock.getAgreedMicros() == ClusterClock.NO_TIME) {
-      warnings.add("no two sequencers' clocks agree, so no day closes on schedule");
+      warnings.add("no two sequencers' clocks agree, so the trading day does not end");
     }
     return warnings.toString();
   }

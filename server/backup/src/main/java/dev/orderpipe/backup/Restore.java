@@ -3,7 +3,6 @@ package dev.orderpipe.backup;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.consensus.store.Snapshot;
-import dev.orderpipe.control.policy.RestoredSchedule;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Disk;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,14 +144,11 @@ public final class Restore {
       RecordChain chain =
           verifyRecord(
               record, point, source.readFirstRetainedSequence(), cluster.config(), partition);
-      RestorePoint scheduledPoint =
-          RestoredSchedule.addSchedule(
-              point, cluster.config().endOfDay(), readBackupMicros(source, chain));
       for (NodeId id : NodeId.ALL) {
         Path dataDirectory =
             cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
         if (id.role() == Role.SEQUENCER) {
-          restoreSequencer(scheduledPoint, record, chain, dataDirectory);
+          restoreSequencer(point, record, chain, dataDirectory);
         } else {
           PartitionBackup.installSnapshot(
               source.linkFiles(id.role(), work), point, id.role(), dataDirectory);
@@ -208,14 +203,6 @@ public final class Restore {
     long retentionMib = config.limits().logRetentionMib();
     long maxMib = config.limits().auditRecordMib();
     return (maxMib == 0 ? retentionMib : Math.min(retentionMib, maxMib)) << 20;
-  }
-
-  /** Returns the checkpoint's timestamp, or without an audit record an upper bound of it. */
-  private static long readBackupMicros(PartitionBackup source, RecordChain chain)
-      throws IOException {
-    return chain.parts().isEmpty()
-        ? Files.getLastModifiedTime(source.getDirectory(Role.SEQUENCER)).to(TimeUnit.MICROSECONDS)
-        : chain.parts().getLast().endMicros();
   }
 
   /** An unreadable file is a gap, which matters only within the required days. */

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.audit.WorkDirectory;
-import dev.orderpipe.control.policy.RestoredSchedule;
-import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -18,14 +16,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,37 +65,6 @@ class RestoreTest {
     assertThat(config.accountCount()).isEqualTo(200);
     assertThat(config.gatewayCount()).isEqualTo(30);
     assertThat(restored.resolve("keys/gateway-30.key")).exists();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void addsTheScheduleToTheSnapshotOfAReleasedBackup(boolean hasAuditRecord) throws IOException {
-    ClusterDirectory backup = new ClusterDirectory(whole);
-    Files.writeString(
-        backup.getConfigFile(),
-        "\n[end_of_day]\ntime = \"22:00\"\nzone = \"UTC\"\n",
-        StandardOpenOption.APPEND);
-    RestorePoint point;
-    try (PartitionBackup partition = new PartitionBackup(whole, 0)) {
-      point = partition.readRestorePoint();
-    }
-    if (!hasAuditRecord) {
-      Files.delete(findFile("sequencer", "*.record"));
-    }
-    // The audit record takes precedence over a modification time after the close.
-    long modifiedMicros =
-        point.getOpenDay().startMicros() + TimeUnit.HOURS.toMicros(hasAuditRecord ? 48 : 1);
-    Files.setLastModifiedTime(
-        whole.resolve("partition-0/sequencer"),
-        FileTime.from(modifiedMicros, TimeUnit.MICROSECONDS));
-
-    Restore.restoreCluster(whole, restored, /* acceptsAuditGap= */ true);
-
-    byte[] expected =
-        RestoredSchedule.addSchedule(point, backup.readConfig().endOfDay(), 0).getEncodedState();
-    assertThat(expected).isNotEqualTo(point.getEncodedState());
-    assertThat(Files.readAllBytes(restored.resolve("data/sequencer-1/log-base")))
-        .containsSequence(expected);
   }
 
   /** {@link ClusterSizes} does that if the machine's cluster.toml lacks a resize. */

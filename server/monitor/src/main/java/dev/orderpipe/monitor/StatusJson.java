@@ -71,7 +71,7 @@ public final class StatusJson {
     json.writeStringField("cause", partition.cause());
     json.writeObjectField(
         "trading_day", partition.tradingDay() == 0 ? null : partition.tradingDay());
-    json.writeStringField("trading_date", Objects.toString(partition.tradingDate(), null));
+    json.writeStringField("trading_date", Objects.toString(partition.getTradingDate(), null));
     AuditCoverage audit = partition.audit();
     json.writeStringField("audit_start", audit == null ? null : audit.start().toString());
     json.writeArrayFieldStart("warnings");

@@ -2,7 +2,6 @@ package dev.orderpipe.control.health;
 
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.NodeId;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -25,15 +24,10 @@ public final class ClusterClock implements Clock {
    */
   private static final long STEP_DELAY_MICROS = TimeUnit.SECONDS.toMicros(3);
 
-  private static final int MAX_EARLIER_BOOT_COUNT = 64;
-
   /** By slot: that member's wall clock minus the local monotonic clock. */
   private final long[] offsetsMicros = {NO_TIME, NO_TIME, NO_TIME};
 
   private final long[] sampleTimesMicros = new long[NodeId.GROUP_SIZE];
-
-  /** The latest distinct values of {@link #getBootMicros}. */
-  private final ArrayDeque<Long> earlierBootsMicros = new ArrayDeque<>();
 
   private final int ownSlot;
   private final Clock localClock;
@@ -42,7 +36,8 @@ public final class ClusterClock implements Clock {
   private long stepOffsetMicros = NO_TIME;
   private long stepStartMicros;
   private long bootMicros = NO_TIME;
-  private long totalStepMicros;
+  private long stepMicros;
+  private int currentDay;
   private boolean agreed;
 
   public ClusterClock(int ownSlot, Clock localClock) {
@@ -72,17 +67,10 @@ public final class ClusterClock implements Clock {
     }
   }
 
+  /** Only a step changes when this machine booted by the agreed time; a suspension does not. */
   private void updateBootTime(long newBootMicros) {
     if (bootMicros != NO_TIME && !isClose(newBootMicros, bootMicros)) {
-      totalStepMicros += newBootMicros - bootMicros;
-    }
-    // Steps below the tolerance can add up.
-    if (earlierBootsMicros.isEmpty()
-        || Math.abs(newBootMicros - earlierBootsMicros.getLast()) > TOLERANCE_MICROS / 2) {
-      earlierBootsMicros.addLast(newBootMicros);
-      if (earlierBootsMicros.size() > MAX_EARLIER_BOOT_COUNT) {
-        earlierBootsMicros.removeFirst();
-      }
+      stepMicros += newBootMicros - bootMicros;
     }
     bootMicros = newBootMicros;
   }
@@ -110,19 +98,28 @@ public final class ClusterClock implements Clock {
     return agreed ? getEpochMicros() : NO_TIME;
   }
 
-  /** Returns the sum of the steps of the agreed time during the life of this process. */
-  public long getTotalStepMicros() {
-    return totalStepMicros;
+  /** Returns the sum of the agreed time's steps that this process has seen on the current day. */
+  public long getStepMicros() {
+    return stepMicros;
   }
 
-  /** Returns whether this process has seen a step from the boot time {@code bootMicros}. */
-  public boolean hasSteppedFrom(long bootMicros) {
-    return earlierBootsMicros.stream().anyMatch(earlier -> isClose(earlier, bootMicros));
+  /** Restarts {@link #getStepMicros} if {@code day} differs from that of the previous call. */
+  public void setCurrentDay(int day) {
+    if (day != currentDay) {
+      currentDay = day;
+      stepMicros = 0;
+    }
   }
 
-  /** Returns when this machine booted, by the agreed time. Only a step changes the result. */
-  public long getBootMicros() {
-    return bootMicros;
+  /** Returns the latest time of all responding members' clocks and {@link #getEpochMicros}. */
+  public long getLatestMicros() {
+    long latestMicros = getEpochMicros();
+    for (long memberOffsetMicros : offsetsMicros) {
+      if (memberOffsetMicros != NO_TIME) {
+        latestMicros = Math.max(latestMicros, memberOffsetMicros + getMonotonicMicros());
+      }
+    }
+    return latestMicros;
   }
 
   /** Returns whether the other two members' clocks outvote that of {@code slot}. */

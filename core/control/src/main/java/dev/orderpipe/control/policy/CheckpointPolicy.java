@@ -89,10 +89,7 @@ public final class CheckpointPolicy implements Policy {
     boolean isFirstDue =
         state.getCheckpointIndex() == 0
             || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
-    // It follows the first limit, which marks the end of the first release's checkpoints.
-    boolean endsUpgrade = state.needsUpgradeCheckpoint() && !state.hasTwoCheckpointsWithoutLimit();
-    return endsUpgrade
-        || recordCount >= intervalRecords
+    return recordCount >= intervalRecords
         || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
         || (recordCount > 0 && getAgeNs(state, health, nowNs) >= intervalNs);
   }

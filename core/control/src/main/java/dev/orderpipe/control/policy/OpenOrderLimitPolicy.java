@@ -25,23 +25,15 @@ public final class OpenOrderLimitPolicy implements Policy {
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
     PartitionSettings settings = state.getSettings();
-    long capacity = Long.MAX_VALUE;
-    int reportCount = 0;
-    for (NodeId node : NodeId.getGroup(Role.RISK)) {
-      if (health.getOpenOrderCapacity(node) > 0) {
-        capacity = Math.min(capacity, health.getOpenOrderCapacity(node));
-        reportCount++;
-      }
-    }
-    // That first limit blocks the fallback checkpoint, so the stable one must have been loaded.
-    boolean awaitsLoad = state.hasTwoCheckpointsWithoutLimit() && !health.isAvailable();
-    if (settings == null || reportCount < NodeId.MAJORITY || awaitsLoad) {
+    ReportedCapacity reported = ReportedCapacity.collect(Role.RISK, health);
+    if (settings == null || reported.reportCount() < NodeId.MAJORITY) {
       return null;
     }
+    long capacity = reported.minimum();
     long maxAccountRows = countMaxAccountRows(capacity);
     OpenOrderLimit current = state.getOpenOrderLimit();
     long provenCapacity = current.getRequiredCapacity();
-    if (reportCount < NodeId.GROUP_SIZE && provenCapacity > 0) {
+    if (reported.reportCount() < NodeId.GROUP_SIZE && provenCapacity > 0) {
       // The absent replica may be the one that the current limits were chosen for.
       // Their memory may still be divided anew, for the accounts of a resize.
       capacity = Math.min(capacity, provenCapacity);

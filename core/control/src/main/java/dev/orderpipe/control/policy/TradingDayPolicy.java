@@ -1,229 +1,160 @@
 package dev.orderpipe.control.policy;
 
+import static dev.orderpipe.protocol.BoundaryTable.NO_DAY;
+import static dev.orderpipe.protocol.BoundaryTable.SECONDS_PER_DAY;
+
 import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.health.ClusterHealth;
-import dev.orderpipe.control.state.ClosePlan;
-import dev.orderpipe.control.state.ClosePlan.ClockSteps;
-import dev.orderpipe.control.state.ClosePlan.Dating;
-import dev.orderpipe.control.state.ClosePlan.StartKind;
+import dev.orderpipe.control.state.CalendarState;
 import dev.orderpipe.control.state.ControlRecord;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.SequencerState;
-import dev.orderpipe.control.state.TradingDay;
+import dev.orderpipe.protocol.BoundaryTable;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dates each trading day, corrects a start that lies in the future, and closes the day on schedule.
- * Each needs two sequencers whose clocks agree (P13). After a downtime of several days it closes
- * one day only, so the retries of the last active day still find their decisions.
+ * Logs the days' boundaries, which days accept requests, and the scheduled {@link EndOfDay}.
+ *
+ * <p>The current day follows two agreeing clocks, forwards and backwards, because leaving it
+ * rejects its day orders (P13). Accepting a later day rejects nothing, so any clock can cause that
+ * while no two agree.
  */
 public final class TradingDayPolicy implements Policy {
-  /** Exceeds the length of every scheduled day, so a later close rests on a wrong clock. */
-  private static final long MAX_REMAINING_MICROS = TimeUnit.HOURS.toMicros(48);
+  /** The next day accepts requests this long before it starts, for clients with fast clocks. */
+  public static final long EARLY_START_SECONDS = TimeUnit.MINUTES.toSeconds(5);
 
-  private static final long MAX_CONFIGURE_SEQUENCE = 2;
+  /** Exceeds the time that {@link ClusterClock} takes to confirm a step. */
+  private static final long AGREEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private final CloseCalendar calendar;
+  /** How far {@code latestDay} may exceed {@code currentDay} while no two clocks agree. */
+  private static final int MAX_UNCONFIRMED_DAY_COUNT = 3;
+
+  /** Times are clamped so that the days around them fit the records' 16 bits. */
+  private static final long MIN_SECONDS = 16L * SECONDS_PER_DAY;
+
+  private static final long MAX_SECONDS = (TradingDays.MAX_EPOCH_DAY - 16L) * SECONDS_PER_DAY;
+
+  private final BoundaryPlanner planner;
   private final ClusterClock clock;
   private final boolean sharedClock;
-  private final long lastRequestMicros;
+  private long lastAgreementNs;
 
-  private int observedDay;
-  private long observedSinceNs;
-
-  /** Whether the day began in a log without dates, whose timestamp is all that is known. */
-  private boolean hasUndatedStart;
+  /** Whether the {@link EndOfDay} that precedes the next change of the current day is logged. */
+  private boolean hasExpiredOrders;
 
   /**
-   * @param schedule null if days close by command only
+   * @param schedule null if days end at midnight UTC, and orders expire by command only
    * @param sharedClock whether all sequencers read one clock, so that their agreement on a step is
    *     no evidence
-   * @param lastRequestMicros no request of an earlier view has a later timestamp
    */
   public TradingDayPolicy(
-      @Nullable EndOfDaySchedule schedule,
-      ClusterClock clock,
-      boolean sharedClock,
-      long lastRequestMicros) {
-    this.lastRequestMicros = lastRequestMicros;
-    calendar = new CloseCalendar(schedule);
+      @Nullable EndOfDaySchedule schedule, ClusterClock clock, boolean sharedClock, long nowNs) {
+    planner = new BoundaryPlanner(schedule);
     this.clock = clock;
     this.sharedClock = sharedClock;
+    lastAgreementNs = nowNs;
   }
 
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
-    TradingDay day = state.getTradingDay();
-    if (day.number() != observedDay) {
-      hasUndatedStart =
-          observedDay == 0
-              && day.epochDay() == TradingDay.NO_DATE
-              && state.getLastSequence() > MAX_CONFIGURE_SEQUENCE;
-      observedDay = day.number();
-      observedSinceNs = nowNs;
+    CalendarState calendar = state.getCalendar();
+    long agreedMicros = clock.getAgreedMicros();
+    if (agreedMicros != ClusterClock.NO_TIME) {
+      lastAgreementNs = nowNs;
+      return followTime(calendar, toSeconds(agreedMicros));
     }
-    long nowMicros = clock.getAgreedMicros();
-    if (nowMicros == ClusterClock.NO_TIME) {
-      return findRecordWithoutTime(day);
+    if (nowNs - lastAgreementNs < AGREEMENT_TIMEOUT_NS) {
+      return null;
     }
-    ClosePlan plan =
-        sharedClock ? day.plan().withSteps(updateSteps(day.plan().steps())) : day.plan();
-    if (!day.confirmed()) {
-      long observedMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(nowNs - observedSinceNs);
-      long startMicros = selectStartMicros(day, observedMicros);
-      // A close in a log without dates may have been a command for any date.
-      int closedEpochDay =
-          hasUndatedStart && startMicros == day.startMicros() ? Integer.MAX_VALUE : day.epochDay();
-      Dating dating = createDating(day, startMicros, closedEpochDay);
-      return createRecord(day, dating, plan.withClosedEpochDay(closedEpochDay), nowMicros);
-    }
-    if (!plan.equals(day.plan())) {
-      return new DayStarted(
-          day.number(), day.epochDay(), day.startMicros(), day.previousStartMicros(), plan);
-    }
-    DayStarted correction = findCorrection(day, nowMicros);
-    if (correction != null) {
-      return correction;
-    }
-    return isDue(day, nowMicros) ? new EndOfDay(day.number()) : null;
+    return calendar.getDays().currentDay() == NO_DAY
+        ? followTime(calendar, toSeconds(clock.getEpochMicros()))
+        : extendLatestDay(calendar);
   }
 
-  /** A change of the boot time is a step if this process has seen it, and may else be a reboot. */
-  private ClockSteps updateSteps(ClockSteps logged) {
-    long changeMicros = clock.getBootMicros() - logged.bootMicros();
-    if (Math.abs(changeMicros) <= ClusterClock.TOLERANCE_MICROS) {
-      return logged;
+  private @Nullable ControlRecord followTime(CalendarState calendar, long nowSeconds) {
+    BoundaryTable boundaries = calendar.getBoundaries();
+    DayBoundaries missing = findMissingBoundaries(boundaries, nowSeconds);
+    if (missing == null) {
+      missing = findMissingBoundaries(boundaries, nowSeconds + EARLY_START_SECONDS);
     }
-    long totalMicros =
-        clock.hasSteppedFrom(logged.bootMicros())
-            ? logged.totalMicros() + changeMicros
-            : clock.getTotalStepMicros();
-    return new ClockSteps(logged.equals(ClockSteps.NONE) ? 0 : totalMicros, clock.getBootMicros());
-  }
-
-  private @Nullable DayStarted findRecordWithoutTime(TradingDay day) {
-    if (day.epochDay() == TradingDay.NO_DATE && !hasUndatedStart) {
-      // This record keeps a later leader from trusting the timestamp, which rests on one clock.
-      return new DayStarted(
-          day.number(), 0, TradingDay.UNKNOWN_START, day.previousStartMicros(), day.plan());
+    if (missing != null) {
+      return missing;
     }
-    if (day.confirmed()) {
-      // A later leader could not tell this view's requests from those of the older log.
-      Dating dating = createDating(day, day.startMicros(), Integer.MAX_VALUE);
-      return isOwedFromOlderLog(day.plan(), dating)
-          ? createRecord(day, dating, day.plan(), lastRequestMicros)
-          : null;
+    TradingDayChanged days = calendar.getDays();
+    int currentDay = selectCurrentDay(calendar, nowSeconds);
+    int latestDay = Math.max(currentDay, boundaries.findDay(nowSeconds + EARLY_START_SECONDS));
+    if (currentDay == days.currentDay()) {
+      return latestDay == days.latestDay() ? null : days.withLatestDay(latestDay);
     }
-    // Gateways wait for this record or a confirmation. Nothing precedes the first day.
-    return day.number() == 1 || day.plan().startKind() == StartKind.UNCONFIRMED
-        ? null
-        : new DayStarted(
-            day.number(),
-            day.epochDay(),
-            day.startMicros(),
-            day.previousStartMicros(),
-            day.plan().withStartKind(StartKind.UNCONFIRMED));
-  }
-
-  /** Keeps the timestamp of the close if the time at which this leader saw the day confirms it. */
-  private long selectStartMicros(TradingDay day, long observedMicros) {
-    boolean isTooEarly =
-        !hasUndatedStart && day.startMicros() < observedMicros - ClusterClock.TOLERANCE_MICROS;
-    return isTooEarly ? observedMicros : Math.min(day.startMicros(), observedMicros);
-  }
-
-  private @Nullable DayStarted findCorrection(TradingDay day, long nowMicros) {
-    ClosePlan plan = day.plan();
-    if (day.startMicros() > nowMicros + 2 * ClusterClock.TOLERANCE_MICROS) {
-      return createRecord(
-          day,
-          createDating(day, nowMicros, day.epochDay() - 1),
-          plan.isCorrected() ? plan : plan.withOriginal(getDating(day)),
-          nowMicros);
+    if (days.currentDay() == NO_DAY) {
+      return new TradingDayChanged(currentDay, latestDay, currentDay);
     }
-    Dating original = plan.original();
-    if (plan.isCorrected() && nowMicros >= original.startMicros()) {
-      // Clocks that step beyond the original start were behind. Those that run up to it were ahead.
-      boolean wereBehind = nowMicros > original.startMicros() + ClusterClock.TOLERANCE_MICROS;
-      return createRecord(
-          day,
-          wereBehind ? skipPastCloses(original, nowMicros) : getDating(day),
-          plan.withOriginal(Dating.NONE),
-          nowMicros);
+    // The expiry comes first: it spares the orders that are dated after the current day, and a
+    // new leader repeats it instead of omitting it.
+    if (currentDay > days.currentDay()
+        && !hasExpiredOrders
+        && expiresOrders(boundaries, currentDay - 1)) {
+      hasExpiredOrders = true;
+      return new EndOfDay(calendar.getEndOfDayCount() + 1, days.currentDay());
     }
-    long closeMicros = calendar.getCloseMicros(day.epochDay());
-    if (plan.scheduleId() != calendar.getScheduleId()
-        || (closeMicros != CloseCalendar.NEVER && closeMicros - nowMicros > MAX_REMAINING_MICROS)) {
-      // Without a schedule, only a command can have closed the previous day. An older log may have
-      // had none.
-      int closedEpochDay =
-          plan.scheduleId() == ClosePlan.NO_SCHEDULE
-                  || plan.scheduleId() == ClosePlan.UNKNOWN.scheduleId()
-              ? Integer.MAX_VALUE
-              : Math.max(plan.closedEpochDay(), day.epochDay() - 1);
-      Dating dating = createDating(day, day.startMicros(), closedEpochDay);
-      return createRecord(
-          day,
-          isOwedFromOlderLog(plan, dating) ? dating : skipPastCloses(dating, nowMicros),
-          plan,
-          nowMicros);
+    hasExpiredOrders = false;
+    // The day that is left stays retained, because the clocks may be wrong and return to it.
+    return new TradingDayChanged(currentDay, latestDay, Math.min(currentDay, days.currentDay()));
+  }
+
+  private int selectCurrentDay(CalendarState calendar, long nowSeconds) {
+    int currentDay = calendar.getDays().currentDay();
+    int day = calendar.getBoundaries().findDay(nowSeconds);
+    boolean staysCurrent =
+        containsTime(calendar, nowSeconds)
+            || calendar.mayBeDropped(day)
+            || (sharedClock
+                && containsTime(
+                    calendar, nowSeconds - TimeUnit.MICROSECONDS.toSeconds(clock.getStepMicros())));
+    return staysCurrent ? currentDay : day;
+  }
+
+  /** The current day includes its early start, so that a small step back does not leave it. */
+  private static boolean containsTime(CalendarState calendar, long epochSeconds) {
+    int currentDay = calendar.getDays().currentDay();
+    BoundaryTable boundaries = calendar.getBoundaries();
+    return currentDay != NO_DAY
+        && (boundaries.findDay(epochSeconds) == currentDay
+            || boundaries.findDay(epochSeconds + EARLY_START_SECONDS) == currentDay);
+  }
+
+  private @Nullable ControlRecord extendLatestDay(CalendarState calendar) {
+    TradingDayChanged days = calendar.getDays();
+    int maxDay = days.currentDay() + MAX_UNCONFIRMED_DAY_COUNT;
+    long latestSeconds =
+        Math.min(
+            toSeconds(clock.getLatestMicros()) + EARLY_START_SECONDS,
+            (maxDay + 1L) * SECONDS_PER_DAY - 1);
+    DayBoundaries missing = findMissingBoundaries(calendar.getBoundaries(), latestSeconds);
+    if (missing != null) {
+      return missing;
     }
-    return null;
+    int latestDay = Math.min(maxDay, calendar.getBoundaries().findDay(latestSeconds));
+    return latestDay > days.latestDay() ? days.withLatestDay(latestDay) : null;
   }
 
-  /** A shared clock must also have reached the close without its steps. */
-  private boolean isDue(TradingDay day, long nowMicros) {
-    if (nowMicros < calendar.getCloseMicros(day.epochDay())) {
-      return false;
-    }
-    ClosePlan plan = day.plan();
-    int epochDay = plan.isCorrected() ? plan.original().epochDay() : day.epochDay();
-    long remainingMicros =
-        calendar.getCloseMicros(epochDay) - (nowMicros - plan.steps().totalMicros());
-    return !sharedClock || remainingMicros <= 0 || remainingMicros > MAX_REMAINING_MICROS;
+  private @Nullable DayBoundaries findMissingBoundaries(BoundaryTable boundaries, long seconds) {
+    BoundaryTable.Range range = planner.findMissingRange(boundaries, seconds);
+    return range == null ? null : new DayBoundaries(range);
   }
 
-  /** A close that was due before the schedule took effect is not owed. */
-  private DayStarted createRecord(TradingDay day, Dating dating, ClosePlan plan, long nowMicros) {
-    long scheduleId = calendar.getScheduleId();
-    boolean isOwed = plan.scheduleId() == scheduleId || isOwedFromOlderLog(plan, dating);
-    boolean movesStart =
-        day.number() > 1 && day.confirmed() && dating.startMicros() != day.startMicros();
-    boolean isExact = plan.startKind() == StartKind.EXACT && !movesStart;
-    return new DayStarted(
-        day.number(),
-        (isOwed ? dating : skipPastCloses(dating, nowMicros)).epochDay(),
-        dating.startMicros(),
-        dating.previousStartMicros(),
-        plan.withScheduleId(scheduleId)
-            .withStartKind(isExact ? StartKind.EXACT : StartKind.UNCERTAIN));
+  private static boolean expiresOrders(BoundaryTable boundaries, int day) {
+    BoundaryTable.Range range = boundaries.findRange(day);
+    return range != null && range.expiresOrders();
   }
 
-  /** An older log names no schedule. Only a request after the close proves that it had another. */
-  private boolean isOwedFromOlderLog(ClosePlan plan, Dating dating) {
-    return plan.scheduleId() == ClosePlan.UNKNOWN.scheduleId()
-        && calendar.getCloseMicros(dating.epochDay()) > lastRequestMicros;
-  }
-
-  private Dating createDating(TradingDay day, long startMicros, int closedEpochDay) {
-    return new Dating(
-        calendar.selectDate(startMicros, day.number() == 1, closedEpochDay),
-        startMicros,
-        Math.min(day.previousStartMicros(), startMicros));
-  }
-
-  private Dating skipPastCloses(Dating dating, long nowMicros) {
-    return new Dating(
-        calendar.skipPastCloses(dating.epochDay(), nowMicros),
-        dating.startMicros(),
-        dating.previousStartMicros());
-  }
-
-  private static Dating getDating(TradingDay day) {
-    return new Dating(day.epochDay(), day.startMicros(), day.previousStartMicros());
+  private static long toSeconds(long epochMicros) {
+    return Math.clamp(TimeUnit.MICROSECONDS.toSeconds(epochMicros), MIN_SECONDS, MAX_SECONDS);
   }
 }

@@ -1,12 +1,14 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.EjectionCause;
 import java.net.InetSocketAddress;
 
 /**
- * A record of {@code records.xml} that changes the {@link SequencerState}. The leader gives each of
- * its own records a batch of its own; only an operator's command shares one with requests.
+ * A record of {@code control-entries.xml} or {@code commands.xml} that changes the {@link
+ * SequencerState}. The leader gives each of its own records a batch of its own; only an operator's
+ * command shares one with requests.
  */
 public sealed interface ControlRecord {
   record Configure(PartitionSettings settings, long hashKeyHigh, long hashKeyLow)
@@ -27,16 +29,19 @@ public sealed interface ControlRecord {
 
   record Rewind(int epoch, long checkpointIndex) implements ControlRecord {}
 
-  record EndOfDay(int tradingDay) implements ControlRecord {}
+  /** All days in these records are epoch days. */
+  record EndOfDay(int number, int tradingDay) implements ControlRecord {}
 
-  record DayStarted(
-      int tradingDay, int epochDay, long startMicros, long previousStartMicros, ClosePlan plan)
+  record DayBoundaries(BoundaryTable.Range range) implements ControlRecord {}
+
+  record TradingDayChanged(int currentDay, int latestDay, int retainedDay)
       implements ControlRecord {
-    public boolean confirmsStart() {
-      return startMicros != TradingDay.UNKNOWN_START
-          && plan.startKind() != ClosePlan.StartKind.UNCONFIRMED;
+    public TradingDayChanged withLatestDay(int day) {
+      return new TradingDayChanged(currentDay, day, retainedDay);
     }
   }
+
+  record UndatedIdLimit(long maxUndatedIds) implements ControlRecord {}
 
   record Resize(long accountCount, int gatewayCount, long maxOpenOrders) implements ControlRecord {}
 

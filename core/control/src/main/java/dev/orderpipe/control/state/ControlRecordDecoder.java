@@ -3,7 +3,7 @@ package dev.orderpipe.control.state;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -13,14 +13,16 @@ import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
+import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.protocol.Addresses;
+import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CheckpointStableDecoder;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
-import dev.orderpipe.protocol.record.DayPlannedDecoder;
-import dev.orderpipe.protocol.record.DayStartedDecoder;
+import dev.orderpipe.protocol.record.DayBoundariesDecoder;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.MembershipChangedDecoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
@@ -30,6 +32,8 @@ import dev.orderpipe.protocol.record.RewindDecoder;
 import dev.orderpipe.protocol.record.SessionClosedDecoder;
 import dev.orderpipe.protocol.record.SessionOpenedDecoder;
 import dev.orderpipe.protocol.record.SlotReplacedDecoder;
+import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
 
 /** Reads a {@link ControlRecord} from a batch. */
 final class ControlRecordDecoder {
@@ -51,40 +55,13 @@ final class ControlRecordDecoder {
       case CHECKPOINT_STABLE -> decodeCheckpointStable(buffer, offset);
       case REWIND -> decodeRewind(buffer, offset);
       case END_OF_DAY -> decodeEndOfDay(buffer, offset);
-      case DAY_PLANNED -> decodeDayPlanned(buffer, offset);
-      case DAY_STARTED -> decodeDayStarted(buffer, offset);
+      case DAY_BOUNDARIES -> decodeDayBoundaries(buffer, offset);
+      case TRADING_DAY_CHANGED -> decodeTradingDayChanged(buffer, offset);
+      case UNDATED_ID_LIMIT -> decodeUndatedIdLimit(buffer, offset);
       case RESIZE -> decodeResize(buffer, offset);
       case OPEN_ORDER_LIMIT -> decodeOpenOrderLimit(buffer, offset);
       case TEST_CLUSTER -> new TestCluster();
-      case ORDER,
-          CANCEL,
-          DEPOSIT,
-          WITHDRAWAL,
-          FILL,
-          SETTLEMENT,
-          MASS_CANCEL,
-          ACCOUNT_QUERY,
-          DECISION_QUERY,
-          ORDER_STATUS_QUERY,
-          KILL_SWITCH,
-          ORDER_LIMIT,
-          CONTROL_QUERY,
-          NEW_ORDER,
-          NEW_CANCEL,
-          NEW_FILL,
-          ORDER_LOOKUP,
-          NEW_DEPOSIT,
-          NEW_WITHDRAWAL,
-          NEW_SETTLEMENT,
-          NEW_MASS_CANCEL,
-          RETRY,
-          DATED_DECISION,
-          DECISION,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
+      default ->
           throw new IllegalStateException(
               "unknown control record type "
                   + batch.getType()
@@ -154,37 +131,32 @@ final class ControlRecordDecoder {
 
   private static EndOfDay decodeEndOfDay(Buffer buffer, int offset) {
     var record = new EndOfDayDecoder().wrap(buffer, offset, EndOfDayDecoder.BLOCK_LENGTH, VERSION);
-    return new EndOfDay(record.tradingDay());
+    return new EndOfDay(record.number(), record.tradingDay());
   }
 
-  private static DayStarted decodeDayPlanned(Buffer buffer, int offset) {
-    DayPlannedDecoder record =
-        new DayPlannedDecoder().wrap(buffer, offset, DayPlannedDecoder.BLOCK_LENGTH, VERSION);
-    return new DayStarted(
-        record.tradingDay(),
-        record.epochDay(),
-        record.startMicros(),
-        record.previousStartMicros(),
-        new ClosePlan(
-            record.scheduleId(),
-            new ClosePlan.ClockSteps(record.clockStepMicros(), record.bootMicros()),
-            new ClosePlan.Dating(
-                record.originalEpochDay(),
-                record.originalStartMicros(),
-                record.originalPreviousStartMicros()),
-            ClosePlan.StartKind.fromCode(record.startKind()),
-            record.closedEpochDay()));
-  }
-
-  private static DayStarted decodeDayStarted(Buffer buffer, int offset) {
+  private static DayBoundaries decodeDayBoundaries(Buffer buffer, int offset) {
     var record =
-        new DayStartedDecoder().wrap(buffer, offset, DayStartedDecoder.BLOCK_LENGTH, VERSION);
-    return new DayStarted(
-        record.tradingDay(),
-        record.epochDay(),
-        record.startMicros(),
-        record.previousStartMicros(),
-        ClosePlan.UNKNOWN);
+        new DayBoundariesDecoder().wrap(buffer, offset, DayBoundariesDecoder.BLOCK_LENGTH, VERSION);
+    return new DayBoundaries(
+        new BoundaryTable.Range(
+            record.firstDay(),
+            record.lastDay(),
+            record.endOffsetSeconds(),
+            record.expiresOrders() != 0));
+  }
+
+  private static TradingDayChanged decodeTradingDayChanged(Buffer buffer, int offset) {
+    var record =
+        new TradingDayChangedDecoder()
+            .wrap(buffer, offset, TradingDayChangedDecoder.BLOCK_LENGTH, VERSION);
+    return new TradingDayChanged(record.currentDay(), record.latestDay(), record.retainedDay());
+  }
+
+  private static UndatedIdLimit decodeUndatedIdLimit(Buffer buffer, int offset) {
+    var record =
+        new UndatedIdLimitDecoder()
+            .wrap(buffer, offset, UndatedIdLimitDecoder.BLOCK_LENGTH, VERSION);
+    return new UndatedIdLimit(record.maxUndatedIds());
   }
 
   private static Resize decodeResize(Buffer buffer, int offset) {

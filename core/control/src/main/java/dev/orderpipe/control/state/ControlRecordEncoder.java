@@ -3,7 +3,7 @@ package dev.orderpipe.control.state;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -13,22 +13,27 @@ import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
+import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.protocol.Addresses;
+import dev.orderpipe.protocol.BoundaryTable;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CheckpointEncoder;
 import dev.orderpipe.protocol.record.CheckpointStableEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
-import dev.orderpipe.protocol.record.DayPlannedEncoder;
+import dev.orderpipe.protocol.record.DayBoundariesEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.MembershipChangedEncoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
 import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.RewindEncoder;
-import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.SessionClosedEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.SlotReplacedEncoder;
 import dev.orderpipe.protocol.record.TestClusterEncoder;
+import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitEncoder;
 
 /** Appends a {@link ControlRecord} to a batch. */
 public final class ControlRecordEncoder {
@@ -46,7 +51,9 @@ public final class ControlRecordEncoder {
       case CheckpointStable stable -> appendCheckpointStable(stable, batch);
       case Rewind rewind -> appendRewind(rewind, batch);
       case EndOfDay endOfDay -> appendEndOfDay(endOfDay, batch);
-      case DayStarted started -> appendDayStarted(started, batch);
+      case DayBoundaries boundaries -> appendDayBoundaries(boundaries.range(), batch);
+      case TradingDayChanged change -> appendTradingDayChanged(change, batch);
+      case UndatedIdLimit limit -> appendUndatedIdLimit(limit, batch);
       case Resize resize -> appendResize(resize, batch);
       case OpenOrderLimit limit -> appendOpenOrderLimit(limit, batch);
       case TestCluster _ ->
@@ -54,22 +61,30 @@ public final class ControlRecordEncoder {
     }
   }
 
-  private static void appendDayStarted(DayStarted record, BatchWriter batch) {
-    new DayPlannedEncoder()
+  private static void appendDayBoundaries(BoundaryTable.Range range, BatchWriter batch) {
+    new DayBoundariesEncoder()
         .wrap(batch.getBuffer(), batch.getBodyOffset())
-        .tradingDay(record.tradingDay())
-        .epochDay(record.epochDay())
-        .startMicros(record.startMicros())
-        .previousStartMicros(record.previousStartMicros())
-        .closedEpochDay(record.plan().closedEpochDay())
-        .startKind(record.plan().startKind().getCode())
-        .scheduleId(record.plan().scheduleId())
-        .clockStepMicros(record.plan().steps().totalMicros())
-        .bootMicros(record.plan().steps().bootMicros())
-        .originalEpochDay(record.plan().original().epochDay())
-        .originalStartMicros(record.plan().original().startMicros())
-        .originalPreviousStartMicros(record.plan().original().previousStartMicros());
-    batch.endRecord(DayPlannedEncoder.TEMPLATE_ID, DayPlannedEncoder.BLOCK_LENGTH);
+        .firstDay(range.firstDay())
+        .lastDay(range.lastDay())
+        .endOffsetSeconds(range.endOffsetSeconds())
+        .expiresOrders(Flags.encode(range.expiresOrders()));
+    batch.endRecord(DayBoundariesEncoder.TEMPLATE_ID, DayBoundariesEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendTradingDayChanged(TradingDayChanged record, BatchWriter batch) {
+    new TradingDayChangedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .currentDay(record.currentDay())
+        .latestDay(record.latestDay())
+        .retainedDay(record.retainedDay());
+    batch.endRecord(TradingDayChangedEncoder.TEMPLATE_ID, TradingDayChangedEncoder.BLOCK_LENGTH);
+  }
+
+  private static void appendUndatedIdLimit(UndatedIdLimit record, BatchWriter batch) {
+    new UndatedIdLimitEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .maxUndatedIds(record.maxUndatedIds());
+    batch.endRecord(UndatedIdLimitEncoder.TEMPLATE_ID, UndatedIdLimitEncoder.BLOCK_LENGTH);
   }
 
   private static void appendResize(Resize record, BatchWriter batch) {
@@ -112,7 +127,7 @@ public final class ControlRecordEncoder {
         .nonce(record.nonce())
         .putAddress(Addresses.encode(record.address()), 0, Addresses.LENGTH)
         .port(record.address().getPort());
-    RulesVersion.endSessionOpened(batch);
+    batch.endRecord(SessionOpenedEncoder.TEMPLATE_ID, SessionOpenedEncoder.BLOCK_LENGTH);
   }
 
   private static void appendSessionClosed(SessionClosed record, BatchWriter batch) {
@@ -159,6 +174,7 @@ public final class ControlRecordEncoder {
     EndOfDayEncoder encoder =
         new EndOfDayEncoder()
             .wrap(batch.getBuffer(), batch.getBodyOffset())
+            .number(record.number())
             .tradingDay(record.tradingDay())
             .operator("sequencer")
             .cause("schedule");

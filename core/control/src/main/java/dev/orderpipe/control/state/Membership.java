@@ -48,6 +48,12 @@ public final class Membership {
     causes[index] = cause;
   }
 
+  void setMember(NodeId node, EjectionCause cause, int ejectionCount, long readmissionMicros) {
+    causes[node.index()] = cause;
+    ejectionCounts[node.index()] = ejectionCount;
+    readmittedMicros[node.index()] = readmissionMicros;
+  }
+
   void writeTo(ByteBuffer output) {
     for (int i = 0; i < NodeId.COUNT; i++) {
       output.putShort(causes[i].value()).putInt(ejectionCounts[i]).putLong(readmittedMicros[i]);

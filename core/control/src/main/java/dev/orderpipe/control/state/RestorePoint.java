@@ -1,6 +1,7 @@
 package dev.orderpipe.control.state;
 
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -47,18 +48,8 @@ public final class RestorePoint {
         .orElse(0);
   }
 
+  /** Returns the current date as yyyymmdd, or 0 if the log has none yet. */
   public int getTradingDay() {
-    return getOpenDay().number();
-  }
-
-  public TradingDay getOpenDay() {
-    return state.getTradingDay();
-  }
-
-  public RestorePoint withOpenDay(TradingDay day) {
-    SequencerState copy = new SequencerState();
-    copy.restoreSnapshot(encodedState);
-    copy.setTradingDay(day);
-    return new RestorePoint(copy.createSnapshot());
+    return TradingDays.fromEpochDay(state.getCalendar().getDays().currentDay());
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -15,7 +15,10 @@ import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
+import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
@@ -34,27 +37,27 @@ import org.jspecify.annotations.Nullable;
  * committed state. The leader also holds a speculative copy that includes its uncommitted batches.
  */
 public final class SequencerState {
-  private static final int SNAPSHOT_VERSION = 3;
-  private static final int CHECKPOINTS_BEFORE_LIMIT_FLAG = 2;
+  private static final int SNAPSHOT_VERSION = 4;
   private static final int MAX_FIXED_FIELD_BYTES = 384;
 
   private final BatchReader batch = new BatchReader();
   private final RecordValidator validator = new RecordValidator();
   private final SessionTable sessions = new SessionTable();
   private final Membership membership = new Membership();
+  private final CalendarState calendar = new CalendarState();
   private @Nullable PartitionSettings settings;
   private boolean testCluster;
   private OpenOrderLimit openOrderLimit = new OpenOrderLimit(0, 0);
+  private long maxUndatedIds = Long.MAX_VALUE;
   private SlotTable slotTable = SlotTable.INITIAL;
   private long lastSequence;
-  private TradingDay tradingDay = TradingDay.createFirst(0);
+
   private int epoch = 1;
   private long checkpointIndex;
   private long checkpointLogDigest;
   private long recordsSinceCheckpoint;
   private StableCheckpoint stable = StableCheckpoint.INITIAL;
   private StableCheckpoint fallback = StableCheckpoint.INITIAL;
-  private boolean hasCheckpointsBeforeLimit;
 
   /** Applies the next batch, and returns its last control record that took effect, if any. */
   public @Nullable ControlRecord applyBatch(
@@ -75,7 +78,7 @@ public final class SequencerState {
           expectedNumber);
       if (isControlRecord()) {
         ControlRecord record = ControlRecordDecoder.decodeRecord(batch);
-        if (!(record instanceof EndOfDay(int day)) || day == tradingDay.number()) {
+        if (!(record instanceof EndOfDay end) || end.number() == calendar.getEndOfDayCount() + 1) {
           applyRecord(record, index, digest);
           applied = record;
         }
@@ -98,37 +101,23 @@ public final class SequencerState {
   private void applyRecord(ControlRecord record, long index, long digest) {
     long timestampMicros = batch.getTimestampMicros();
     switch (record) {
-      case Configure configure -> {
-        setInitialSettings(configure.settings().withTestCluster(testCluster));
-        tradingDay = TradingDay.createFirst(timestampMicros);
-      }
+      case Configure configure ->
+          setInitialSettings(configure.settings().withTestCluster(testCluster));
       case SessionOpened opened -> sessions.openSession(opened, timestampMicros);
       case SessionClosed closed -> sessions.closeSession(closed.sessionId(), batch.getSequence());
       case MembershipChanged change ->
           membership.setCause(change.node(), change.cause(), timestampMicros);
       case SlotReplaced replaced ->
           slotTable = slotTable.withReplacement(replaced.node(), replaced.address());
-      case Checkpoint _ -> {
-        checkpointIndex = index;
-        checkpointLogDigest = digest;
-        recordsSinceCheckpoint = 0;
-      }
+      case Checkpoint _ -> setNewestCheckpoint(index, digest, /* recordCount= */ 0);
       case CheckpointStable checkpoint -> applyCheckpointStable(checkpoint);
       case Rewind rewind -> applyRewind(rewind);
-      case EndOfDay _ -> tradingDay = tradingDay.createNext(timestampMicros);
-      case DayStarted started -> {
-        Invariants.check(
-            started.tradingDay() == tradingDay.number(),
-            "only the current day is dated",
-            started.tradingDay(),
-            tradingDay.number());
-        tradingDay = TradingDay.fromRecord(started);
-      }
+      case EndOfDay end -> calendar.setLastEndOfDay(end.number(), timestampMicros);
+      case DayBoundaries boundaries -> calendar.addBoundaries(boundaries.range());
+      case TradingDayChanged change -> calendar.setDays(change);
+      case UndatedIdLimit limit -> maxUndatedIds = limit.maxUndatedIds();
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
-      case OpenOrderLimit limit -> {
-        hasCheckpointsBeforeLimit |= hasTwoCheckpointsWithoutLimit();
-        openOrderLimit = limit;
-      }
+      case OpenOrderLimit limit -> openOrderLimit = limit;
       case TestCluster _ -> testCluster |= settings == null;
     }
   }
@@ -145,7 +134,7 @@ public final class SequencerState {
         record.checkpointIndex(),
         checkpointIndex);
     fallback = stable;
-    hasCheckpointsBeforeLimit = false;
+
     stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, record.digests());
   }
 
@@ -169,28 +158,25 @@ public final class SequencerState {
     ByteBuffer output =
         ByteBuffer.allocate(
             MAX_FIXED_FIELD_BYTES
+                + CalendarState.MAX_ENCODED_BYTES
                 + Membership.ENCODED_BYTES
                 + SessionTable.MAX_ENCODED_BYTES
                 + SlotTable.MAX_ENCODED_BYTES);
     output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putInt(epoch);
     output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
-    tradingDay.writeTo(output);
+    calendar.writeTo(output);
     stable.writeTo(output);
     fallback.writeTo(output);
     membership.writeTo(output);
     sessions.writeTo(output);
-    output.put(
-        (byte)
-            (Flags.encode(testCluster)
-                | (hasCheckpointsBeforeLimit ? CHECKPOINTS_BEFORE_LIMIT_FLAG : 0)));
+    slotTable.writeTo(output);
+    output.putLong(maxUndatedIds).put(Flags.encode(testCluster));
     if (settings != null) {
       output.putInt(settings.partition()).putInt(settings.partitionCount());
       output.putLong(settings.accountCount()).putLong(settings.maxOpenOrders());
       output.putLong(openOrderLimit.maxOpenOrders()).putLong(openOrderLimit.maxAccountRows());
     }
-    if (slotTable.getVersion() > 0) {
-      slotTable.writeTo(output);
-    }
+
     return Arrays.copyOf(output.array(), output.position());
   }
 
@@ -202,9 +188,9 @@ public final class SequencerState {
   public void restoreSnapshot(byte[] snapshot) {
     ByteBuffer input = ByteBuffer.wrap(snapshot);
     int version = input.getInt();
-    if (version < 1 || version > SNAPSHOT_VERSION) {
+    if (version != SNAPSHOT_VERSION) {
       throw new IllegalArgumentException(
-          "the sequencer snapshot has format version %d, but this build reads versions 1 to %d"
+          "the sequencer snapshot has format version %d, but this build reads version %d"
               .formatted(version, SNAPSHOT_VERSION));
     }
     lastSequence = input.getLong();
@@ -212,24 +198,21 @@ public final class SequencerState {
     checkpointIndex = input.getLong();
     checkpointLogDigest = input.getLong();
     recordsSinceCheckpoint = input.getLong();
-    tradingDay = TradingDay.readFrom(input, version);
+    calendar.readFrom(input);
     stable = StableCheckpoint.readFrom(input);
     fallback = StableCheckpoint.readFrom(input);
     membership.readFrom(input);
     sessions.readFrom(input);
-    int flags = version > 1 ? input.get() : 0;
-    testCluster = (flags & ~CHECKPOINTS_BEFORE_LIMIT_FLAG) != 0;
-    hasCheckpointsBeforeLimit = (flags & CHECKPOINTS_BEFORE_LIMIT_FLAG) != 0;
+    slotTable = SlotTable.readFrom(input);
+    maxUndatedIds = input.getLong();
+    testCluster = input.get() != 0;
     settings = null;
     if (input.hasRemaining()) {
       setInitialSettings(
           new PartitionSettings(
               input.getInt(), input.getInt(), input.getLong(), input.getLong(), testCluster));
-      if (version > 1) {
-        openOrderLimit = new OpenOrderLimit(input.getLong(), input.getLong());
-      }
+      openOrderLimit = new OpenOrderLimit(input.getLong(), input.getLong());
     }
-    slotTable = input.hasRemaining() ? SlotTable.readFrom(input) : SlotTable.INITIAL;
   }
 
   /** Makes the newest checkpoint the only one, and returns the slots to their configured hosts. */
@@ -239,8 +222,31 @@ public final class SequencerState {
     slotTable = SlotTable.INITIAL;
   }
 
-  void setTradingDay(TradingDay day) {
-    tradingDay = day;
+  void setPosition(long lastSequence, int epoch) {
+    this.lastSequence = lastSequence;
+    this.epoch = epoch;
+  }
+
+  void setNewestCheckpoint(long index, long logDigest, long recordCount) {
+    checkpointIndex = index;
+    checkpointLogDigest = logDigest;
+    recordsSinceCheckpoint = recordCount;
+  }
+
+  void setStableCheckpoints(StableCheckpoint stable, StableCheckpoint fallback) {
+    this.stable = stable;
+    this.fallback = fallback;
+  }
+
+  void setSettings(
+      boolean testCluster, @Nullable PartitionSettings settings, OpenOrderLimit limit) {
+    this.testCluster = testCluster;
+    this.settings = settings;
+    openOrderLimit = limit;
+  }
+
+  void setSlotTable(SlotTable table) {
+    slotTable = table;
   }
 
   public SlotTable getSlotTable() {
@@ -273,8 +279,18 @@ public final class SequencerState {
     return lastSequence;
   }
 
-  public TradingDay getTradingDay() {
-    return tradingDay;
+  public CalendarState getCalendar() {
+    return calendar;
+  }
+
+  /** Returns the capacity of the permanent index, or {@code Long.MAX_VALUE} until one is logged. */
+  public long getMaxUndatedIds() {
+    return maxUndatedIds;
+  }
+
+  /** Returns whether the log holds everything that must precede a session. */
+  public boolean acceptsSessions() {
+    return settings != null && calendar.getDays().currentDay() != BoundaryTable.NO_DAY;
   }
 
   public int getEpoch() {
@@ -299,22 +315,5 @@ public final class SequencerState {
   /** Returns the checkpoint that was the stable one before. The log is kept from the older one. */
   public StableCheckpoint getFallbackCheckpoint() {
     return fallback;
-  }
-
-  /**
-   * Returns whether both checkpoints may be of the first release, which logged no limit. Its
-   * snapshots lack fields of open orders that a replay has, so later decisions depend on which one
-   * was loaded.
-   */
-  public boolean hasTwoCheckpointsWithoutLimit() {
-    return openOrderLimit.getRequiredCapacity() == 0 && stable.index() != fallback.index();
-  }
-
-  /**
-   * Returns whether requests must wait for the next stable checkpoint. Until then, a rewind to the
-   * fallback checkpoint could change their decisions.
-   */
-  public boolean needsUpgradeCheckpoint() {
-    return hasCheckpointsBeforeLimit || hasTwoCheckpointsWithoutLimit();
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Session(
     long number, long nonce, @Nullable InetSocketAddress address, long openMicros) {
-  /** The {@code openMicros} of a closed session, or of one from a snapshot before version 3. */
+  /** The {@code openMicros} of a closed session, or of one whose opening has no known time. */
   public static final long UNKNOWN_TIME = 0;
 
   static final Session UNUSED = new Session(0, 0, null, UNKNOWN_TIME);
@@ -24,7 +24,6 @@ public record Session(
 
   private static final byte CLOSED_TAG = 0;
 
-  /** Snapshots before version 3 have the tag 1, and no {@code openMicros}. */
   private static final byte OPEN_TAG = 2;
 
   static Session readFrom(ByteBuffer input) {
@@ -37,7 +36,7 @@ public record Session(
     byte[] host = new byte[Addresses.LENGTH];
     input.get(host);
     InetSocketAddress address = Addresses.decode(new Buffer(host), 0, input.getChar());
-    return new Session(number, nonce, address, tag == OPEN_TAG ? input.getLong() : UNKNOWN_TIME);
+    return new Session(number, nonce, address, input.getLong());
   }
 
   public boolean isOpen() {

@@ -90,6 +90,15 @@ public final class SessionTable {
     return nextRequestNumbers[sessionId]++;
   }
 
+  void setSession(int sessionId, Session session, long nextRequestNumber) {
+    sessions[sessionId] = session;
+    nextRequestNumbers[sessionId] = nextRequestNumber;
+  }
+
+  void setOverwrittenOperatorNumber(long sessionNumber) {
+    overwrittenOperatorNumber = sessionNumber;
+  }
+
   void writeTo(ByteBuffer output) {
     output.putLong(overwrittenOperatorNumber);
     for (int id = 0; id < Sessions.COUNT; id++) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.health.StoredCheckpoint;
-import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
 import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -65,24 +64,6 @@ class RewindPolicyTest {
     assertThat(runner.runForMillis(1100))
         .containsExactly(
             new Rewind(2, stableIndex), new Rewind(3, fallbackIndex), new Rewind(4, stableIndex));
-  }
-
-  @Test
-  void usesBothCheckpointsOfAnUpgradeWhileRequestsWait() {
-    assertThat(runner.log.getState().needsUpgradeCheckpoint()).isTrue();
-    runner.log.appendRecord(new OpenOrderLimit(8, 8));
-    runner.log.getState().restoreSnapshot(runner.log.getState().createSnapshot());
-    health.setConditions(Role.RISK, EMPTY, EMPTY, EMPTY);
-
-    assertThat(runner.runForMillis(500))
-        .containsExactly(new Rewind(2, stableIndex), new Rewind(3, fallbackIndex));
-    assertThat(runner.log.getState().needsUpgradeCheckpoint()).isTrue();
-
-    runner.log.appendStableCheckpoint();
-    runner.log.appendRecord(new OpenOrderLimit(9, 8));
-
-    assertThat(runner.log.getState().needsUpgradeCheckpoint()).isFalse();
-    assertThat(runner.runForMillis(700)).containsExactly(new Rewind(4, fallbackIndex));
   }
 
   @Test

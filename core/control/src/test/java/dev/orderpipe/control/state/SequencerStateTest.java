@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
-import dev.orderpipe.control.state.ControlRecord.DayStarted;
+import dev.orderpipe.control.state.ControlRecord.DayBoundaries;
 import dev.orderpipe.control.state.ControlRecord.EndOfDay;
 import dev.orderpipe.control.state.ControlRecord.MembershipChanged;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -15,6 +15,9 @@ import dev.orderpipe.control.state.ControlRecord.Rewind;
 import dev.orderpipe.control.state.ControlRecord.SessionClosed;
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
+import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
+import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
@@ -39,18 +42,12 @@ class SequencerStateTest {
           new SessionClosed(8),
           new MembershipChanged(RISK_1, EjectionCause.LAG),
           new Rewind(2, 2),
-          new EndOfDay(1),
-          new DayStarted(
-              2,
-              20_000,
-              7,
-              5,
-              new ClosePlan(
-                  3,
-                  new ClosePlan.ClockSteps(4, 8),
-                  new ClosePlan.Dating(20_001, 9, 6),
-                  ClosePlan.StartKind.UNCERTAIN,
-                  19_999)),
+          new EndOfDay(1, 40_000),
+          new DayBoundaries(
+              new BoundaryTable.Range(39_990, 40_002, -3600, /* expiresOrders= */ true)),
+          new TradingDayChanged(39_999, 39_999, 39_999),
+          new TradingDayChanged(40_001, 40_002, 40_000),
+          new UndatedIdLimit(5_000_000_000L),
           new Resize(70_000, 30, 500),
           new OpenOrderLimit(400, 300));
 
@@ -89,26 +86,24 @@ class SequencerStateTest {
   }
 
   @Test
-  void closesOnlyTheCurrentDay() {
-    log.setTimestampMicros(500);
-    for (int day : new int[] {2, 1, 1}) {
-      appendFromSession(Sessions.FIRST_OPERATOR, new EndOfDay(day));
+  void appliesOnlyTheEndOfDayWithTheNextNumber() {
+    for (int number : new int[] {2, 1, 1}) {
+      log.setTimestampMicros(500 + log.getLastIndex());
+      appendFromSession(Sessions.FIRST_OPERATOR, new EndOfDay(number, 0));
     }
 
-    assertThat(state.getTradingDay())
-        .isEqualTo(
-            new TradingDay(
-                2, 500, 0, TradingDay.NO_DATE, /* confirmed= */ false, ClosePlan.UNKNOWN));
+    assertThat(state.getCalendar().getEndOfDayCount()).isEqualTo(1);
+    assertThat(state.getCalendar().getLastEndOfDayMicros()).isEqualTo(501);
   }
 
   @Test
   void ignoresForbiddenAndMalformedControlRecordsOfClients() {
-    appendFromSession(1, new EndOfDay(1));
+    appendFromSession(1, new EndOfDay(1, 0));
     appendFromSession(Sessions.FIRST_OPERATOR, new Rewind(5, 0));
     log.appendRun(
         Sessions.FIRST_OPERATOR, batch -> batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, 2));
 
-    assertThat(state.getTradingDay().number()).isEqualTo(1);
+    assertThat(state.getCalendar().getEndOfDayCount()).isZero();
     assertThat(state.getEpoch()).isEqualTo(1);
     assertThat(state.getLastSequence()).isEqualTo(3);
   }

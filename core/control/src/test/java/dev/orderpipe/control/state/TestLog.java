@@ -9,16 +9,12 @@ import org.jspecify.annotations.Nullable;
 public final class TestLog {
   private final SequencerState state = new SequencerState();
   private final BatchWriter batch = new BatchWriter(1024);
-  private final LastRequestTime lastRequest = new LastRequestTime();
+
   private long lastIndex;
   private long timestampMicros = 1_000_000_000;
 
   public SequencerState getState() {
     return state;
-  }
-
-  public long getLastRequestMicros() {
-    return lastRequest.getEpochMicros();
   }
 
   public long getLastIndex() {
@@ -46,7 +42,7 @@ public final class TestLog {
     batch.beginRun(sessionId, state.getSessions().getNextRequestNumber(sessionId), 0);
     records.accept(batch);
     lastIndex++;
-    lastRequest.recordBatch(batch.getBuffer(), 0, batch.getLength());
+
     return state.applyBatch(lastIndex, -lastIndex, batch.getBuffer(), 0, batch.getLength());
   }
 

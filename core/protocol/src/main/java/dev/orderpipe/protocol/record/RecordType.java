@@ -33,6 +33,8 @@ public enum RecordType {
   KILL_SWITCH(KillSwitchEncoder.TEMPLATE_ID, KillSwitchEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   ORDER_LIMIT(OrderLimitEncoder.TEMPLATE_ID, OrderLimitEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   CONTROL_QUERY(ControlQueryEncoder.TEMPLATE_ID, ControlQueryEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  ACTIVATE_VERSION(
+      ActivateVersionEncoder.TEMPLATE_ID, ActivateVersionEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   RESIZE(ResizeEncoder.TEMPLATE_ID, ResizeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
 
   // control-entries.xml
@@ -56,6 +58,16 @@ public enum RecordType {
   TEST_CLUSTER(TestClusterEncoder.TEMPLATE_ID, TestClusterEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   DAY_PLANNED(DayPlannedEncoder.TEMPLATE_ID, DayPlannedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   DAY_STARTED(DayStartedEncoder.TEMPLATE_ID, DayStartedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  TRADING_DAY_CHANGED(
+      TradingDayChangedEncoder.TEMPLATE_ID,
+      TradingDayChangedEncoder.BLOCK_LENGTH,
+      Sender.SEQUENCER),
+  DAY_BOUNDARIES(
+      DayBoundariesEncoder.TEMPLATE_ID, DayBoundariesEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  UNDATED_ID_LIMIT(
+      UndatedIdLimitEncoder.TEMPLATE_ID, UndatedIdLimitEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  VERSION_ACTIVATED(
+      VersionActivatedEncoder.TEMPLATE_ID, VersionActivatedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
 
   // stage-outputs.xml
   NEW_ORDER(NewOrderEncoder.TEMPLATE_ID, NewOrderEncoder.BLOCK_LENGTH, Sender.STAGE),

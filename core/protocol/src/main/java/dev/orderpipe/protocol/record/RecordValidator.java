@@ -59,7 +59,7 @@ public final class RecordValidator {
   private boolean isValidCommand(RecordType type, BatchReader input) {
     return switch (type) {
       case ACCOUNT_QUERY, CONTROL_QUERY -> input.getBodyLength() == type.getBlockLength();
-      case END_OF_DAY, RESIZE -> endsWithOperatorAndCause(input);
+      case END_OF_DAY, ACTIVATE_VERSION, RESIZE -> endsWithOperatorAndCause(input);
       case KILL_SWITCH ->
           skipOperatorAndCause(input) <= getEndOffset(input) && isValidKillSwitch(input);
       case ORDER_LIMIT -> endsWithOperatorAndCause(input) && isValidOrderLimit(input);

@@ -2,13 +2,13 @@ package dev.orderpipe.sequencer.session;
 
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterClock;
-import dev.orderpipe.control.state.ClosePlan.StartKind;
+import dev.orderpipe.control.state.CalendarState;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.Session;
 import dev.orderpipe.control.state.SessionTable;
-import dev.orderpipe.control.state.TradingDay;
 import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
@@ -80,19 +80,21 @@ final class StatusSender {
     relay.sendToClient(route, MessageType.SESSION_STATUS, message, 0, message.capacity());
   }
 
-  private void encodeDay(TradingDay day) {
+  private void encodeCalendar(CalendarState calendar) {
     status
-        .tradingDay(day.number())
-        .dayStartMicros(day.confirmed() ? day.startMicros() : day.previousStartMicros())
-        .previousDayStartMicros(day.previousStartMicros())
-        .epochDay(day.confirmed() ? day.epochDay() : SessionStatusEncoder.epochDayNullValue())
-        .startUncertain(Flags.encode(day.plan().startKind() != StartKind.EXACT))
+        .currentDay(calendar.getDays().currentDay())
+        .latestDay(calendar.getDays().latestDay())
+        .endOfDayCount(calendar.getEndOfDayCount())
+        .lastEndOfDayMicros(calendar.getLastEndOfDayMicros())
         .clusterTimeMicros(clusterTimeMicros);
+    for (int index = 0; index < BoundaryTable.MAX_RANGE_COUNT; index++) {
+      status.boundaries(index, calendar.getBoundaries().getWord(index));
+    }
   }
 
   private void encodePartition() {
     PartitionSettings settings = committed.getSettings();
-    encodeDay(committed.getTradingDay());
+    encodeCalendar(committed.getCalendar());
     status
         .view(log.getView())
         .leaderSlot((byte) log.getLeaderSlot())

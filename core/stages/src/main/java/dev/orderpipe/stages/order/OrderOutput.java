@@ -66,6 +66,11 @@ final class OrderOutput {
           SLOT_REPLACED,
           OPEN_ORDER_LIMIT,
           TEST_CLUSTER,
+          TRADING_DAY_CHANGED,
+          DAY_BOUNDARIES,
+          UNDATED_ID_LIMIT,
+          ACTIVATE_VERSION,
+          VERSION_ACTIVATED,
           DAY_PLANNED,
           DAY_STARTED ->
           output.copyRecord(input);

@@ -173,6 +173,11 @@ public final class RiskStateMachine implements StateMachine {
           REWIND,
           SLOT_REPLACED,
           TEST_CLUSTER,
+          TRADING_DAY_CHANGED,
+          DAY_BOUNDARIES,
+          UNDATED_ID_LIMIT,
+          ACTIVATE_VERSION,
+          VERSION_ACTIVATED,
           DAY_PLANNED,
           DAY_STARTED ->
           output.copyRecord(input);

@@ -97,7 +97,6 @@ final class PartitionReports {
         state,
         cause,
         assessment.tradingDay(),
-        assessment.tradingDate(),
         findAuditCoverage().orElse(null),
         listWarnings(state));
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.protocol.TradingDays;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The conclusion from the reports of one partition's nodes.
  *
  * @param cause the details of {@code state}; may be empty
- * @param tradingDay 0 if no sequencer reported it
+ * @param tradingDay the current date as yyyymmdd, or 0 if no sequencer reported it
  * @param warnings conditions that affect only some requests, or only their latency
  */
 public record PartitionStatus(
@@ -16,7 +17,6 @@ public record PartitionStatus(
     ServiceState state,
     String cause,
     int tradingDay,
-    @Nullable LocalDate tradingDate,
     @Nullable AuditCoverage audit,
     List<String> warnings) {
   /** Returns the predicate of a sentence, with the cause. */
@@ -25,8 +25,11 @@ public record PartitionStatus(
   }
 
   public String describeTradingDay() {
-    return tradingDay == 0
-        ? "unknown"
-        : tradingDay + (tradingDate == null ? "" : " (" + tradingDate + ")");
+    return tradingDay == 0 ? "unknown" : Integer.toString(tradingDay);
+  }
+
+  /** Returns {@code tradingDay} as a date, or null if that is unknown. */
+  public @Nullable LocalDate getTradingDate() {
+    return tradingDay == 0 ? null : LocalDate.ofEpochDay(TradingDays.toEpochDay(tradingDay));
   }
 }

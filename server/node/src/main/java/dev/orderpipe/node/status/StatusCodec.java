@@ -6,7 +6,6 @@ import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -21,7 +20,7 @@ final class StatusCodec {
 
   static void encodeStatus(NodeStatus status, StatusResponseEncoder encoder) {
     NodeStatus.Assessment assessment = status.assessment();
-    LocalDate date = assessment.tradingDate();
+
     encoder
         .caughtUp(Flags.encode(status.caughtUp()))
         .leader(Flags.encode(status.leader()))
@@ -30,7 +29,6 @@ final class StatusCodec {
         .epoch(status.epoch())
         .appliedSequence(status.appliedSequence())
         .tradingDay(assessment.tradingDay())
-        .tradingDate(date == null ? 0 : (int) date.toEpochDay())
         .lowDisk(Flags.encode(assessment.lowDisk()))
         .stalled(Flags.encode(assessment.stalled()));
     var digests = encoder.digestsCount(status.digests().size());
@@ -73,7 +71,6 @@ final class StatusCodec {
         decoder.detail(),
         new NodeStatus.Assessment(
             decoder.tradingDay(),
-            decoder.tradingDate() == 0 ? null : LocalDate.ofEpochDay(decoder.tradingDate()),
             decoder.lowDisk() != 0,
             decoder.stalled() != 0,
             decoder.cause(),

@@ -88,11 +88,15 @@
     <field name="currentDay" id="7" type="uint16"/>
     <field name="latestDay" id="8" type="uint16"/>
     <field name="boundaries" id="9" type="BoundaryWords"/>
-    <field name="endOfDayCount" id="50" type="int32"/>
-    <field name="lastEndOfDayMicros" id="52" type="int64"/>
+    <field name="daySequence" id="56" type="int64"/>
+    <field name="endOfDayNumber" id="50" type="int32"/>
+    <field name="endOfDayDay" id="53" type="uint16"/>
+    <field name="endOfDaySequence" id="57" type="int64"/>
+    <field name="endOfDayMicros" id="52" type="int64"/>
     <field name="clusterTimeMicros" id="51" type="int64" presence="optional"/>
     <field name="accountCount" id="54" type="int64"/>
     <field name="openOrderLimit" id="55" type="int64"/>
+    <field name="maxUndatedIds" id="58" type="int64"/>
     <field name="sessionId" id="10" type="uint16"/>
     <field name="sessionNumber" id="11" type="int64"/>
     <field name="nonce" id="12" type="int64"/>

@@ -2,9 +2,8 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.BoundaryTable;
+import dev.orderpipe.protocol.LastEndOfDay;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest {@link TradingCalendar} of a partition, whichever member's status holds it. */
@@ -17,10 +16,10 @@ final class CalendarTracker {
   private final Clock clock;
   private volatile @Nullable TradingCalendar calendar;
   private BoundaryTable boundaries = BoundaryTable.EMPTY;
-  private long committedSequence;
-  private int currentDay;
+  private volatile long committedSequence;
+  private long daySequence;
   private int latestDay;
-  private int endOfDayCount;
+  private int endOfDayNumber;
   private long timeMicros = NO_TIME;
   private long receivedNs;
 
@@ -33,6 +32,7 @@ final class CalendarTracker {
     return calendar;
   }
 
+  /** A later {@link #getCalendar} is current through the result. Thread-safe. */
   long getCommittedSequence() {
     return committedSequence;
   }
@@ -46,26 +46,34 @@ final class CalendarTracker {
         || status.currentDay() == BoundaryTable.NO_DAY) {
       return;
     }
-    committedSequence = status.committedSequence();
     receivedNs = clock.getMonotonicNs();
     long newTimeMicros = status.fromLeader() != 0 ? status.clusterTimeMicros() : timeMicros;
-    if (newTimeMicros / TIME_RESOLUTION_MICROS == timeMicros / TIME_RESOLUTION_MICROS
-        && hasSameDays(status)) {
-      return;
+    if (calendar == null
+        || newTimeMicros / TIME_RESOLUTION_MICROS != timeMicros / TIME_RESOLUTION_MICROS
+        || !hasSameDays(status)) {
+      timeMicros = newTimeMicros;
+      updateCalendar(status);
     }
-    timeMicros = newTimeMicros;
+    committedSequence = status.committedSequence();
+  }
+
+  private void updateCalendar(SessionStatusDecoder status) {
     boundaries = BoundaryTable.decode(status::boundaries);
-    currentDay = status.currentDay();
+    daySequence = status.daySequence();
     latestDay = status.latestDay();
-    endOfDayCount = status.endOfDayCount();
+    endOfDayNumber = status.endOfDayNumber();
     calendar =
         new TradingCalendar(
-            currentDay,
+            status.currentDay(),
             latestDay,
             boundaries,
-            endOfDayCount,
-            endOfDayCount == 0 ? null : toInstant(status.lastEndOfDayMicros()),
-            timeMicros == NO_TIME ? null : toInstant(timeMicros));
+            daySequence,
+            new LastEndOfDay(
+                endOfDayNumber,
+                status.endOfDayDay(),
+                status.endOfDaySequence(),
+                status.endOfDayMicros()),
+            timeMicros == NO_TIME ? null : TradingCalendar.toInstant(timeMicros));
   }
 
   private boolean hasSameDays(SessionStatusDecoder status) {
@@ -74,12 +82,8 @@ final class CalendarTracker {
         return false;
       }
     }
-    return status.currentDay() == currentDay
+    return status.daySequence() == daySequence
         && status.latestDay() == latestDay
-        && status.endOfDayCount() == endOfDayCount;
-  }
-
-  private static Instant toInstant(long epochMicros) {
-    return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
+        && status.endOfDayNumber() == endOfDayNumber;
   }
 }

@@ -1,9 +1,11 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.BoundaryTable;
+import dev.orderpipe.protocol.LastEndOfDay;
 import dev.orderpipe.protocol.TradingDays;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,23 +16,23 @@ public final class TradingCalendar {
   private final int currentDay;
   private final int latestDay;
   private final BoundaryTable boundaries;
-  private final int endOfDayCount;
-  private final @Nullable Instant lastEndOfDayTime;
+  private final long daySequence;
+  private final LastEndOfDay lastEndOfDay;
   private final @Nullable Instant clusterTime;
 
   TradingCalendar(
       int currentEpochDay,
       int latestEpochDay,
       BoundaryTable boundaries,
-      int endOfDayCount,
-      @Nullable Instant lastEndOfDayTime,
+      long daySequence,
+      LastEndOfDay lastEndOfDay,
       @Nullable Instant clusterTime) {
     this.currentEpochDay = currentEpochDay;
     currentDay = TradingDays.fromEpochDay(currentEpochDay);
     latestDay = TradingDays.fromEpochDay(latestEpochDay);
     this.boundaries = boundaries;
-    this.endOfDayCount = endOfDayCount;
-    this.lastEndOfDayTime = lastEndOfDayTime;
+    this.daySequence = daySequence;
+    this.lastEndOfDay = lastEndOfDay;
     this.clusterTime = clusterTime;
   }
 
@@ -45,7 +47,7 @@ public final class TradingCalendar {
             new BoundaryTable.Range(
                 1, latestEpochDay, BoundaryTable.SECONDS_PER_DAY, /* expiresOrders= */ false));
     return new TradingCalendar(
-        TradingDays.toEpochDay(currentDay), latestEpochDay, boundaries, 0, null, null);
+        TradingDays.toEpochDay(currentDay), latestEpochDay, boundaries, 0, LastEndOfDay.NONE, null);
   }
 
   /** Returns the date for new requests. It can decrease after an error of two servers' clocks. */
@@ -87,12 +89,27 @@ public final class TradingCalendar {
 
   /** Returns how often the open orders have expired. The next {@code end-of-day} has this + 1. */
   public int getEndOfDayCount() {
-    return endOfDayCount;
+    return lastEndOfDay.number();
   }
 
   /** Returns when the open orders last expired, or null if they never have. */
   public @Nullable Instant getLastEndOfDayTime() {
-    return lastEndOfDayTime;
+    return getEndOfDayCount() == 0 ? null : toInstant(lastEndOfDay.timestampMicros());
+  }
+
+  /** Returns the sequence number at which the open orders last expired, or 0. */
+  public long getEndOfDaySequence() {
+    return lastEndOfDay.sequence();
+  }
+
+  /** Returns the date that was current when the open orders last expired, or 0. */
+  public int getEndOfDayDay() {
+    return TradingDays.fromEpochDay(lastEndOfDay.epochDay());
+  }
+
+  /** Returns the sequence number at which {@link #getCurrentDay} last changed. */
+  public long getDaySequence() {
+    return daySequence;
   }
 
   /** Returns when the partition sent this calendar, or null if no two of its clocks agreed. */
@@ -100,16 +117,20 @@ public final class TradingCalendar {
     return clusterTime;
   }
 
+  static Instant toInstant(long epochMicros) {
+    return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
+  }
+
   @Override
   public String toString() {
     return "TradingCalendar[currentDay=%d, currentDayEnd=%s, latestDay=%d, endOfDayCount=%d]"
-        .formatted(currentDay, getCurrentDayEnd(), latestDay, endOfDayCount);
+        .formatted(currentDay, getCurrentDayEnd(), latestDay, getEndOfDayCount());
   }
 
   // The former API, which goes with its last users.
 
   public TradingCalendar(int day, Instant start, Instant previousStart, Object... _unused) {
-    this(day, day, BoundaryTable.EMPTY, 0, null, null);
+    this(day, day, BoundaryTable.EMPTY, 0, LastEndOfDay.NONE, null);
   }
 
   public int currentDay() {

@@ -280,6 +280,7 @@ final class FakePartition {
         .lowDisk(Flags.encode(lowDisk))
         .gap((byte) 0)
         .currentDay(tradingDay)
+        .daySequence(tradingDay)
         .sessionId(toSessionId(client))
         .sessionNumber(sessionNumber)
         .nonce(sessionNonce)

@@ -117,12 +117,9 @@ final class CommitHandler {
         monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
         clients.notifyAllClients();
       }
-      case EndOfDay _, DayBoundaries _, Resize _, OpenOrderLimit _ -> clients.notifyAllClients();
-      case Configure _,
-          SessionClosed _,
-          SlotReplaced _,
-          UndatedIdLimit _,
-          ControlRecord.TestCluster _ -> {}
+      case EndOfDay _, DayBoundaries _, Resize _, OpenOrderLimit _, UndatedIdLimit _ ->
+          clients.notifyAllClients();
+      case Configure _, SessionClosed _, SlotReplaced _, ControlRecord.TestCluster _ -> {}
     }
   }
 

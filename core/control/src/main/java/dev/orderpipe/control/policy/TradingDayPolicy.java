@@ -101,7 +101,7 @@ public final class TradingDayPolicy implements Policy {
         && !hasExpiredOrders
         && expiresOrders(boundaries, currentDay - 1)) {
       hasExpiredOrders = true;
-      return new EndOfDay(calendar.getEndOfDayCount() + 1, days.currentDay());
+      return new EndOfDay(calendar.getLastEndOfDay().number() + 1, days.currentDay());
     }
     hasExpiredOrders = false;
     // The day that is left stays retained, because the clocks may be wrong and return to it.

@@ -5,6 +5,7 @@ import static dev.orderpipe.protocol.BoundaryTable.NO_DAY;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.BoundaryTable;
+import dev.orderpipe.protocol.LastEndOfDay;
 import dev.orderpipe.protocol.TradingDays;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -14,7 +15,7 @@ public final class CalendarState {
   private static final int MAX_DAY_SET_BYTES = Integer.BYTES + TradingDays.MAX_EPOCH_DAY / 8 + 1;
 
   static final int MAX_ENCODED_BYTES =
-      (BoundaryTable.MAX_RANGE_COUNT + 1) * Long.BYTES + 4 * Integer.BYTES + 2 * MAX_DAY_SET_BYTES;
+      (BoundaryTable.MAX_RANGE_COUNT + 3) * Long.BYTES + 5 * Integer.BYTES + 2 * MAX_DAY_SET_BYTES;
 
   private BoundaryTable boundaries = BoundaryTable.EMPTY;
   private TradingDayChanged days = new TradingDayChanged(NO_DAY, NO_DAY, NO_DAY);
@@ -25,8 +26,8 @@ public final class CalendarState {
   /** Those of {@code usedDays} that have since been below {@code retainedDay}. */
   private BitSet droppableDays = new BitSet();
 
-  private int endOfDayCount;
-  private long lastEndOfDayMicros;
+  private long daySequence;
+  private LastEndOfDay lastEndOfDay = LastEndOfDay.NONE;
 
   CalendarState() {}
 
@@ -44,34 +45,35 @@ public final class CalendarState {
     return droppableDays.get(day);
   }
 
-  /** Returns the number of the last {@code EndOfDay} that took effect, or 0. */
-  public int getEndOfDayCount() {
-    return endOfDayCount;
+  /** Returns the sequence number of the record that last changed the current day. */
+  public long getDaySequence() {
+    return daySequence;
   }
 
-  /** Returns the timestamp of that record, or 0. */
-  public long getLastEndOfDayMicros() {
-    return lastEndOfDayMicros;
+  public LastEndOfDay getLastEndOfDay() {
+    return lastEndOfDay;
   }
 
   void addBoundaries(BoundaryTable.Range range) {
     boundaries = boundaries.withRange(range);
   }
 
-  void setDays(TradingDayChanged change) {
+  void setDays(TradingDayChanged change, long sequence) {
     Invariants.check(
         change.retainedDay() <= change.currentDay() && change.currentDay() <= change.latestDay(),
         "retainedDay <= currentDay <= latestDay",
         change.retainedDay(),
         change.latestDay());
+    if (change.currentDay() != days.currentDay()) {
+      daySequence = sequence;
+    }
     days = change;
     usedDays.set(change.currentDay());
     droppableDays.or(usedDays.get(0, change.retainedDay()));
   }
 
-  void setLastEndOfDay(int number, long timestampMicros) {
-    endOfDayCount = number;
-    lastEndOfDayMicros = timestampMicros;
+  void recordEndOfDay(int number, long sequence, long timestampMicros) {
+    lastEndOfDay = new LastEndOfDay(number, days.currentDay(), sequence, timestampMicros);
   }
 
   void writeTo(ByteBuffer output) {
@@ -79,7 +81,8 @@ public final class CalendarState {
       output.putLong(boundaries.getWord(index));
     }
     output.putInt(days.currentDay()).putInt(days.latestDay()).putInt(days.retainedDay());
-    output.putInt(endOfDayCount).putLong(lastEndOfDayMicros);
+    output.putLong(daySequence).putInt(lastEndOfDay.number()).putInt(lastEndOfDay.epochDay());
+    output.putLong(lastEndOfDay.sequence()).putLong(lastEndOfDay.timestampMicros());
     writeDaySet(usedDays, output);
     writeDaySet(droppableDays, output);
   }
@@ -87,8 +90,9 @@ public final class CalendarState {
   void readFrom(ByteBuffer input) {
     boundaries = BoundaryTable.decode(_ -> input.getLong());
     days = new TradingDayChanged(input.getInt(), input.getInt(), input.getInt());
-    endOfDayCount = input.getInt();
-    lastEndOfDayMicros = input.getLong();
+    daySequence = input.getLong();
+    lastEndOfDay =
+        new LastEndOfDay(input.getInt(), input.getInt(), input.getLong(), input.getLong());
     usedDays = readDaySet(input);
     droppableDays = readDaySet(input);
   }

@@ -66,7 +66,9 @@ public final class SequencerSnapshotBuilder {
    * stages must start with the same day, and sessions then open before the leader's first record.
    */
   public SequencerSnapshotBuilder setCurrentDay(int epochDay) {
-    state.getCalendar().setDays(new TradingDayChanged(epochDay, epochDay, epochDay));
+    state
+        .getCalendar()
+        .setDays(new TradingDayChanged(epochDay, epochDay, epochDay), state.getLastSequence());
     return this;
   }
 

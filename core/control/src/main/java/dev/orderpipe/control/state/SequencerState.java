@@ -78,7 +78,8 @@ public final class SequencerState {
           expectedNumber);
       if (isControlRecord()) {
         ControlRecord record = ControlRecordDecoder.decodeRecord(batch);
-        if (!(record instanceof EndOfDay end) || end.number() == calendar.getEndOfDayCount() + 1) {
+        if (!(record instanceof EndOfDay end)
+            || end.number() == calendar.getLastEndOfDay().number() + 1) {
           applyRecord(record, index, digest);
           applied = record;
         }
@@ -112,9 +113,10 @@ public final class SequencerState {
       case Checkpoint _ -> setNewestCheckpoint(index, digest, /* recordCount= */ 0);
       case CheckpointStable checkpoint -> applyCheckpointStable(checkpoint);
       case Rewind rewind -> applyRewind(rewind);
-      case EndOfDay end -> calendar.setLastEndOfDay(end.number(), timestampMicros);
+      case EndOfDay end ->
+          calendar.recordEndOfDay(end.number(), batch.getSequence(), timestampMicros);
       case DayBoundaries boundaries -> calendar.addBoundaries(boundaries.range());
-      case TradingDayChanged change -> calendar.setDays(change);
+      case TradingDayChanged change -> calendar.setDays(change, batch.getSequence());
       case UndatedIdLimit limit -> maxUndatedIds = limit.maxUndatedIds();
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
       case OpenOrderLimit limit -> openOrderLimit = limit;

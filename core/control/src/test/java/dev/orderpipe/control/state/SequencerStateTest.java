@@ -92,8 +92,8 @@ class SequencerStateTest {
       appendFromSession(Sessions.FIRST_OPERATOR, new EndOfDay(number, 0));
     }
 
-    assertThat(state.getCalendar().getEndOfDayCount()).isEqualTo(1);
-    assertThat(state.getCalendar().getLastEndOfDayMicros()).isEqualTo(501);
+    assertThat(state.getCalendar().getLastEndOfDay().number()).isEqualTo(1);
+    assertThat(state.getCalendar().getLastEndOfDay().timestampMicros()).isEqualTo(501);
   }
 
   @Test
@@ -103,7 +103,7 @@ class SequencerStateTest {
     log.appendRun(
         Sessions.FIRST_OPERATOR, batch -> batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, 2));
 
-    assertThat(state.getCalendar().getEndOfDayCount()).isZero();
+    assertThat(state.getCalendar().getLastEndOfDay().number()).isZero();
     assertThat(state.getEpoch()).isEqualTo(1);
     assertThat(state.getLastSequence()).isEqualTo(3);
   }

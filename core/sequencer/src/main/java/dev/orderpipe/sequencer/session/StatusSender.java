@@ -11,6 +11,7 @@ import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.LastEndOfDay;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.SessionStatusEncoder;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -81,11 +82,15 @@ final class StatusSender {
   }
 
   private void encodeCalendar(CalendarState calendar) {
+    LastEndOfDay endOfDay = calendar.getLastEndOfDay();
     status
         .currentDay(calendar.getDays().currentDay())
         .latestDay(calendar.getDays().latestDay())
-        .endOfDayCount(calendar.getEndOfDayCount())
-        .lastEndOfDayMicros(calendar.getLastEndOfDayMicros())
+        .daySequence(calendar.getDaySequence())
+        .endOfDayNumber(endOfDay.number())
+        .endOfDayDay(endOfDay.epochDay())
+        .endOfDaySequence(endOfDay.sequence())
+        .endOfDayMicros(endOfDay.timestampMicros())
         .clusterTimeMicros(clusterTimeMicros);
     for (int index = 0; index < BoundaryTable.MAX_RANGE_COUNT; index++) {
       status.boundaries(index, calendar.getBoundaries().getWord(index));
@@ -104,6 +109,7 @@ final class StatusSender {
         .partitionCount(settings == null ? 0 : settings.partitionCount())
         .testCluster(Flags.encode(committed.isTestCluster()))
         .accountCount(settings == null ? 0 : settings.accountCount())
+        .maxUndatedIds(committed.getMaxUndatedIds())
         .openOrderLimit(committed.getOpenOrderLimit().maxOpenOrders());
   }
 }

@@ -42,7 +42,7 @@ abstract class GatewayApiCases extends GatewayCases {
         trader.requestReport(createOrder(1, "B", 60)), "150=8", "103=3", "58=insufficient_funds");
     assertFields(trader.requestReport(createOrder(1, "A", 1)), "150=8", "103=6");
     assertFields(trader.requestReport(createCancel(1, "C", "A")), "150=4", orderId, "41=A");
-    assertFields(trader.requestReport(createCancel(1, "E", "A")), "35=9", "102=1");
+    assertFields(trader.requestReport(createCancel(1, "E", "A")), "35=9", "102=0");
     assertThat(treasury.getAccountField(1, "exposure")).isEqualTo("0.0000");
   }
 

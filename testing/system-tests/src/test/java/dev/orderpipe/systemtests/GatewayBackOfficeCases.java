@@ -81,7 +81,8 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
   void reportsAndRejectionsCarryTheOrdersStatus() throws Exception {
     treasury.postDeposit(24, "D", 100);
     assertFields(trader.requestStatus(24, "A"), "150=I", "39=8", "103=5");
-    trader.requestReport(createOrder(24, "A", 10));
+    Message original = createOrder(24, "A", 10);
+    trader.requestReport(original);
     assertFields(trader.requestStatus(24, "A"), "150=I", "39=0", "151=10", "44=1.0000");
     assertFields(
         trader.requestReport(createOrder(24, "A", 11)), "150=8", "39=0", "38=10", "151=10");
@@ -95,7 +96,13 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
     assertReason("fills", "{'account':24,'id':'G','order_id':'A','quantity':6,'price':1}", "ok");
     assertFields(
         trader.requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8", "55=[N/A]", "54=7");
-    assertFields(trader.requestReport(createCancel(24, "C", "A")), "35=9", "39=2");
+    assertFields(trader.requestReport(createCancel(24, "C", "A")), "35=9", "39=2", "102=0");
+    assertFields(
+        trader.requestReport(FixTestClient.markAsResend(original)),
+        "150=I",
+        "39=2",
+        "151=0",
+        "14=10");
     trader.requestReport(createOrder(24, "B", 1000));
     assertFields(
         trader.requestStatus(24, "B"),

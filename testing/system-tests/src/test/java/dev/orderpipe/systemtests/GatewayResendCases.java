@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.Message;
+import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
@@ -91,8 +92,9 @@ abstract class GatewayResendCases extends GatewayCases {
     Message original = trader.requestReport(order);
     closeTradingDay();
 
-    assertSameDecision(trader.requestReport(order), original);
-    assertSameDecision(trader.requestReport(markAsResend(order)), original);
+    String execId = "17=" + original.getString(ExecID.FIELD);
+    assertFields(trader.requestReport(order), execId, "150=I", "39=3");
+    assertFields(trader.requestReport(markAsResend(order)), execId, "150=I", "39=3");
     assertFields(trader.requestReport(markAsResend(lostOrder)), "150=8", "58=day_closed");
     assertFields(
         trader.requestReport(createOrder(12, "A", 1)), "150=A", "58=" + AMBIGUOUS_DAY_TEXT);

@@ -10,7 +10,6 @@ import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +52,7 @@ class RouterTest {
           .isEqualTo(Outcome.REJECTED);
       submitOrder(client, 1, "S1", Side.SELL);
       submitOrder(client, 1, "S2", Side.SELL);
-      submitOrder(client, 2, "S1", Side.SELL);
+      router.awaitRouted(submitOrder(client, 2, "S1", Side.SELL).getSequence());
       router.awaitRouted(
           submitAccepted(client, new Request().setCancel(1, "C1", "S1")).getSequence());
 
@@ -79,7 +78,6 @@ class RouterTest {
       String earlierPosition = Files.readString(router.getPositionFile());
       long sequence = submitOrder(client, 1, "B2", Side.BUY).getSequence();
       submitAccepted(client, new Request().setDeposit(1, "EXEC-" + sequence, 1));
-      fixture.runCommand("end-of-day", "--trading-day=2").assertExitCode(0);
       for (int run = 0; run < 2; run++) {
         Files.writeString(router.getPositionFile(), earlierPosition);
         try (RouterProcess restarted = startRouter(clusterPath)) {
@@ -94,39 +92,34 @@ class RouterTest {
         .containsSubsequence(
             ",order,1,1,B1,X,buy,1,10.0000,,,accepted,ok,,,,,desk-a,",
             ",mass_cancel,1,1,M1,",
-            ",2,fill,3,1,EXEC-",
-            ",1,10.0000,,B2,accepted,late_fill,,,,,,2");
+            ",2,fill,2,1,EXEC-",
+            ",1,10.0000,,B2,accepted,ok,,,,,,2");
   }
 
   @Test
-  void reportsOldFillsOnceAndContinuesAfterAnOverflow() throws Exception {
+  void routesOnlyOrdersThatAreStillOpen() throws Exception {
     fixture = new ClusterFixture(directory);
     fixture.initializeCluster("--accounts=100");
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
     Path clusterPath = fixture.openCluster().directory().path();
     try (GatewayClient client = GatewayClient.connect(clusterPath, 1)) {
       submitAccepted(client, new Request().setDeposit(1, "D", Money.parse("1000")));
-      long sequence = submitOrder(client, 1, "REPORTED", Side.BUY).getSequence();
-      submitAccepted(client, new Request().setDeposit(1, "EXEC-" + sequence, 1));
-      routeFromStart(clusterPath, client);
-      submitOrder(client, 1, "UNREPORTED", Side.BUY);
-      submitAccepted(client, new Request().setDeposit(2, "D", Money.parse("1000")));
-      submitOrder(client, 2, "OVERFLOWING", Side.BUY);
-      for (int day = 1; day <= 3; day++) {
-        fixture.runCommand("end-of-day", "--trading-day=" + day).assertExitCode(0);
-      }
-      submitAccepted(client, new Request().setFill(2, "F", "OTHER", 1, Long.MAX_VALUE, 1));
+      submitOrder(client, 1, "EXPIRED", Side.BUY);
+      fixture.runCommand("end-of-day").assertExitCode(0);
+      submitOrder(client, 1, "CANCELLED", Side.BUY);
+      submitAccepted(client, new Request().setCancel(1, "C", "CANCELLED"));
+      submitOrder(client, 1, "FILLED", Side.BUY);
+      submitAccepted(client, new Request().setFill(1, "F", "FILLED", 1, PRICE, 2));
+      submitOrder(client, 1, "OPEN", Side.BUY);
 
-      for (int run = 0; run < 2; run++) {
-        routeFromStart(clusterPath, client);
-        assertThat(submitAccepted(client, new Request().setAccountQuery(1)).getExposure())
-            .isEqualTo(2 * PRICE);
-      }
+      assertThat(routeFromStart(clusterPath, client)).containsExactly("filled account=1 id=OPEN");
+      assertThat(routeFromStart(clusterPath, client)).isEmpty();
+      assertThat(submitAccepted(client, new Request().setAccountQuery(1)).getExposure())
+          .isEqualTo(2 * PRICE);
     }
-    assertThat(directory.resolve("router/errors")).content().contains("OVERFLOWING", "overflow");
   }
 
-  /** A delay for each of the refused fills would add up to five minutes. */
+  /** A delay for each of the refused requests would add up to five minutes. */
   @Test
   void continuesSoonAfterAnOutageWithABacklog() throws Exception {
     fixture = new ClusterFixture(directory);
@@ -156,10 +149,6 @@ class RouterTest {
                 .noneMatch(NodeStatus::available));
 
     try (RouterProcess router = startRouter(cluster.directory().path())) {
-      assertThat(
-              Polling.waitUntil(
-                  CommandProcess.TIMEOUT, () -> Files.size(directory.resolve("router/output")) > 0))
-          .isTrue();
       fixture.runCommand("up", "--no-restart").assertExitCode(0);
       long startNs = System.nanoTime();
 
@@ -168,10 +157,11 @@ class RouterTest {
     }
   }
 
-  private void routeFromStart(Path clusterPath, GatewayClient client) throws IOException {
+  private List<String> routeFromStart(Path clusterPath, GatewayClient client) throws IOException {
     Files.deleteIfExists(directory.resolve("router/position"));
     try (RouterProcess router = startRouter(clusterPath)) {
-      router.awaitRouted(submitAccepted(client, new Request().setAccountQuery(1)).getSequence());
+      return router.awaitRouted(
+          submitAccepted(client, new Request().setAccountQuery(1)).getSequence());
     }
   }
 

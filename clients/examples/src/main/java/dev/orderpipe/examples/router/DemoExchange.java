@@ -20,7 +20,7 @@ public final class DemoExchange implements Exchange {
   }
 
   @Override
-  public void sendOrder(FeedEvent order) {
+  public void sendOrder(FeedEvent order, long openQuantity) {
     if (order.getSide() == Side.BUY) {
       executions.add(
           new Execution(
@@ -28,7 +28,7 @@ public final class DemoExchange implements Exchange {
               order.getTradingDay(),
               order.getAccount(),
               order.getId(),
-              order.getQuantity(),
+              openQuantity,
               order.getPrice()));
       printAction("filled", order);
     } else {

@@ -18,7 +18,8 @@ public interface Exchange {
   record Execution(
       String id, int orderDay, long account, String orderId, long quantity, long price) {}
 
-  void sendOrder(FeedEvent order);
+  /** Sends the {@code openQuantity} of {@code order} that has not been filled yet. */
+  void sendOrder(FeedEvent order, long openQuantity);
 
   /** Cancels the order that {@code cancel} names. */
   void cancelOrder(FeedEvent cancel);

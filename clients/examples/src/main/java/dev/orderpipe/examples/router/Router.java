@@ -1,10 +1,13 @@
 package dev.orderpipe.examples.router;
 
 import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.examples.router.Exchange.Execution;
 import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.subscriber.EventType;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedPosition;
@@ -16,11 +19,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Follows one partition's feed, passes accepted orders to an exchange, and reports their fills. */
+/** Follows one partition's feed, passes open orders to an exchange, and reports their fills. */
 public final class Router {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -92,7 +97,12 @@ public final class Router {
   /** Handles the next events. On return their fills are decided, so the position may be saved. */
   public void routeEvents() throws IOException, InterruptedException {
     FeedPosition start = feed.getPosition();
-    feed.poll(this::routeEvent);
+    List<FeedEvent> events = new ArrayList<>();
+    feed.poll(events::add);
+    // A retry carries the original's outcome, but must not reach the exchange a second time.
+    events.removeIf(event -> !event.isEffective());
+    Map<Long, Long> openQuantities = queryOpenQuantities(events);
+    events.forEach(event -> routeEvent(event, openQuantities));
     List<Attempt> attempts =
         exchange.pollExecutions().stream()
             .map(execution -> new Attempt(execution, execution.orderDay(), 0))
@@ -111,13 +121,65 @@ public final class Router {
     }
   }
 
-  private void routeEvent(FeedEvent event) {
-    // A retry carries the original's outcome, but must not reach the exchange a second time.
-    if (!event.isEffective()) {
-      return;
+  /**
+   * Returns the open quantity of each order that is still open, by its sequence number. An event
+   * can be old, and its order cancelled, filled or expired further on in the feed.
+   */
+  private Map<Long, Long> queryOpenQuantities(List<FeedEvent> events) throws InterruptedException {
+    Map<Long, Long> openQuantities = new HashMap<>();
+    List<Request> queries =
+        events.stream()
+            .filter(event -> event.getType() == EventType.ORDER)
+            .map(Router::createQuery)
+            .toList();
+    for (Result result : submitUntilAnswered(queries)) {
+      OrderState order = result.getOrderState();
+      if (order != null && order.openQuantity() > 0) {
+        openQuantities.put(order.sequence(), order.openQuantity());
+      }
     }
+    return openQuantities;
+  }
+
+  private static Request createQuery(FeedEvent order) {
+    return new Request()
+        .setOrderStatusQuery(order.getAccount(), order.getId())
+        .setTradingDay(order.getTradingDay());
+  }
+
+  /** Returns a result for each request, in any order. */
+  private List<Result> submitUntilAnswered(List<Request> requests) throws InterruptedException {
+    List<Result> answers = new ArrayList<>();
+    List<Request> unanswered = requests;
+    while (!unanswered.isEmpty()) {
+      List<CompletableFuture<Result>> results = unanswered.stream().map(client::submit).toList();
+      List<Request> failed = new ArrayList<>();
+      for (int i = 0; i < results.size(); i++) {
+        Result result = results.get(i).join();
+        if (isTemporaryFailure(result)) {
+          failed.add(unanswered.get(i));
+        } else if (result.getOutcome().isDecision() || result.getReason() == Reason.DAY_EXPIRED) {
+          answers.add(result);
+        } else {
+          throw new IllegalStateException("the cluster does not answer a query: " + result);
+        }
+      }
+      if (!failed.isEmpty()) {
+        Thread.sleep(RETRY_DELAY);
+      }
+      unanswered = failed;
+    }
+    return answers;
+  }
+
+  private void routeEvent(FeedEvent event, Map<Long, Long> openQuantities) {
     switch (event.getType()) {
-      case ORDER -> exchange.sendOrder(event);
+      case ORDER -> {
+        Long openQuantity = openQuantities.get(event.getSequence());
+        if (openQuantity != null) {
+          exchange.sendOrder(event, openQuantity);
+        }
+      }
       case CANCEL -> exchange.cancelOrder(event);
       case MASS_CANCEL -> exchange.cancelAccountOrders(event);
       case END_OF_DAY -> exchange.cancelAllOrders(event);

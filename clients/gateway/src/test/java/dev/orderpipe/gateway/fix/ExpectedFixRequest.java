@@ -62,6 +62,11 @@ record ExpectedFixRequest(char type, FieldList body) {
   }
 
   private long getAccount() {
+    if ((type == 'F' || type == 'H') && body.listValues("1").isEmpty()) {
+      String[] parts = body.getText("37").split("-", -1);
+      checkCondition(parts.length >= 2, "an OrderID with an account");
+      return new FieldList(List.of(new FieldList.Field("1", parts[1]))).getPermittedAccount("1");
+    }
     return body.getPermittedAccount("1");
   }
 

@@ -11,14 +11,22 @@ import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** Holds submissions until a test answers them. */
 final class FakePipeline implements Pipeline {
-  record Call(
-      int tradingDay, long account, boolean isQuery, String recordText, Listener listener) {}
+  record Call(int tradingDay, long account, RecordType type, String recordText, Listener listener) {
+    boolean isQuery() {
+      return type.name().endsWith("_QUERY");
+    }
+
+    boolean isStatusQuery() {
+      return type == RecordType.ORDER_STATUS_QUERY;
+    }
+  }
 
   final Queue<Call> calls = new ArrayDeque<>();
 
@@ -44,7 +52,7 @@ final class FakePipeline implements Pipeline {
 
   /** Like {@link #answerCall}, for a submission that must be a query. */
   void answerQuery(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
-    assertThat(calls.element().isQuery).as("whether the submission is a query").isTrue();
+    assertThat(calls.element().isQuery()).as("whether the submission is a query").isTrue();
     answerCall(expectedDay, reason, resultDay, isDuplicate);
   }
 
@@ -57,9 +65,13 @@ final class FakePipeline implements Pipeline {
 
   /** Answers the oldest submission with an order of day 2 that has no stored fields. */
   void answerStatusQuery(OrderStatus status, Reason decision) {
+    answerStatusQuery(new OrderState(status, 5, decision, null, null, 0, 0, 0, 0));
+  }
+
+  void answerStatusQuery(OrderState order) {
+    assertThat(calls.element().isStatusQuery()).as("whether it is a status query").isTrue();
     Result result = Result.create(Reason.OK, 0, 2, 8, false);
-    LibraryInternals.setOrderState(
-        result, new OrderState(status, 5, decision, null, null, 0, 0, 0, 0));
+    LibraryInternals.setOrderState(result, order);
     calls.remove().listener.onResult(result);
   }
 
@@ -70,7 +82,7 @@ final class FakePipeline implements Pipeline {
           new Call(
               LibraryInternals.getTradingDay(request),
               LibraryInternals.getAccount(request),
-              LibraryInternals.getType(request).name().endsWith("_QUERY"),
+              LibraryInternals.getType(request),
               new String(LibraryInternals.copyRecord(request), ISO_8859_1),
               listener));
     }

@@ -23,8 +23,8 @@ import java.util.Set;
 
 /**
  * The fuzz target for the meaning of well-framed FIX messages. Nothing is submitted without the
- * password, each submission equals an {@link ExpectedFixRequest}, each request gets one answer,
- * only the cluster's acceptance is reported as one, and the log has no password.
+ * password, each submission equals an {@link ExpectedFixRequest}, each request gets one valid
+ * answer, only the cluster's acceptance is reported as one, and the log has no password.
  */
 public final class FixRequestFuzzer {
   /** Each has a MsgType, and then the body. */
@@ -33,6 +33,7 @@ public final class FixRequestFuzzer {
           "D" + FixFixture.ORDER,
           "D1=2|11=B|55=X|54=2|38=7|40=2|44=0.0125|59=0|231=1|97=Y|60=20270108-10:00:00",
           "F1=2|11=C|41=B|55=X|54=2|60=" + NOW,
+          "F37=2-2-B|11=G|41=B|55=X|54=2|60=" + NOW,
           "q1=1|11=D|530=7|60=" + NOW,
           "H1=1|11=E|55=X|54=1",
           "G1=1|11=F|41=A");
@@ -149,7 +150,7 @@ public final class FixRequestFuzzer {
   private void checkAnswers(TestConnection connection) {
     List<List<String>> answeredIds = new ArrayList<>();
     String text;
-    while ((text = connection.pollMessage(/* checksDictionary= */ false)) != null) {
+    while ((text = connection.pollMessage(/* checksDictionary= */ true)) != null) {
       FieldList answer = FieldMutator.parseFields(text);
       ExpectedFixRequest rejected = requestsByNumber.get(answer.getLongOrDefault("45", 0));
       answeredIds.add((rejected == null ? answer : rejected.body()).listValues("11"));

@@ -7,6 +7,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,6 +108,7 @@ class FixTradingDayTest {
   void aResendThatIsOlderThanTheClockLagGetsYesterdaysDecision() {
     resendAfterTheClose("11:59:59", "11:59:48");
     pipeline.answerCall(1, Reason.OK, 1, true);
+    pipeline.answerStatusQuery(OrderStatus.OPEN, Reason.OK);
     connection.expectMessage("150=0", "97=Y", "37=1-1-A");
   }
 
@@ -115,6 +117,7 @@ class FixTradingDayTest {
     resendAfterTheClose("12:01:00", "12:00:45");
     pipeline.answerQuery(1, Reason.OK, 1, true);
     pipeline.answerCall(1, Reason.OK, 1, true);
+    pipeline.answerStatusQuery(OrderStatus.OPEN, Reason.OK);
     connection.expectMessage("150=0", "97=Y", "37=1-1-A");
   }
 
@@ -124,6 +127,7 @@ class FixTradingDayTest {
     pipeline.answerCall(1, Reason.DAY_CLOSED, 1, false);
     pipeline.answerCall(2, Reason.OK, 2, true);
     pipeline.answerCall(2, Reason.OK, 2, true);
+    pipeline.answerStatusQuery(OrderStatus.OPEN, Reason.OK);
     connection.expectMessage("150=0", "97=Y", "37=2-1-A");
   }
 
@@ -132,6 +136,7 @@ class FixTradingDayTest {
     connection.sendMessage('D', 2, ORDER.replace("-12:00", "-11:15"));
     pipeline.answerCall(UNDATED, Reason.OK, 2, true);
     pipeline.answerCall(2, Reason.OK, 2, true);
+    pipeline.answerStatusQuery(OrderStatus.OPEN, Reason.OK);
     connection.expectMessage("150=0", "97=Y");
   }
 
@@ -204,6 +209,7 @@ class FixTradingDayTest {
     pipeline.answerCall(ASSUMED, Reason.OK, 2, false);
     connection.expectNoMessage();
     pipeline.answerCall(UNDATED, Reason.OK, 2, true);
+    pipeline.answerStatusQuery(OrderStatus.OPEN, Reason.OK);
     connection.expectMessage("11=A");
     connection.expectMessage("11=B");
   }
@@ -715,7 +721,7 @@ class FixTradingDayTest {
   private static SingleIdCluster createClusterWithExecutedOrder(int orderDay, int currentDay) {
     SingleIdCluster cluster = new SingleIdCluster();
     cluster.currentDay = orderDay;
-    cluster.answerCall(new FakePipeline.Call(orderDay, 1, /* isQuery= */ false, "", _ -> {}));
+    cluster.answerCall(new FakePipeline.Call(orderDay, 1, RecordType.ORDER, "", _ -> {}));
     cluster.currentDay = currentDay;
     return cluster;
   }

@@ -29,6 +29,9 @@ final class SingleIdCluster {
   }
 
   Result answerCall(FakePipeline.Call call) {
+    if (call.isStatusQuery()) {
+      return createResult(Reason.NOT_FOUND, call.tradingDay());
+    }
     boolean isDated = call.tradingDay() > 0;
     int day = call.tradingDay() == 0 ? currentDay : Math.abs(call.tradingDay());
     if (day > currentDay || day < currentDay - 1) {

@@ -472,23 +472,23 @@ final class DecisionSearch {
     finishSearch();
   }
 
-  /** Only the first acceptance of a cancel carries its order's fill totals. */
+  /** The order may have changed since a repeated acceptance, so its report needs the state. */
   private void finishSearch() {
-    if (request.type == RequestType.CANCEL
+    if (request.type != RequestType.MASS_CANCEL
         && answer.isDuplicate
         && answer.pendingText == null
         && !answer.isRejected()) {
       submitRequest(
           new Request()
-              .setOrderStatusQuery(request.account, request.originalId)
+              .setOrderStatusQuery(request.account, request.getOrderClOrdId())
               .setTradingDay(answer.tradingDay),
-          this::onCancelledOrderStatus);
+          this::onOrderStatus);
     } else {
       completionListener.run();
     }
   }
 
-  private void onCancelledOrderStatus(Result result) {
+  private void onOrderStatus(Result result) {
     if (result.getOutcome().isDecision()) {
       answer.setOrder(result.getOrderState());
       completionListener.run();

@@ -133,7 +133,7 @@ public final class FieldPolicy {
       case FIX44Tags.Price -> type == RequestType.ORDER;
       case FIX44Tags.OrderQty -> type == RequestType.ORDER || type == RequestType.CANCEL;
       case FIX44Tags.OrigClOrdID -> type == RequestType.CANCEL;
-      case FIX44Tags.OrderID -> type == RequestType.CANCEL || type == RequestType.STATUS_QUERY;
+      case FIX44Tags.OrderID -> type.namesOrder();
       case FIX44Tags.MassCancelRequestType -> type == RequestType.MASS_CANCEL;
       default -> false;
     };

@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRejectRe
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import dev.orderpipe.gateway.auth.PermissionException;
+import dev.orderpipe.protocol.OrderStatus;
 
 /** Maps the pipeline's reasons and statuses to FIX codes. Text(58) has the exact reason. */
 final class FixCodes {
@@ -47,7 +48,10 @@ final class FixCodes {
 
   static int getCancelRejectReason(FixAnswer answer) {
     return switch (answer.reason) {
-      case UNKNOWN_ORDER -> CxlRejReasonValues.UnknownOrder;
+      case UNKNOWN_ORDER ->
+          answer.order == null || answer.order.status() == OrderStatus.REJECTED
+              ? CxlRejReasonValues.UnknownOrder
+              : CxlRejReasonValues.TooLateToCancel;
       case ID_CONFLICT -> CxlRejReasonValues.DuplicateClOrdID;
       case DAY_CLOSED -> CxlRejReasonValues.TooLateToCancel;
       default -> CxlRejReasonValues.Other;

@@ -110,7 +110,7 @@ final class FixRequest {
    * @throws PermissionException if {@code client} may not use the account
    */
   void parseContent(InboundMessage message, Client client, FieldPolicy policy) {
-    account = parseAccount(client.permissions());
+    account = parseAccount(message, client.permissions());
     reusesIds = client.reusesIds();
     try {
       parseValues(message, client);
@@ -124,7 +124,7 @@ final class FixRequest {
 
   /** Returns whether an earlier attempt may have applied to another account. */
   boolean isResendWithoutAccount() {
-    return isMarkedAsResend && accountText.isEmpty();
+    return isMarkedAsResend && accountText.isEmpty() && type == RequestType.MASS_CANCEL;
   }
 
   /** Returns whether this request is new if it was created today, whatever earlier days have. */
@@ -161,7 +161,11 @@ final class FixRequest {
     hasContent = true;
   }
 
-  private long parseAccount(Permissions permissions) {
+  private long parseAccount(InboundMessage message, Permissions permissions) {
+    FIXValue orderId = message.findValue(FIX44Tags.OrderID);
+    if (accountText.isEmpty() && type.namesOrder() && orderId != null && isAssigned(orderId)) {
+      return permissions.checkAccount(OrderIds.parseAccount(orderId));
+    }
     // FIX 4.4 defines no Account in this message, so not every engine can send one.
     if (type == RequestType.MASS_CANCEL && accountText.isEmpty()) {
       return permissions.getOnlyAccount();
@@ -188,9 +192,13 @@ final class FixRequest {
   }
 
   private int parseOrderDay(@Nullable FIXValue orderId) {
-    return orderId == null || orderId.contentEquals(NO_ORDER_ID)
-        ? 0
-        : OrderIds.parseDay(orderId, account, getOrderClOrdId());
+    return orderId != null && isAssigned(orderId)
+        ? OrderIds.parseDay(orderId, account, getOrderClOrdId())
+        : 0;
+  }
+
+  private static boolean isAssigned(FIXValue orderId) {
+    return !orderId.contentEquals(NO_ORDER_ID);
   }
 
   private static long parseLong(int tag, CharSequence text) {

@@ -111,6 +111,11 @@ public final class OrderApplication implements Application {
       exchange.request.parseContent(message, client, policy);
     } catch (IllegalArgumentException e) {
       exchange.answer.error = e;
+      // A rejection has an OrdStatus, which cannot be queried without the account.
+      if (exchange.request.account == 0
+          && (type == RequestType.CANCEL || exchange.request.isMarkedAsResend)) {
+        exchange.answer.setInconclusive();
+      }
     } catch (PermissionException e) {
       exchange.answer.error = e;
       // The permissions may have changed since an earlier attempt, whose decision is now secret.

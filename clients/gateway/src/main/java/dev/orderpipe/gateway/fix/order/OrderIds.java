@@ -1,5 +1,7 @@
 package dev.orderpipe.gateway.fix.order;
 
+import dev.orderpipe.gateway.input.FieldParser;
+
 /** OrderID(37) has the form {@code DAY-ACCOUNT-CLORDID}, so it is equal on every gateway. */
 final class OrderIds {
   private OrderIds() {}
@@ -7,6 +9,13 @@ final class OrderIds {
   static StringBuilder appendOrderId(
       StringBuilder target, int day, long account, CharSequence clOrdId) {
     return target.append(day).append('-').append(account).append('-').append(clOrdId);
+  }
+
+  static long parseAccount(CharSequence orderId) {
+    int start = Math.min(findSeparator(orderId, 0) + 1, orderId.length());
+    return FieldParser.parsePositiveLong(
+        "the account in OrderID(37)",
+        orderId.toString().substring(start, findSeparator(orderId, start)));
   }
 
   /** Returns the day of {@code orderId}, which must name {@code account} and {@code clOrdId}. */

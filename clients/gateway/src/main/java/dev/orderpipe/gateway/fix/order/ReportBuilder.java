@@ -96,8 +96,29 @@ final class ReportBuilder {
   void addRequestedOrder(FixRequest request) {
     addText(FIX44Tags.Symbol, request.symbol);
     addField(FIX44Tags.Side).setChar(request.side);
-    addText(FIX44Tags.OrderQty, request.quantity);
-    addText(FIX44Tags.Price, request.price);
+    addNumber(FIX44Tags.OrderQty, request.quantity);
+    addNumber(FIX44Tags.Price, request.price);
+  }
+
+  /** Omits a malformed {@code text}, for which a validating engine would discard the report. */
+  private void addNumber(int tag, CharSequence text) {
+    if (isFixFloat(text)) {
+      addText(tag, text);
+    }
+  }
+
+  private static boolean isFixFloat(CharSequence text) {
+    int start = !text.isEmpty() && text.charAt(0) == '-' ? 1 : 0;
+    int pointCount = 0;
+    for (int index = start; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '.') {
+        pointCount++;
+      } else if (character < '0' || character > '9') {
+        return false;
+      }
+    }
+    return pointCount <= 1 && text.length() > start + pointCount;
   }
 
   /**

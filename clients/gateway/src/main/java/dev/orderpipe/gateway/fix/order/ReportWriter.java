@@ -54,12 +54,38 @@ final class ReportWriter {
   }
 
   private void buildAcceptance(FixRequest request, FixAnswer answer) {
+    if (isSuperseded(request, answer.order)) {
+      buildCurrentStateReport(request, answer);
+      return;
+    }
     switch (request.type) {
       case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.New, request.quantity);
       case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.Canceled, "0");
       case MASS_CANCEL -> buildMassCancelReport(request, answer);
       case STATUS_QUERY -> buildStatusReport(request, answer);
     }
+  }
+
+  /** Returns whether the original report of a repeated acceptance has another OrdStatus. */
+  private static boolean isSuperseded(FixRequest request, @Nullable OrderState order) {
+    return order != null
+        && switch (request.type) {
+          case ORDER -> order.status() != OrderStatus.OPEN;
+          case CANCEL -> order.status() == OrderStatus.FILLED;
+          case MASS_CANCEL, STATUS_QUERY -> false;
+        };
+  }
+
+  private void buildCurrentStateReport(FixRequest request, FixAnswer answer) {
+    beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
+    report.addExecId(answer);
+    report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
+    if (request.type == RequestType.ORDER) {
+      report.addRequestedOrder(request);
+    } else {
+      report.addUndisclosedOrder();
+    }
+    report.addRecordedQuantities(answer);
   }
 
   private void buildRejection(FixRequest request, FixAnswer answer) {

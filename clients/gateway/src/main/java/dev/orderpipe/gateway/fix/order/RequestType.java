@@ -18,6 +18,11 @@ enum RequestType {
     this.messageType = messageType;
   }
 
+  /** Returns whether the message is about an earlier order, and so may have an OrderID(37). */
+  boolean namesOrder() {
+    return this == CANCEL || this == STATUS_QUERY;
+  }
+
   static @Nullable RequestType findType(char messageType) {
     for (RequestType type : ALL) {
       if (type.messageType == messageType) {

@@ -6,7 +6,7 @@
 
   <groupId>dev.orderpipe</groupId>
   <artifactId>orderpipe-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A replicated order pipeline</description>
 

@@ -26,12 +26,12 @@
     <dependency>
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-client</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.4.0</version>
     </dependency>
     <dependency>
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-subscriber</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.4.0</version>
     </dependency>
   </dependencies>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.orderpipe</groupId>
     <artifactId>orderpipe-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

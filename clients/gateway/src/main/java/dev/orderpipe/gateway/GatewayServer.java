@@ -4,6 +4,7 @@ import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
+import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
@@ -77,6 +78,7 @@ public final class GatewayServer {
           new SessionContext(
               clock,
               clients,
+              new RequestQuota(dispatcher),
               diskExecutor,
               (output, clientClock) ->
                   new OrderApplication(

@@ -4,11 +4,13 @@ import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,10 +49,20 @@ final class FixFixture implements Clock {
         new SessionContext(
             this,
             clients,
+            new RequestQuota(pipeline),
             Runnable::run,
             (output, clientClock) ->
                 new OrderApplication(pipeline, policy, this, output, clientClock));
     setDayAge(Duration.ofHours(1));
+  }
+
+  /** Accepts the submitted requests, and returns their number. */
+  int acceptRequests() {
+    int count = 0;
+    for (; !pipeline.calls.isEmpty(); count++) {
+      pipeline.answerCall(-2, Reason.OK, 2, false);
+    }
+    return count;
   }
 
   void reloadClients() {

@@ -330,6 +330,7 @@ class FixRequestTest {
   @Test
   void aFullPartitionDoesNotDelayAnother() {
     pipeline.partitionCount = 2;
+    fixture.restartGateway();
     TestConnection connection = fillPartition();
     connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 2, ORDER);
     connection.expectMessage("150=A", "58=refused: overloaded");

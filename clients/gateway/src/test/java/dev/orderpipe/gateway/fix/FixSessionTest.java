@@ -6,6 +6,7 @@ import static dev.orderpipe.gateway.fix.TestConnection.addHeader;
 import static dev.orderpipe.gateway.fix.TestConnection.frameFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.gateway.dispatch.RequestQuota;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,6 +166,34 @@ class FixSessionTest {
     assertThat(second.protocol.isDraining()).isTrue();
     fixture.advanceTime(Duration.ofMinutes(1), second);
     assertThat(second.protocol.isDraining()).isFalse();
+  }
+
+  @Test
+  void aRejectAndAReportReverseTheRoutingFields() {
+    String route = "50=trader|57=risk|142=NY|115=firm|116=desk|";
+    String[] expectedFields = {"57=trader", "50=risk", "143=NY", "128=firm", "129=desk"};
+    connection.sendMessage('D', 2, route + ORDER.replace("54=1", "54=Z"));
+    connection.expectMessage(expectedFields);
+    connection.sendMessage('D', 3, route + ORDER);
+    connection.sendMessage('D', 4, ORDER.replace("11=A", "11=B"));
+    fixture.acceptRequests();
+
+    connection.expectMessage(expectedFields);
+    assertThat(connection.expectMessage("11=B")).doesNotContain("trader");
+  }
+
+  @Test
+  void pausesAtTheQuotaAndTellsTheClient() {
+    int number = 2;
+    while (connection.protocol.isReading()) {
+      connection.sendMessage('D', number++, ORDER + "|58=" + "x".repeat(3700));
+    }
+    connection.checkTimers();
+
+    assertThat(fixture.pipeline.calls).hasSize(RequestQuota.MAX_UNITS_PER_SHARE / 8);
+    connection.expectMessage("35=1", "112=overloaded: too many unanswered requests; input paused");
+    fixture.acceptRequests();
+    assertThat(connection.protocol.isReading()).isTrue();
   }
 
   @Test

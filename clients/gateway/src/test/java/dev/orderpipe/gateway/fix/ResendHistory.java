@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.fix;
 
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
@@ -135,6 +136,7 @@ final class ResendHistory {
           new SessionContext(
               this,
               clients,
+              new RequestQuota(pipeline),
               Runnable::run,
               (output, clientClock) ->
                   new OrderApplication(pipeline, POLICY, this, output, clientClock));

@@ -14,9 +14,18 @@ public final class InboundMessage {
   public static final char OTHER_TYPE = 0;
 
   private final FIXMessage fields;
+  private int byteCount;
 
   InboundMessage(FIXMessage fields) {
     this.fields = fields;
+  }
+
+  void setByteCount(int byteCount) {
+    this.byteCount = byteCount;
+  }
+
+  public int getByteCount() {
+    return byteCount;
   }
 
   public FIXValue getTypeText() {
@@ -33,6 +42,10 @@ public final class InboundMessage {
 
   public int getTag(int index) {
     return fields.tagAt(index);
+  }
+
+  FIXValue getValueAt(int index) {
+    return fields.valueAt(index);
   }
 
   public @Nullable FIXValue findValue(int tag) {

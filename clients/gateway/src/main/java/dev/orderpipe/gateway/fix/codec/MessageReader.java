@@ -66,6 +66,7 @@ public final class MessageReader {
     if (!hasValidTrailer(input, start, bodyEnd)) {
       return skipToNextMessage(input, start);
     }
+    message.setByteCount(end - start);
     try {
       return readFields(input.position(bodyStart).limit(bodyEnd))
           ? Status.COMPLETE

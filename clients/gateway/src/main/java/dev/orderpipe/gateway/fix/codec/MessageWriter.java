@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes one message at a time with Philadelphia. The sessions of one thread share an instance.
  */
 public final class MessageWriter {
-  private static final int MAX_FIELD_COUNT = 32;
+  private static final int MAX_FIELD_COUNT = 64;
 
   /** An error text can quote a received value. */
   private static final int MAX_VALUE_BYTES = 2 * Endpoint.MAX_MESSAGE_BYTES;
@@ -33,7 +33,7 @@ public final class MessageWriter {
         FIXConfig.newBuilder()
             .setVersion(FIXVersion.FIX_4_4)
             .setSenderCompID(senderCompId)
-            .setTxBufferCapacity(2 * MAX_VALUE_BYTES)
+            .setTxBufferCapacity(3 * MAX_VALUE_BYTES)
             .build();
     encoder =
         new FIXConnection(

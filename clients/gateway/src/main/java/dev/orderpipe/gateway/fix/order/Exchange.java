@@ -4,8 +4,10 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Reason;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ final class Exchange {
   final FixRequest request = new FixRequest();
   final FixAnswer answer = new FixAnswer();
   final DecisionSearch search;
+  @Nullable PendingRequest pending;
   int partition;
   long receivedMillis;
   boolean isSearchComplete;
@@ -32,6 +35,10 @@ final class Exchange {
             () -> searchListener.accept(this),
             () -> unblockListener.accept(this),
             isSessionClosed);
+  }
+
+  PendingRequest getPending() {
+    return Objects.requireNonNull(pending);
   }
 
   /** Returns whether the report states the status of an order that the decision does not imply. */

@@ -7,11 +7,11 @@ import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.Application;
 import dev.orderpipe.gateway.fix.session.ClientClock;
+import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -19,10 +19,7 @@ import java.util.stream.Stream;
 
 /** Submits one session's requests, and reports their decisions in order within each partition. */
 public final class OrderApplication implements Application {
-  /** Per partition. */
-  private static final int MAX_UNANSWERED_REQUESTS = 16_384;
-
-  private static final int MAX_IDLE_EXCHANGES = 1024;
+  private static final int MAX_IDLE_EXCHANGES = 16;
 
   private final Queue<Exchange> idleExchanges = new ArrayDeque<>();
   private final List<Deque<Exchange>> searchesByPartition;
@@ -30,7 +27,6 @@ public final class OrderApplication implements Application {
   /** The requests that wait for {@link #tryBoundAge} or {@link DecisionSearch#isBlocking}. */
   private final List<Deque<Exchange>> deferredByPartition;
 
-  private final int[] unansweredCounts;
   private final Pipeline pipeline;
   private final FieldPolicy policy;
   private final Clock clock;
@@ -52,27 +48,13 @@ public final class OrderApplication implements Application {
     this.clientClock = clientClock;
     sendDays = new SendDayTracker(pipeline, clientClock);
     reports = new ReportWriter(output, pipeline.getClusterId());
-    unansweredCounts = new int[pipeline.getPartitionCount()];
-    searchesByPartition = createQueues(unansweredCounts.length);
-    deferredByPartition = createQueues(unansweredCounts.length);
-  }
-
-  /** A full partition refuses instead of pausing if that would delay others, or last an outage. */
-  @Override
-  public boolean hasCapacity() {
-    return unansweredCounts.length > 1
-        || unansweredCounts[0] < MAX_UNANSWERED_REQUESTS
-        || !pipeline.isAvailable(0);
-  }
-
-  @Override
-  public boolean hasUnansweredRequests() {
-    return Arrays.stream(unansweredCounts).anyMatch(count -> count > 0);
+    searchesByPartition = createQueues(pipeline.getPartitionCount());
+    deferredByPartition = createQueues(pipeline.getPartitionCount());
   }
 
   @Override
   public void startDeferredRequests() {
-    for (int partition = 0; partition < unansweredCounts.length; partition++) {
+    for (int partition = 0; partition < pipeline.getPartitionCount(); partition++) {
       if (!pipeline.isAvailable(partition)) {
         reportOverloads(searchesByPartition.get(partition));
       }
@@ -84,17 +66,18 @@ public final class OrderApplication implements Application {
   @Override
   public void probeAfterClose(Client client) {
     if (client.reusesIds()) {
-      for (int partition = 0; partition < unansweredCounts.length; partition++) {
+      for (int partition = 0; partition < pipeline.getPartitionCount(); partition++) {
         sendDays.pollSendDay(partition);
       }
     }
   }
 
   @Override
-  public void onMessage(InboundMessage message, Client client) {
+  public void onMessage(InboundMessage message, Client client, PendingRequest pending) {
     RequestType type = RequestType.findType(message.getType());
     if (type == null) {
-      reports.sendUnsupportedType(message);
+      reports.sendUnsupportedType(message, pending);
+      pending.finish();
       return;
     }
     Exchange exchange =
@@ -105,6 +88,7 @@ public final class OrderApplication implements Application {
                 cause -> startDeferredExchanges(cause.partition),
                 output::isClosed)
             : idleExchanges.remove();
+    exchange.pending = pending;
     exchange.answer.reset();
     exchange.request.copyFields(type, message);
     try {
@@ -136,7 +120,7 @@ public final class OrderApplication implements Application {
     exchange.request.earliestSendDay =
         exchange.request.reusesIds ? sendDays.pollSendDay(exchange.partition) : 0;
     boolean isAvailable = pipeline.isAvailable(exchange.partition);
-    if (++unansweredCounts[exchange.partition] > MAX_UNANSWERED_REQUESTS
+    if (!exchange.getPending().tryAdmit(exchange.partition)
         || (isBlocked(exchange.partition) && !isAvailable)) {
       exchange.answer.reset();
       exchange.answer.setUndecided(isAvailable ? Reason.OVERLOADED : Reason.UNAVAILABLE);
@@ -151,6 +135,7 @@ public final class OrderApplication implements Application {
   private void startDeferredExchanges(int partition) {
     Deque<Exchange> deferred = deferredByPartition.get(partition);
     if (output.isClosed()) {
+      deferred.forEach(exchange -> exchange.getPending().finish());
       deferred.clear();
     }
     while (!deferred.isEmpty() && !isBlocked(partition) && tryBoundAge(deferred.element())) {
@@ -254,11 +239,8 @@ public final class OrderApplication implements Application {
   }
 
   private void finishExchange(Exchange exchange) {
-    reports.sendReport(exchange.request, exchange.answer);
-    if (!hasCapacity()) {
-      output.resumeInput();
-    }
-    unansweredCounts[exchange.partition]--;
+    reports.sendReport(exchange.request, exchange.answer, exchange.getPending());
+    exchange.getPending().finish();
     if (idleExchanges.size() < MAX_IDLE_EXCHANGES) {
       idleExchanges.add(exchange);
     }

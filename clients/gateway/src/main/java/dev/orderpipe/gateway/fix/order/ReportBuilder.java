@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.record.Side;
@@ -31,6 +32,7 @@ final class ReportBuilder {
   /** A restored cluster reuses sequence numbers, but has a new ID. */
   private final String execIdSuffix;
 
+  private @Nullable PendingRequest pending;
   private @Nullable FIXMessage message;
 
   ReportBuilder(SessionOutput output, long clusterId) {
@@ -38,8 +40,12 @@ final class ReportBuilder {
     execIdSuffix = "-%016x".formatted(clusterId);
   }
 
+  void setRequest(PendingRequest pending) {
+    this.pending = pending;
+  }
+
   void beginReport(char type, boolean isRepeated) {
-    message = output.beginMessage(type);
+    message = output.beginReport(type, Objects.requireNonNull(pending));
     placeholderNames.setLength(0);
     if (isRepeated) {
       addField(FIX44Tags.PossResend).setBoolean(true);

@@ -10,6 +10,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
@@ -27,7 +28,8 @@ final class ReportWriter {
     report = new ReportBuilder(output, clusterId);
   }
 
-  void sendUnsupportedType(InboundMessage message) {
+  void sendUnsupportedType(InboundMessage message, PendingRequest pending) {
+    report.setRequest(pending);
     buildBusinessReject(
         message.getUnsignedLong(FIX44Tags.MsgSeqNum),
         message.getTypeText(),
@@ -36,7 +38,8 @@ final class ReportWriter {
     output.sendMessage();
   }
 
-  void sendReport(FixRequest request, FixAnswer answer) {
+  void sendReport(FixRequest request, FixAnswer answer, PendingRequest pending) {
+    report.setRequest(pending);
     if (answer.pendingText != null) {
       buildPendingReport(request, answer);
       report.addExplanation(answer.pendingText);

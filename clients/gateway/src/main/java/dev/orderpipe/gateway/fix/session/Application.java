@@ -9,8 +9,9 @@ public interface Application {
    * Handles {@code message}, which is valid only during the call.
    *
    * @param client who authenticated the connection, with the current permissions
+   * @param request to be finished by the application, unless this method throws
    */
-  void onMessage(InboundMessage message, Client client);
+  void onMessage(InboundMessage message, Client client, PendingRequest request);
 
   /** Continues the requests that wait, for example for {@link ClientClock#pollMeasurement}. */
   void startDeferredRequests();
@@ -19,10 +20,4 @@ public interface Application {
    * Sends a TestRequest if a day has closed, and the requests of {@code client} need its answer.
    */
   void probeAfterClose(Client client);
-
-  /** Returns whether a request still lacks its report. */
-  boolean hasUnansweredRequests();
-
-  /** Returns false to pause the input, until {@link SessionOutput#resumeInput}. */
-  boolean hasCapacity();
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   private static final int MAX_SEQUENCE_GAP = 16_384;
   private static final long NO_LOGOUT = -1;
+  private static final long LIMIT_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long LOGOUT_GAP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
   private static final long CLIENT_RELOAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -28,6 +29,7 @@ final class Session {
   private final SessionOutput output;
   private final ClientClock clientClock;
   private final Application application;
+  private final PendingRequests requests;
   private final HeartbeatTimer heartbeats;
   private final long heartbeatSeconds;
   private Client client;
@@ -41,6 +43,8 @@ final class Session {
   private boolean isLoggingOut;
   private boolean hasInputEnded;
   private boolean wasPaused;
+  private boolean hasReachedQuota;
+  private long nextLimitReportNs = Long.MIN_VALUE;
 
   Session(
       SessionContext context,
@@ -54,6 +58,7 @@ final class Session {
     this.heartbeatSeconds = heartbeatSeconds;
     this.clientClock = clientClock;
     application = context.applicationFactory.apply(output, clientClock);
+    requests = new PendingRequests(context, this::resumeIfPossible);
     lastReloadCheckNs = context.clock.getMonotonicNs();
     heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
   }
@@ -74,8 +79,10 @@ final class Session {
   }
 
   private boolean hasCapacity() {
+    boolean requiresPause = requests.requiresPause();
+    hasReachedQuota |= requiresPause;
     boolean hasCapacity =
-        application.hasCapacity() && context.clock.getMonotonicNs() < context.getClientsExpiryNs();
+        !requiresPause && context.clock.getMonotonicNs() < context.getClientsExpiryNs();
     wasPaused |= !hasCapacity;
     return hasCapacity;
   }
@@ -95,11 +102,9 @@ final class Session {
     if (isLoggingOut) {
       confirmLogoutIfAnswered();
     }
-    if (wasPaused && hasCapacity()) {
-      // No report announces the start of an outage.
-      wasPaused = false;
-      output.resumeInput();
-    }
+    // No report announces the start of an outage.
+    resumeIfPossible();
+    reportQuota(nowNs);
     if (isLoggingOut || !hasCapacity()) {
       // The client's messages are not being read, so it cannot be blamed for silence.
       heartbeats.recordActivity(nowNs);
@@ -112,12 +117,30 @@ final class Session {
     }
   }
 
+  private void resumeIfPossible() {
+    if (wasPaused && hasCapacity()) {
+      wasPaused = false;
+      output.resumeInput();
+    }
+  }
+
+  private void reportQuota(long nowNs) {
+    boolean hasRefused = requests.pollRefusal();
+    if ((hasRefused || hasReachedQuota) && nowNs >= nextLimitReportNs) {
+      nextLimitReportNs = nowNs + LIMIT_REPORT_INTERVAL_NS;
+      output.reportLimit(
+          "overloaded: too many unanswered requests; "
+              + (hasRefused ? "refusing more" : "input paused"));
+    }
+    hasReachedQuota = false;
+  }
+
   /** Heartbeats of a session that reads no input would keep its client from failing over. */
   private void checkReloadTimeout(long nowNs) {
     long elapsedNs = Math.min(nowNs - lastReloadCheckNs, MAX_TIMER_INTERVAL_NS);
     lastReloadCheckNs = nowNs;
     reloadWaitNs = nowNs < context.getClientsExpiryNs() ? 0 : reloadWaitNs + elapsedNs;
-    if (reloadWaitNs >= CLIENT_RELOAD_TIMEOUT_NS && !application.hasUnansweredRequests()) {
+    if (reloadWaitNs >= CLIENT_RELOAD_TIMEOUT_NS && requests.isEmpty()) {
       output.logOut(
           "this gateway cannot read its clients/ directory in time; resend through another"
               + " gateway");
@@ -186,7 +209,7 @@ final class Session {
 
   /** The request timeout bounds the wait for the reports. */
   private void confirmLogoutIfAnswered() {
-    if (!application.hasUnansweredRequests()) {
+    if (requests.isEmpty()) {
       output.logOut(
           expectedNumber >= logoutNumber
               ? "the client has logged out"
@@ -235,8 +258,15 @@ final class Session {
     if (clientExpiryNs != context.getClientsExpiryNs()) {
       updateClient();
     }
-    if (!output.isClosed()) {
-      application.onMessage(message, client);
+    if (output.isClosed()) {
+      return;
+    }
+    PendingRequest request = requests.addRequest(message, expectedNumber - 1);
+    try {
+      application.onMessage(message, client, request);
+    } catch (FieldException e) {
+      request.finish();
+      throw e;
     }
   }
 

@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.fix.session;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.MessageReader;
@@ -10,8 +11,10 @@ import dev.orderpipe.gateway.fix.codec.MessageWriter;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.io.Clock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
@@ -35,6 +38,10 @@ public final class SessionContext {
   /** At most one ended session per client, which bounds the memory of unsent reports. */
   final Map<String, SessionOutput> drainingOutputsByClient = new HashMap<>();
 
+  /** Finished requests, for reuse. {@link #quota} bounds how many exist. */
+  final Queue<PendingRequest> requestPool = new ArrayDeque<>();
+
+  final RequestQuota quota;
   final Clock clock;
   final SessionLog log;
 
@@ -51,10 +58,12 @@ public final class SessionContext {
   public SessionContext(
       Clock clock,
       ClientRegistry clients,
+      RequestQuota quota,
       Executor diskExecutor,
       BiFunction<SessionOutput, ClientClock, Application> applicationFactory) {
     this.clock = clock;
     this.clients = clients;
+    this.quota = quota;
     this.diskExecutor = diskExecutor;
     this.applicationFactory = applicationFactory;
     log = new SessionLog(clock);

@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.net.OutputBuffer;
 import dev.orderpipe.gateway.net.Protocol;
 import java.time.Duration;
@@ -39,7 +40,13 @@ public final class SessionOutput {
   }
 
   /** Returns a message to which the caller adds fields, and then calls {@link #sendMessage}. */
-  public FIXMessage beginMessage(char type) {
+  public FIXMessage beginReport(char type, PendingRequest request) {
+    FIXMessage report = beginMessage(type);
+    request.route.addFields(report);
+    return report;
+  }
+
+  private FIXMessage beginMessage(char type) {
     return beginNumberedMessage(type, nextSequenceNumber++);
   }
 
@@ -56,7 +63,7 @@ public final class SessionOutput {
   }
 
   /** Ends a pause of the input. Thread-safe. */
-  public void resumeInput() {
+  void resumeInput() {
     peer.resumeInput();
   }
 
@@ -105,6 +112,12 @@ public final class SessionOutput {
     sendMessage();
   }
 
+  /** Every FIX engine logs a TestRequest, and none passes it to its application. */
+  void reportLimit(String cause) {
+    sendTestRequest(cause);
+    log.logEvent(logName, cause);
+  }
+
   void sendResendRequest(long firstNumber) {
     FIXMessage request = beginMessage(FIX44MsgTypes.ResendRequest);
     request.addField(FIX44Tags.BeginSeqNo).setInt(firstNumber);
@@ -131,6 +144,7 @@ public final class SessionOutput {
 
   void sendReject(InboundMessage message, long sequenceNumber, FieldException error) {
     FIXMessage reject = beginMessage(FIX44MsgTypes.Reject);
+    ReplyRoute.readRoute(message, ReplyRoute.NONE).addFields(reject);
     reject.addField(FIX44Tags.RefSeqNum).setInt(sequenceNumber);
     reject.addField(FIX44Tags.RefTagID).setInt(error.getTag());
     reject.addField(FIX44Tags.RefMsgType).setString(message.getTypeText());

@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.fix.warmup;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
@@ -44,6 +45,7 @@ public final class FixWarmUp {
         new SessionContext(
             clock,
             clients,
+            new RequestQuota(pipeline),
             Runnable::run,
             (output, clientClock) ->
                 new OrderApplication(pipeline, policy, clock, output, clientClock));

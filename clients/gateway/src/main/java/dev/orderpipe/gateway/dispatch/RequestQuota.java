@@ -1,0 +1,80 @@
+package dev.orderpipe.gateway.dispatch;
+
+/**
+ * Bounds the gateway's unanswered requests, and divides that bound equally among the sessions that
+ * have any. Each partition has its own part, so a slow one takes nothing from the others. The unit
+ * is one request of ordinary length. See journal/gateway-overload.md.
+ */
+public final class RequestQuota {
+  public static final int MAX_UNITS = 32_768;
+  public static final int MAX_UNITS_PER_SHARE = 16_384;
+
+  private static final int MIN_UNITS_PER_PARTITION = 2_048;
+  private static final int BYTES_PER_UNIT = 512;
+
+  private final Pipeline pipeline;
+  private final int maxUnitsPerPartition;
+  private final int[] unitsByPartition;
+
+  /** The number of shares that hold at least one unit of the partition. */
+  private final int[] holderCountsByPartition;
+
+  public RequestQuota(Pipeline pipeline) {
+    this.pipeline = pipeline;
+    int partitionCount = pipeline.getPartitionCount();
+    maxUnitsPerPartition = Math.max(MAX_UNITS / partitionCount, MIN_UNITS_PER_PARTITION);
+    unitsByPartition = new int[partitionCount];
+    holderCountsByPartition = new int[partitionCount];
+  }
+
+  /** Returns the cost of a request whose message has {@code byteCount} bytes. */
+  public static int computeUnits(int byteCount) {
+    return 1 + byteCount / BYTES_PER_UNIT;
+  }
+
+  public Share createShare() {
+    return new Share();
+  }
+
+  /** One session's part of the quota. */
+  public final class Share {
+    private final int[] heldUnits = new int[unitsByPartition.length];
+
+    private Share() {}
+
+    /**
+     * Returns whether the session should stop reading. It reads on, and has requests refused, if a
+     * pause would delay those of other partitions or last for an outage.
+     */
+    public boolean requiresPause() {
+      return heldUnits.length == 1 && !hasCapacity(0) && pipeline.isAvailable(0);
+    }
+
+    public boolean tryAcquire(int partition, int units) {
+      if (!hasCapacity(partition)) {
+        return false;
+      }
+      holderCountsByPartition[partition] += heldUnits[partition] == 0 ? 1 : 0;
+      heldUnits[partition] += units;
+      unitsByPartition[partition] += units;
+      return true;
+    }
+
+    public void releaseUnits(int partition, int units) {
+      heldUnits[partition] -= units;
+      unitsByPartition[partition] -= units;
+      holderCountsByPartition[partition] -= heldUnits[partition] == 0 ? 1 : 0;
+    }
+
+    /** A share's first request may exceed the partition's limit, so that no session starves. */
+    private boolean hasCapacity(int partition) {
+      long units = heldUnits[partition];
+      if (units == 0) {
+        return unitsByPartition[partition] < 2 * maxUnitsPerPartition;
+      }
+      return units < MAX_UNITS_PER_SHARE
+          && unitsByPartition[partition] < maxUnitsPerPartition
+          && units * holderCountsByPartition[partition] < maxUnitsPerPartition;
+    }
+  }
+}

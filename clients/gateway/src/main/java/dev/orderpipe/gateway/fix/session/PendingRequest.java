@@ -1,0 +1,34 @@
+package dev.orderpipe.gateway.fix.session;
+
+import dev.orderpipe.gateway.fix.codec.ReplyRoute;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An application message that lacks its last report. It is reused after {@link #finish}. */
+public final class PendingRequest {
+  static final int NOT_ADMITTED = -1;
+
+  @Nullable PendingRequests owner;
+  @Nullable PendingRequest previous;
+  @Nullable PendingRequest next;
+  ReplyRoute route = ReplyRoute.NONE;
+  long sequenceNumber;
+  int quotaUnits;
+  int partition;
+
+  PendingRequest() {}
+
+  /** Takes a part of the gateway's quota. On false, the request must be refused as overloaded. */
+  public boolean tryAdmit(int targetPartition) {
+    return getOwner().tryAdmit(this, targetPartition);
+  }
+
+  /** Call it once, after the last report. The message then counts as processed. */
+  public void finish() {
+    getOwner().removeRequest(this);
+  }
+
+  private PendingRequests getOwner() {
+    return Objects.requireNonNull(owner, "the request is already finished");
+  }
+}

@@ -25,7 +25,6 @@ final class FutureAdapter implements Agent {
   private final CompletableFuture<Void> connection = new CompletableFuture<>();
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final Map<Long, Submission> submissionsByTag = new HashMap<>();
-  private final AssumedDays assumedDays = new AssumedDays();
   private final Semaphore submissionPermits;
 
   private final FutureCompleter completer;
@@ -64,12 +63,11 @@ final class FutureAdapter implements Agent {
 
   /** Thread-safe. The caller then wakes the polling thread. */
   CompletableFuture<Result> submit(Request request) {
-    Buffer record = request.copyRecord();
     Submission submission =
         new Submission(
             request.selectPartition(getPartitionCount()),
-            record,
-            assumedDays.restoreSign(record, request.getTradingDay()),
+            request.copyRecord(),
+            request.getTradingDay(),
             new CompletableFuture<>());
     if (closed || !submissionPermits.tryAcquire()) {
       submission.future.complete(
@@ -137,14 +135,10 @@ final class FutureAdapter implements Agent {
 
   private void completeFuture(long tag, Result result) {
     Submission submission = Objects.requireNonNull(submissionsByTag.remove(tag));
-    assumedDays.recordResult(submission.record, result.getTradingDay());
     completer.addCompletion(submission.future, result.copy());
   }
 
-  private Result createRefusal(Submission submission, Reason reason) {
-    int tradingDay =
-        Request.resolveTradingDay(submission.tradingDay, getTradingDay(submission.partition));
-    assumedDays.recordResult(submission.record, tradingDay);
-    return new Result().reset(reason, submission.partition, tradingDay);
+  private static Result createRefusal(Submission submission, Reason reason) {
+    return new Result().reset(reason, submission.partition, submission.tradingDay);
   }
 }

@@ -238,10 +238,12 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions[partition].getCalendarAgeNs();
   }
 
-  /**
-   * Returns the latest known trading day of {@code partition}, or 0 before it has responded.
-   * Thread-safe.
-   */
+  /** See {@link GatewayClient#getCurrentDay}. Thread-safe. */
+  public int getCurrentDay(long account) {
+    return getTradingDay(getPartition(account));
+  }
+
+  /** Like {@link #getCurrentDay}, for any account of {@code partition}. Thread-safe. */
   public int getTradingDay(int partition) {
     return partitions[partition].getTradingDay();
   }

@@ -102,10 +102,15 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /**
-   * Returns the latest known trading day of {@code partition}, or 0 before it has responded. To
-   * retry after its own crash, a caller stores this day with the request, and dates the first
-   * attempt too.
+   * Returns the date for a new request of {@code account}, such as 20270110, or {@link
+   * Request#UNDATED} before its partition has responded. Store it with the request: a retry must
+   * not call this again.
    */
+  public int getCurrentDay(long account) {
+    return getTradingDay(getPartition(account));
+  }
+
+  /** Like {@link #getCurrentDay}, for any account of {@code partition}. */
   public int getTradingDay(int partition) {
     return adapter.getTradingDay(partition);
   }

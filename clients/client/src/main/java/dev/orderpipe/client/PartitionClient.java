@@ -5,7 +5,6 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
@@ -206,7 +205,8 @@ final class PartitionClient {
   }
 
   int getTradingDay() {
-    return reporter.getTradingDay();
+    TradingCalendar current = calendar.getCalendar();
+    return current == null ? Request.UNDATED : current.currentDay();
   }
 
   /** Reports transmitted requests as unknown, and refuses the others with {@code reason}. */
@@ -225,16 +225,11 @@ final class PartitionClient {
     return sequencers.getProbeDeadlineNs(control.isLossReportDue());
   }
 
-  private void updateTradingDay() {
-    reporter.advanceTradingDay(TradingDays.fromEpochDay(status.currentDay()));
-    calendar.applyStatus(status);
-  }
-
   private void onStatus(int memberSlot) {
     boolean couldOpen = canOpenSession();
     boolean wasOpen = session.isOpen();
     sequencers.applyStatus(memberSlot, status);
-    updateTradingDay();
+    calendar.applyStatus(status);
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
     openGuard.updateLease(status, session.isOpen(), nowNs);

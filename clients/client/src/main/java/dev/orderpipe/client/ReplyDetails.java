@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
-import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
@@ -18,7 +17,6 @@ import java.util.Objects;
 final class ReplyDetails {
   private static final int VERSION = AccountStateDecoder.SCHEMA_VERSION;
 
-  private final DatedDecisionDecoder decision = new DatedDecisionDecoder();
   private final AccountStateDecoder account = new AccountStateDecoder();
   private final OrderStateDecoder order = new OrderStateDecoder();
   private final ControlStateDecoder control = new ControlStateDecoder();
@@ -34,10 +32,9 @@ final class ReplyDetails {
           result.setFillTotals(
               CancelDecisions.getFilledQuantity(buffer, offset),
               CancelDecisions.getFilledValue(buffer, offset));
-      case DATED_DECISION ->
-          result.setTradingDay(decision.wrap(buffer, offset, length, VERSION).tradingDay());
+      case DATED_DECISION -> {}
       case ACCOUNT_STATE -> {
-        result.setTradingDay(account.wrap(buffer, offset, length, VERSION).tradingDay());
+        account.wrap(buffer, offset, length, VERSION);
         result.setAccountState(
             account.balance(),
             account.exposure(),
@@ -45,7 +42,7 @@ final class ReplyDetails {
             length == AccountStateDecoder.BLOCK_LENGTH ? account.filledExposure() : 0);
       }
       case ORDER_STATE -> {
-        result.setTradingDay(order.wrap(buffer, offset, length, VERSION).tradingDay());
+        order.wrap(buffer, offset, length, VERSION);
         result.setOrderState(decodeOrderState());
       }
       case CONTROL_STATE -> {

@@ -30,15 +30,16 @@ import org.jspecify.annotations.Nullable;
  * {@link IllegalArgumentException} for a value outside its rules. Submitting copies the content.
  * Not thread-safe.
  *
- * <p>Money is a count of 0.0001; see {@link dev.orderpipe.protocol.Money}. A request's identity is
- * its trading day, account and {@code id}. The same identity with the same values is a retry, and
- * returns the original decision. An undated request that repeats one of the previous trading day
- * gets {@link Reason#AMBIGUOUS_DAY}, and one that repeats an older one gets {@link
- * Reason#DAY_EXPIRED}; see {@link #setTradingDay}.
+ * <p>Money is a count of 0.0001; see {@link dev.orderpipe.protocol.Money}. A request's key is its
+ * account, {@code id} and {@linkplain #setTradingDay trading day}, as sent. The same key with the
+ * same values is a retry, and returns the original decision. So store a request before sending it,
+ * and resend it unchanged until it has a decision.
  */
 public final class Request {
-  /** Dates a request on the day that is current when it is first transmitted. */
-  public static final int CURRENT_TRADING_DAY = 0;
+  /** The trading day of a request that has none. Its ID can never be used again. */
+  public static final int UNDATED = TradingDays.NONE;
+
+  public static final int CURRENT_TRADING_DAY = UNDATED;
 
   private static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
   private static final int PARTITION_OF_ACCOUNT = -1;
@@ -52,6 +53,8 @@ public final class Request {
   private final TextArgument orderIdArgument = new TextArgument("orderId", Limits.MAX_ID_LENGTH);
   private final TextArgument symbolArgument = new TextArgument("symbol", Limits.MAX_SYMBOL_LENGTH);
   private final TextArgument clientArgument = new TextArgument("client", Limits.MAX_ID_LENGTH);
+  private final DayArgument tradingDayArgument = new DayArgument("tradingDay");
+  private final DayArgument orderDayArgument = new DayArgument("orderDay");
   private RecordType type = RecordType.UNKNOWN;
   private int recordLength;
   private long account;
@@ -99,17 +102,20 @@ public final class Request {
   }
 
   /**
-   * Makes this a fill of an order of the same trading day. It moves {@code quantity} from the open
-   * order to the filled exposure, at {@code price}. If a closed day may have had {@code orderId}
-   * too, it is a {@link Reason#LATE_FILL}, and releases nothing, so prefer the method with {@code
-   * orderDay}.
+   * Makes this a fill of an undated order. If the order was dated, the result is {@link
+   * Reason#ORDER_DAY_REQUIRED}.
    */
   public Request setFill(
       long account, CharSequence id, CharSequence orderId, long quantity, long price) {
-    return setFill(account, id, orderId, quantity, price, CURRENT_TRADING_DAY);
+    return setFill(account, id, orderId, quantity, price, UNDATED);
   }
 
-  /** Makes this a fill of an order of {@code orderDay}, whose ID a later order may have too. */
+  /**
+   * Makes this a fill, which moves {@code quantity} from the open order to the filled exposure, at
+   * {@code price}.
+   *
+   * @param orderDay the trading day with which the order was sent, or {@link #UNDATED}
+   */
   public Request setFill(
       long account,
       CharSequence id,
@@ -119,7 +125,7 @@ public final class Request {
       int orderDay) {
     checkAtLeast("quantity", quantity, 1);
     checkAtLeast("price", price, 1);
-    int orderEpochDay = TradingDays.toEpochDay(orderDay);
+    int orderEpochDay = orderDayArgument.convertDay(orderDay);
     encoder
         .encodeFill(
             account,
@@ -154,8 +160,8 @@ public final class Request {
 
   /**
    * Makes this a query that returns what a retry of request {@code id} would, or {@link
-   * Reason#NOT_FOUND} if that request has not been decided. It executes nothing. Undated, it
-   * searches the current day and then the previous one.
+   * Reason#NOT_FOUND} if that request has not been decided. It executes nothing. Undated, it also
+   * searches the two kept dates.
    */
   public Request setDecisionQuery(long account, CharSequence id) {
     return setIdentity(RecordType.DECISION_QUERY, account, id);
@@ -261,26 +267,37 @@ public final class Request {
    * a conflict.
    */
   public Request setClient(CharSequence client) {
-    if (!type.hasRequestId()) {
-      throw new IllegalStateException("only a request with an ID has a client");
-    }
+    checkHasId("a client");
     recordLength = encoder.setClient(clientArgument.convertText(client)).getRecordLength();
     return this;
   }
 
   /**
-   * Dates the request; call it after setting the content. A retry repeats the {@link
-   * Result#getTradingDay} of the first attempt, so that it cannot become a new request on a later
-   * day. A program that repeats the previous day's IDs and values dates its new requests too.
+   * Dates the request; call it after setting the content. A new request takes {@link
+   * GatewayClient#getCurrentDay}, and a retry the value of its first attempt.
    *
-   * @param tradingDay a day, {@link #CURRENT_TRADING_DAY}, or a negated day that was only assumed.
-   *     While an assumed day is open, the request counts as undated.
+   * @param tradingDay a date such as 20270110, or {@link #UNDATED}
    */
   public Request setTradingDay(int tradingDay) {
+    int epochDay = tradingDayArgument.convertDay(tradingDay);
     if (type.hasRequestId()) {
-      encoder.setEpochDay(TradingDays.toEpochDay(tradingDay));
+      encoder.setEpochDay(epochDay);
+    } else if (type == RecordType.END_OF_DAY) {
+      new EndOfDayEncoder().wrap(record, BODY_OFFSET).tradingDay(epochDay);
     }
     this.tradingDay = tradingDay;
+    return this;
+  }
+
+  /**
+   * Flags a FIX resend, whose sender may have changed the time that determines its date; call it
+   * after setting the content. If the request is unknown in its date, but equals one of the
+   * previous date, it is rejected as {@link Reason#POSSIBLE_DUPLICATE}. The flag is not one of its
+   * values.
+   */
+  public Request setPossibleResend(boolean isPossibleResend) {
+    checkHasId("a resend flag");
+    encoder.setPossibleResend(isPossibleResend);
     return this;
   }
 
@@ -323,9 +340,10 @@ public final class Request {
     return tradingDay;
   }
 
-  /** Returns {@code tradingDay}, or for an undated request {@code currentDay} as an assumed day. */
-  static int resolveTradingDay(int tradingDay, int currentDay) {
-    return tradingDay == CURRENT_TRADING_DAY ? -currentDay : tradingDay;
+  private void checkHasId(String property) {
+    if (!type.hasRequestId()) {
+      throw new IllegalStateException("only a request with an ID has " + property);
+    }
   }
 
   private boolean isPartitionWideCommand() {
@@ -355,7 +373,7 @@ public final class Request {
     this.type = type;
     setRecordLength(BODY_OFFSET + bodyLength);
     this.account = account;
-    tradingDay = CURRENT_TRADING_DAY;
+    tradingDay = UNDATED;
     partition = PARTITION_OF_ACCOUNT;
     return this;
   }

@@ -2,7 +2,6 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.EndOfDayEncoder;
 
 /**
  * Consecutive requests that form one {@code Requests} message. A batch is queued, transmitted,
@@ -11,17 +10,11 @@ import dev.orderpipe.protocol.record.EndOfDayEncoder;
 final class RequestBatch {
   static final int MAX_REQUESTS = Long.SIZE;
 
-  private static final int TRADING_DAY_OFFSET =
-      BatchLayout.RECORD_HEADER_BYTES + EndOfDayEncoder.tradingDayEncodingOffset();
-
   private final long[] tags = new long[MAX_REQUESTS];
   private final int[] tradingDays = new int[MAX_REQUESTS];
   private final Buffer records;
   private int count;
   private int length;
-
-  /** One bit for each request that is an end-of-day command. */
-  private long endOfDayBits;
 
   private long deadlineNs;
   private long startNumber;
@@ -34,7 +27,6 @@ final class RequestBatch {
   void clear() {
     count = 0;
     length = 0;
-    endOfDayBits = 0;
   }
 
   boolean hasCapacity(int recordLength) {
@@ -46,24 +38,13 @@ final class RequestBatch {
     int recordLength = BatchLayout.getRecordLength(record, 0);
     records.putBytes(length, record, 0, recordLength);
     length += recordLength;
-    if (BatchLayout.getRecordType(record, 0) == EndOfDayEncoder.TEMPLATE_ID) {
-      endOfDayBits |= 1L << count;
-    }
     tags[count] = tag;
     tradingDays[count++] = tradingDay;
     this.deadlineNs = deadlineNs;
   }
 
-  /** Numbers the requests, and gives the undated ones {@code currentDay}. */
-  void assignNumbersAndDay(long firstNumber, int currentDay) {
-    startNumber = firstNumber;
-    for (int index = 0, offset = 0; index < count; index++) {
-      tradingDays[index] = Request.resolveTradingDay(tradingDays[index], currentDay);
-      if (isEndOfDay(index)) {
-        records.putInt(offset + TRADING_DAY_OFFSET, Math.abs(tradingDays[index]));
-      }
-      offset += BatchLayout.getRecordLength(records, offset);
-    }
+  void setStartNumber(long number) {
+    startNumber = number;
   }
 
   int size() {
@@ -90,13 +71,8 @@ final class RequestBatch {
     return tags[index];
   }
 
-  /** Returns a negated day if the library chose it. */
   int getTradingDay(int index) {
     return tradingDays[index];
-  }
-
-  boolean isEndOfDay(int index) {
-    return (endOfDayBits & (1L << index)) != 0;
   }
 
   long getDeadlineNs() {

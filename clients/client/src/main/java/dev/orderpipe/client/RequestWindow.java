@@ -50,9 +50,9 @@ final class RequestWindow {
     return getOldestQueue().getFirst().getQueueTimeNs();
   }
 
-  /** Takes over {@code batch}, and gives it the next request numbers and a trading day. */
+  /** Takes over {@code batch}, and gives it the next request numbers. */
   RequestBatch addBatch(RequestBatch batch, long nowNs) {
-    batch.assignNumbersAndDay(endNumber, reporter.getTradingDay());
+    batch.setStartNumber(endNumber);
     batch.setQueueTimeNs(nowNs);
     awaited.addLast(batch);
     endNumber = batch.getEndNumber();

@@ -29,7 +29,6 @@ public final class Result {
   private long filledValue;
   private @Nullable OrderState orderState;
   private @Nullable Control control;
-  private @Nullable Result closedDayResult;
 
   Result() {}
 
@@ -53,21 +52,12 @@ public final class Result {
     return partition;
   }
 
-  /**
-   * Returns the value for {@link Request#setTradingDay} on a retry. It is negative if the library
-   * assumed the day and the cluster has not decided, so that the retry still cannot repeat a
-   * request of the previous day. With {@link Reason#AMBIGUOUS_DAY} it is the day of the earlier
-   * request, and the next day is the current one. With {@link Reason#NOT_FOUND} for an undated
-   * query it is the later of the two searched days.
-   */
+  /** Returns the request's trading day, or {@link Request#UNDATED}. */
   public int getTradingDay() {
     return tradingDay;
   }
 
-  /**
-   * Returns the position of a decision or of {@link Reason#AMBIGUOUS_DAY} in the partition's total
-   * order, or else {@link #NO_SEQUENCE}.
-   */
+  /** Returns the position of a decision in the partition's total order, or {@link #NO_SEQUENCE}. */
   public long getSequence() {
     return sequence;
   }
@@ -120,14 +110,6 @@ public final class Result {
     return control;
   }
 
-  /**
-   * With {@link Reason#DAY_CHANGED}, returns the answer of the day that has closed, which binds
-   * only attempts that are dated on it. Otherwise returns this result.
-   */
-  public Result getDatedResult() {
-    return closedDayResult == null ? this : closedDayResult;
-  }
-
   public Result copy() {
     Result copy = new Result().reset(reason, partition, tradingDay);
     copy.setDecision(sequence, duplicate);
@@ -135,7 +117,6 @@ public final class Result {
     copy.setFillTotals(filledQuantity, filledValue);
     copy.orderState = orderState;
     copy.control = control;
-    copy.closedDayResult = closedDayResult == null ? null : closedDayResult.copy();
     return copy;
   }
 
@@ -154,24 +135,12 @@ public final class Result {
     setFillTotals(0, 0);
     orderState = null;
     control = null;
-    closedDayResult = null;
-    return this;
-  }
-
-  /** Makes this the {@link Reason#DAY_CHANGED} that stands for {@code closedDayResult}. */
-  Result resetToDayChange(Result closedDayResult) {
-    reset(Reason.DAY_CHANGED, closedDayResult.partition, -(closedDayResult.tradingDay + 1));
-    this.closedDayResult = closedDayResult;
     return this;
   }
 
   void setDecision(long sequence, boolean duplicate) {
     this.sequence = sequence;
     this.duplicate = duplicate;
-  }
-
-  void setTradingDay(int tradingDay) {
-    this.tradingDay = tradingDay;
   }
 
   void setFillTotals(long quantity, long value) {

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The future-based API, with real threads and loopback sockets. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -129,26 +131,14 @@ class GatewayClientTest {
     assertThat(submitQuery().join().getReason()).isEqualTo(Reason.OK);
   }
 
-  @Test
-  void acceptedEndOfDayAdvancesTheTradingDay() {
-    List<Result> results =
-        client.submitToAllPartitions(new Request().setEndOfDay("alice", "test")).join();
-    assertThat(results).map(Result::getTradingDay).containsExactly(1);
-    assertThat(client.getTradingDay(0)).isEqualTo(2);
-  }
+  @ParameterizedTest
+  @ValueSource(ints = {Request.UNDATED, 20270110})
+  void decisionAndRefusalRepeatTheTradingDayOfTheRequest(int tradingDay) {
+    Request deposit = new Request().setDeposit(1, "D-1", 1).setTradingDay(tradingDay);
 
-  @Test
-  void retryThatDropsTheSignOfAnAssumedDayIsStillAssumed() {
-    Request deposit = new Request().setDeposit(1, "D-1", 1);
+    assertThat(client.submit(deposit).join().getTradingDay()).isEqualTo(tradingDay);
     client.close();
-    int assumedDay = client.submit(deposit).join().getTradingDay();
-
-    assertThat(assumedDay).isNegative();
-    assertThat(client.submit(deposit.setTradingDay(-assumedDay)).join().getTradingDay())
-        .isEqualTo(assumedDay);
-    assertThat(
-            client.submit(deposit.setDeposit(1, "D-2", 1).setTradingDay(1)).join().getTradingDay())
-        .isEqualTo(1);
+    assertThat(client.submit(deposit).join().getTradingDay()).isEqualTo(tradingDay);
   }
 
   private CompletableFuture<Result> submitQuery() {

@@ -161,53 +161,20 @@ class GatewayOutcomeTest {
     assertThat(partition.hasOpenSession()).isFalse();
   }
 
-  @Test
-  void datesRequestsOnTheCurrentDayUnlessTheyHaveOne() throws IOException {
-    GatewayFixture client = connect();
-    partition.tradingDay = 7;
-    simulation.runFor(ofMillis(500));
-    client.submit(new Request().setDeposit(1, "D-1", 1));
-    client.submit(new Request().setDeposit(1, "D-1", 1).setTradingDay(6));
-    simulation.runFor(ofMillis(10));
-
-    assertThat(client.results).extracting(Result::getTradingDay).containsExactly(7, 6);
-  }
-
   @ParameterizedTest
-  @CsvSource({
-    "-6, DAY_CLOSED, unknown day_changed -7",
-    "-6, ID_CONFLICT, unknown day_changed -7",
-    "-7, DAY_CLOSED, unknown day_changed -8",
-    "0, DAY_CLOSED, unknown day_changed -8",
-    "0, ID_CONFLICT, rejected id_conflict 7",
-    "-6, INSUFFICIENT_FUNDS, rejected insufficient_funds 6",
-    "6, DAY_CLOSED, rejected day_closed 6",
-    "6, ID_CONFLICT, rejected id_conflict 6"
-  })
-  void aClosedDayRejectsOnlyARequestThatNamesIt(int day, Reason reply, String expected)
-      throws IOException {
-    partition.tradingDay = 7;
+  @CsvSource({"0, OK", "0, ID_CONFLICT", "20270109, DAY_CLOSED", "20270301, DAY_NOT_STARTED"})
+  void sendsAndReportsTheTradingDayOfTheRequest(int tradingDay, Reason reply) throws IOException {
     GatewayFixture client = connect();
     Arrays.fill(partition.replyReasons, reply);
+    Request deposit = new Request().setDeposit(1, "D-1", 1).setTradingDay(tradingDay);
 
-    client.submit(new Request().setDeposit(1, "D-1", 1).setTradingDay(day));
+    client.submit(deposit);
     simulation.runFor(ofMillis(10));
 
-    Result result = client.results.getFirst();
-    assertThat(result.getOutcome() + " " + result.getReason() + " " + result.getTradingDay())
-        .isEqualTo(expected);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "ID_CONFLICT, -7, unknown day_changed -8",
-    "AMBIGUOUS_DAY, 6, unknown ambiguous_day 6"
-  })
-  void aReplyThatNamesAClosedDayIsNoRejection(Reason reply, int replyDay, String expected)
-      throws IOException {
-    partition.replyDay = replyDay;
-
-    aClosedDayRejectsOnlyARequestThatNamesIt(Request.CURRENT_TRADING_DAY, reply, expected);
+    assertThat(partition.records.getFirst().byteArray())
+        .isEqualTo(deposit.copyRecord().byteArray());
+    assertThat(client.results.getFirst().getReason()).isEqualTo(reply);
+    assertThat(client.results.getFirst().getTradingDay()).isEqualTo(tradingDay);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.RecordValidator;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -21,9 +22,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestTest {
   private static final String LONGEST_ID = "x".repeat(Limits.MAX_ID_LENGTH);
+  private static final String LONGEST_SYMBOL = "AAPL  270115C00150000 a/";
   private static final String LONGEST_OPERATOR = "o".repeat(Limits.MAX_OPERATOR_BYTES);
   private static final String LONGEST_CAUSE = "é".repeat(Limits.MAX_CAUSE_BYTES / 2);
 
@@ -31,15 +34,15 @@ class RequestTest {
 
   static Stream<Request> createLongestRequests() {
     return Stream.of(
-        new Request().setOrder(1, LONGEST_ID, "ABCD.123", Side.SELL, Long.MAX_VALUE, 1),
+        new Request().setOrder(1, LONGEST_ID, LONGEST_SYMBOL, Side.SELL, Long.MAX_VALUE, 1),
         new Request().setCancel(1, LONGEST_ID, LONGEST_ID),
         new Request().setDeposit(1, LONGEST_ID, 1),
         new Request()
-            .setCancel(1, LONGEST_ID, LONGEST_ID, "ABCD.123", Side.SELL)
+            .setCancel(1, LONGEST_ID, LONGEST_ID, LONGEST_SYMBOL, Side.SELL)
             .setClient(LONGEST_ID),
         new Request().setCancel(1, LONGEST_ID, LONGEST_ID, null, Side.BUY),
         new Request().setCancel(1, LONGEST_ID, LONGEST_ID, null, null),
-        new Request().setFill(1, LONGEST_ID, LONGEST_ID, 1, 1, 1).setClient(LONGEST_ID),
+        new Request().setFill(1, LONGEST_ID, LONGEST_ID, 1, 1, 20270110).setClient(LONGEST_ID),
         new Request().setWithdrawal(1, LONGEST_ID, 1),
         new Request().setSettlement(1, LONGEST_ID, 1),
         new Request().setMassCancel(1, LONGEST_ID).setClient(LONGEST_ID),
@@ -97,14 +100,34 @@ class RequestTest {
     assertInvalid("id", () -> request.setDeposit(1, LONGEST_ID + "x", 1));
     assertInvalid("orderId", () -> request.setCancel(1, "C", "é"));
     assertInvalid("amount", () -> request.setDeposit(1, "D", 0));
-    for (String symbol : List.of("abc", "", "A\0", "Ł", "ABCDEFGHI")) {
+    for (String symbol : List.of("", "A\0", "Ł", LONGEST_SYMBOL + "X")) {
       assertInvalid("symbol", () -> request.setOrder(1, "A", symbol, Side.BUY, 1, 1));
     }
     assertInvalid("side", () -> request.setOrder(1, "A", "ABC", Side.NULL_VAL, 1, 1));
     assertInvalid("quantity", () -> request.setOrder(1, "A", "ABC", Side.BUY, -1, 1));
     assertInvalid("price", () -> request.setOrder(1, "A", "ABC", Side.BUY, 1, 0));
     assertInvalid("cause", () -> request.setEndOfDay("alice", LONGEST_CAUSE + "x"));
-    assertInvalid("tradingDay", () -> request.setTradingDay(Integer.MIN_VALUE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, -7, -20270110, 20270132, 20270229, Integer.MIN_VALUE})
+  void rejectsADayThatIsNoDate(int day) {
+    assertInvalid("tradingDay", () -> request.setDeposit(1, "D", 1).setTradingDay(day));
+    assertInvalid("tradingDay", () -> request.setAccountQuery(1).setTradingDay(day));
+    assertInvalid("orderDay", () -> request.setFill(1, "F", "A", 1, 1, day));
+  }
+
+  @Test
+  void newContentClearsTheDaysAndTheResendFlag() {
+    request.setFill(1, "F", "A", 1, 1, 20270109).setPossibleResend(true).setTradingDay(20270110);
+    RequestReader first = new RequestReader().wrap(request.copyRecord(), 0);
+    RequestReader second =
+        new RequestReader().wrap(request.setFill(1, "F", "A", 1, 1).copyRecord(), 0);
+
+    assertThat(List.of(first.getTradingDay(), first.getOrderDay(), first.isPossibleResend()))
+        .containsExactly(20270110, 20270109, true);
+    assertThat(List.of(second.getTradingDay(), second.getOrderDay(), second.isPossibleResend()))
+        .containsExactly(0, 0, false);
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
             environment,
             access,
             settings,
-            (tag, result) -> listenersByTag.remove(tag).onResult(result.getDatedResult()));
+            (tag, result) -> listenersByTag.remove(tag).onResult(result));
     dayObserver = new DayObserver(gateway.getPartitionCount(), gateway::getTradingDay);
   }
 

@@ -60,8 +60,7 @@ final class BulkRequests implements RequestSource {
   }
 
   @Override
-  public void onResult(long index, Result reportedResult, long nowNs) {
-    Result result = reportedResult.getDatedResult();
+  public void onResult(long index, Result result, long nowNs) {
     pendingCount--;
     if (result.getReason().isFromCluster()) {
       answeredCount++;

@@ -79,7 +79,7 @@ final class LoadSender implements RequestSource {
   @Override
   public void onResult(long tag, Result reportedResult, long nowNs) {
     // The checker needs each day's decision, and the model knows that the next day may differ.
-    Result result = reportedResult.getDatedResult();
+    Result result = reportedResult;
     long number = tag & ~RESUBMITTED_BIT;
     boolean resubmitted = number != tag;
     boolean isFinal =

@@ -206,7 +206,7 @@ final class PartitionClient {
 
   int getTradingDay() {
     TradingCalendar current = calendar.getCalendar();
-    return current == null ? Request.UNDATED : current.currentDay();
+    return current == null ? Request.UNDATED : current.getCurrentDay();
   }
 
   /** Reports transmitted requests as unknown, and refuses the others with {@code reason}. */

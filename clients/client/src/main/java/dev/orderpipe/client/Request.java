@@ -187,12 +187,11 @@ public final class Request {
     return finishRecord(RecordType.CONTROL_QUERY, ControlQueryEncoder.BLOCK_LENGTH, 0);
   }
 
-  /** Makes this an operator command that closes the request's trading day in one partition. */
-  public Request setEndOfDay(String operator, String cause) {
-    return setEndOfDay(1, operator, cause);
-  }
-
-  /** {@code number} is {@link TradingCalendar#getEndOfDayCount} + 1. */
+  /**
+   * Makes this an operator command that expires the open orders of one partition.
+   *
+   * @param number {@link TradingCalendar#getEndOfDayCount} + 1, so that a retry expires nothing
+   */
   public Request setEndOfDay(int number, String operator, String cause) {
     Arguments.checkOperatorAndCause(operator, cause);
     EndOfDayEncoder command = new EndOfDayEncoder().wrap(record, BODY_OFFSET);
@@ -282,8 +281,6 @@ public final class Request {
     int epochDay = tradingDayArgument.convertDay(tradingDay);
     if (type.hasRequestId()) {
       encoder.setEpochDay(epochDay);
-    } else if (type == RecordType.END_OF_DAY) {
-      new EndOfDayEncoder().wrap(record, BODY_OFFSET).tradingDay(epochDay);
     }
     this.tradingDay = tradingDay;
     return this;

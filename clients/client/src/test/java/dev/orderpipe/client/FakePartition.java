@@ -25,8 +25,6 @@ import dev.orderpipe.protocol.control.RequestsDecoder;
 import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.control.SessionStatusEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.DatedDecisionEncoder;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
 import dev.orderpipe.protocol.reply.ReplyRuns;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -60,9 +58,6 @@ final class FakePartition {
 
   /** By slot: the reason with which a reply replica answers, or null if it is silent. */
   final Reason[] replyReasons = {Reason.OK, Reason.OK, Reason.OK};
-
-  /** The trading day that each reply names, or 0 for none. */
-  int replyDay;
 
   /** By slot: the epoch of the replies. */
   final int[] replyEpochs = {1, 1, 1};
@@ -243,14 +238,7 @@ final class FakePartition {
               .get(NodeId.of(Role.REPLY, slot).index())
               .getClientOutbox(Sessions.getPrincipal(sessionId), sessionAddress);
       ReplyRunWriter writer = new ReplyRunWriter();
-      if (replyDay == 0) {
-        writer.addDecision(replyReasons[slot].code());
-      } else {
-        Buffer detail = new Buffer(DatedDecisionEncoder.BLOCK_LENGTH);
-        new DatedDecisionEncoder().wrap(detail, 0).tradingDay(replyDay);
-        writer.addDetail(
-            replyReasons[slot].code(), RecordType.DATED_DECISION, detail, 0, detail.capacity());
-      }
+      writer.addDecision(replyReasons[slot].code());
       Buffer run = writer.finishRun(number, sessionStartIndex + number + 1, 0);
       int length = ReplyRuns.getLength(run, 0);
       int offset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
@@ -269,6 +257,11 @@ final class FakePartition {
     Outbox outbox =
         transports.get(node.index()).getClientOutbox(client.getPrincipal(), client.getAddress());
     int offset = outbox.claim(MessageType.SESSION_STATUS, SessionStatusEncoder.BLOCK_LENGTH);
+    Arrays.fill(
+        outbox.getBuffer().byteArray(),
+        offset,
+        offset + SessionStatusEncoder.BLOCK_LENGTH,
+        (byte) 0);
     InetSocketAddress holder = sessionAddress == null ? new InetSocketAddress(0) : sessionAddress;
     holder = translatedAddress == null ? holder : translatedAddress;
     return new SessionStatusEncoder()

@@ -56,7 +56,7 @@ class RequestTest {
                 "c".repeat(Limits.MAX_CLIENT_SWITCH_CAUSE_BYTES)),
         new Request().setAccountQuery(1),
         new Request().setDecisionQuery(1, LONGEST_ID),
-        new Request().setEndOfDay(LONGEST_OPERATOR, LONGEST_CAUSE),
+        new Request().setEndOfDay(1, LONGEST_OPERATOR, LONGEST_CAUSE),
         new Request().setKillSwitch(KillScope.GATEWAY, 3, true, LONGEST_OPERATOR, LONGEST_CAUSE),
         new Request().setOrderLimit(1, 10, 0, LONGEST_OPERATOR, LONGEST_CAUSE));
   }
@@ -106,7 +106,7 @@ class RequestTest {
     assertInvalid("side", () -> request.setOrder(1, "A", "ABC", Side.NULL_VAL, 1, 1));
     assertInvalid("quantity", () -> request.setOrder(1, "A", "ABC", Side.BUY, -1, 1));
     assertInvalid("price", () -> request.setOrder(1, "A", "ABC", Side.BUY, 1, 0));
-    assertInvalid("cause", () -> request.setEndOfDay("alice", LONGEST_CAUSE + "x"));
+    assertInvalid("cause", () -> request.setEndOfDay(1, "alice", LONGEST_CAUSE + "x"));
   }
 
   @ParameterizedTest
@@ -141,7 +141,7 @@ class RequestTest {
   @Test
   void onlyCommandsWithoutAnAccountTakeAPartition() {
     assertThatIllegalStateException().isThrownBy(() -> request.setAccountQuery(1).setPartition(0));
-    request.setEndOfDay("alice", "test");
+    request.setEndOfDay(1, "alice", "test");
     assertThatIllegalArgumentException().isThrownBy(() -> request.selectPartition(4));
     assertThat(request.setPartition(3).selectPartition(4)).isEqualTo(3);
   }

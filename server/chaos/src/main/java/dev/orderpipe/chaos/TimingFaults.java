@@ -41,7 +41,10 @@ final class TimingFaults {
     ClusterAccess access = ClusterAccess.readOperator(context.getCluster().directory().path());
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
       int closedDay =
-          client.submit(new Request().setEndOfDay("chaos", "wrong clock")).join().getTradingDay();
+          client
+              .submit(new Request().setEndOfDay(1, "chaos", "wrong clock"))
+              .join()
+              .getTradingDay();
       TradingCalendar calendar =
           context.awaitValue(
               "the next day",

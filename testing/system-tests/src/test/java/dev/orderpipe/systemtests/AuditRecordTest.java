@@ -288,7 +288,7 @@ class AuditRecordTest {
    */
   private long closeDayUnderLoad(int tradingDay) throws Exception {
     Request close =
-        new Request().setEndOfDay("test", "test").setTradingDay(tradingDay).setPartition(0);
+        new Request().setEndOfDay(1, "test", "test").setTradingDay(tradingDay).setPartition(0);
     try (GatewayClient operator =
         GatewayClient.connect(ClusterAccess.readOperator(clusterPath), GatewaySettings.DEFAULT)) {
       // The deposits that precede the load take far less than 128 KiB.

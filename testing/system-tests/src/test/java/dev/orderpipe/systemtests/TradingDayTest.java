@@ -50,7 +50,7 @@ class TradingDayTest {
   private void closeDayInFirstPartition(int day) throws IOException {
     try (GatewayClient client = connectOperator()) {
       Request request =
-          new Request().setEndOfDay("test", "test").setTradingDay(day).setPartition(0);
+          new Request().setEndOfDay(1, "test", "test").setTradingDay(day).setPartition(0);
       assertThat(client.submit(request).join().getReason()).isEqualTo(Reason.OK);
     }
   }

@@ -55,7 +55,7 @@ public final class Prober implements Agent {
 
   /** Makes one attempt, which may be refused or lost. */
   public void closeTradingDay(int partition) {
-    submitRequest(request.setEndOfDay("simulator", "fault schedule").setPartition(partition));
+    submitRequest(request.setEndOfDay(1, "simulator", "fault schedule").setPartition(partition));
     process.wakeUp();
   }
 

@@ -60,7 +60,7 @@ class MemoryLimitTest {
         "risk-1 states its shortage",
         () -> cluster.getStatus("risk-1").detail().startsWith("too little memory"));
     assertThat(submitOrder(cluster, 6000)).isEqualTo(Reason.TOO_MANY_OPEN_ORDERS);
-    assertThat(cluster.submitRequest(new Request().setEndOfDay("test", "close")).getReason())
+    assertThat(cluster.submitRequest(new Request().setEndOfDay(1, "test", "close")).getReason())
         .isEqualTo(Reason.OK);
     cluster.waitUntil("risk-1 has rejoined", () -> cluster.getStatus("risk-1").caughtUp());
     assertThat(cluster.sumMetric("replica_corrupt_snapshots_total")).isZero();

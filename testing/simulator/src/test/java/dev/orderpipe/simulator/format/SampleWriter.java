@@ -30,7 +30,7 @@ final class SampleWriter {
   static void writeSample(Path archive) throws IOException {
     SampleCluster cluster = SampleCluster.startEmpty();
     submitAccepted(cluster, createDeposit());
-    submitAccepted(cluster, new Request().setEndOfDay("operator", "sample").setPartition(0));
+    submitAccepted(cluster, new Request().setEndOfDay(1, "operator", "sample").setPartition(0));
     submitAccepted(
         cluster,
         new Request()

@@ -43,6 +43,21 @@
     <field name="orderDay" id="5" type="int32"/>
     <field name="earlierSequence" id="6" type="int64"/>
   </sbe:message>
+  <!-- An order status query; see StageOutputs.appendOrderLookup. -->
+  <sbe:message name="OrderQuery" id="55">
+    <field name="account" id="1" type="int64"/>
+    <field name="keyHigh" id="2" type="int64"/>
+    <field name="keyLow" id="3" type="int32"/>
+    <field name="queryDay" id="4" type="uint16"/>
+    <field name="entrySequence" id="5" type="int64"/>
+    <field name="entryDay" id="6" type="uint16"/>
+    <field name="absentReason" id="7" type="int8"/>
+  </sbe:message>
+  <!-- Replaces TradingDayChanged; see StageOutputs.appendDaysChanged. -->
+  <sbe:message name="DaysChanged" id="56">
+    <field name="currentDay" id="1" type="uint16"/>
+    <field name="firstKeptSequence" id="2" type="int64"/>
+  </sbe:message>
   <sbe:message name="NewDeposit" id="42">
     <field name="account" id="1" type="int32"/>
     <field name="amount" id="2" type="int64"/>

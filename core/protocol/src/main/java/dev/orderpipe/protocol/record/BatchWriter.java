@@ -12,7 +12,6 @@ public final class BatchWriter {
 
   private final BatchHeaderEncoder header = new BatchHeaderEncoder();
   private final RunHeaderEncoder run = new RunHeaderEncoder();
-  private final DecisionEncoder decision = new DecisionEncoder();
   private final Buffer buffer;
   private int length;
   private int runRecordCount;
@@ -94,11 +93,12 @@ public final class BatchWriter {
   }
 
   public void appendOrderDecision(Reason reason) {
-    appendDecisionByte((byte) (reason.code() | ORDER_DECISION_FLAG));
+    appendDecisionByte(reason.code() | ORDER_DECISION_FLAG);
   }
 
-  private void appendDecisionByte(byte value) {
-    decision.wrap(buffer, getBodyOffset()).reason(value);
+  /** {@code value} is a reason code with the flags of {@link StageOutputs}. */
+  public void appendDecisionByte(int value) {
+    buffer.putByte(getBodyOffset(), (byte) value);
     endRecord(DecisionEncoder.TEMPLATE_ID, DecisionEncoder.BLOCK_LENGTH);
   }
 

@@ -79,6 +79,7 @@ public enum RecordType {
   NEW_SETTLEMENT(NewSettlementEncoder.TEMPLATE_ID, NewSettlementEncoder.BLOCK_LENGTH, Sender.STAGE),
   NEW_MASS_CANCEL(
       NewMassCancelEncoder.TEMPLATE_ID, NewMassCancelEncoder.BLOCK_LENGTH, Sender.STAGE),
+  DAYS_CHANGED(DaysChangedEncoder.TEMPLATE_ID, DaysChangedEncoder.BLOCK_LENGTH, Sender.STAGE),
   RETRY(RetryEncoder.TEMPLATE_ID, RetryEncoder.BLOCK_LENGTH, Sender.STAGE),
   DATED_DECISION(DatedDecisionEncoder.TEMPLATE_ID, DatedDecisionEncoder.BLOCK_LENGTH, Sender.STAGE),
   DECISION(DecisionEncoder.TEMPLATE_ID, DecisionEncoder.BLOCK_LENGTH, Sender.STAGE),

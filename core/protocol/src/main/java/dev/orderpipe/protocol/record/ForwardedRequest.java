@@ -1,0 +1,266 @@
+package dev.orderpipe.protocol.record;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Limits;
+
+/**
+ * The codec of a new request that the order stage forwards to the risk stage: {@link
+ * RecordType#NEW_ORDER} and the other {@code NEW_} types. An instance holds the fields that it read
+ * last. All types share one layout, so decoding does not branch on the type:
+ *
+ * <pre>
+ * descriptor     2 bytes   the lengths of the three numbers, the side, and two flags
+ * epochDay       2 bytes   the request's date, or a fill's order_day; 0 for none
+ * order key     12 bytes   only in an order, a cancel and a fill
+ * account        0 to 8 bytes, like the next two, without leading zero bytes
+ * quantity
+ * priceOrAmount
+ * clientHash     8 bytes   only with HAS_CLIENT
+ * symbol         the remaining 0 to 24 bytes
+ * </pre>
+ */
+public final class ForwardedRequest {
+  public static final int SYMBOL_WORD_COUNT = Limits.MAX_SYMBOL_LENGTH / Long.BYTES;
+
+  private static final int DAY_OFFSET = 2;
+  private static final int KEY_OFFSET = 4;
+  private static final int KEY_BYTES = 12;
+
+  // The descriptor. A length code is the number of bytes, except that 7 stands for 8.
+  private static final int LENGTH_BITS = 3;
+  private static final int LENGTH_MASK = 7;
+  private static final int SIDE_SHIFT = 3 * LENGTH_BITS;
+  private static final int SIDE_MASK = 3;
+  private static final int IS_PERMANENT = 1 << 11;
+  private static final int HAS_CLIENT = 1 << 12;
+
+  // The codes of the types. Those with an order key come first.
+  static final int ORDER_CODE = 60;
+  static final int CANCEL_CODE = 61;
+  static final int FILL_CODE = 62;
+  static final int DEPOSIT_CODE = 70;
+  static final int WITHDRAWAL_CODE = 71;
+  static final int SETTLEMENT_CODE = 72;
+  static final int MASS_CANCEL_CODE = 73;
+  private static final int END_CODE = 80;
+
+  private int descriptor;
+  private int epochDay;
+  private long keyHigh;
+  private int keyLow;
+  private long account;
+  private long quantity;
+  private long priceOrAmount;
+  private long clientHash;
+  private int symbolOffset;
+  private int symbolLength;
+  private long firstSymbolWord;
+  private final long[] longSymbolWords = new long[SYMBOL_WORD_COUNT];
+
+  /**
+   * Appends a record of one of the {@code NEW_} types. An absent field is 0. It overwrites up to 12
+   * bytes of {@code output} after the record.
+   *
+   * @param keyHigh with {@code keyLow}, the secret hash of the account and the order's ID
+   * @param epochDay the request's date as sent, but for a fill its {@code order_day}
+   * @param isPermanent whether the permanent index holds the request
+   * @param clientHash is used only by an order
+   */
+  public static void append(
+      BatchWriter output,
+      RecordType type,
+      long account,
+      long keyHigh,
+      int keyLow,
+      int epochDay,
+      boolean isPermanent,
+      long quantity,
+      long priceOrAmount,
+      int sideCode,
+      Buffer symbol,
+      int symbolOffset,
+      int symbolLength,
+      long clientHash) {
+    Buffer target = output.getBuffer();
+    int bodyOffset = output.getBodyOffset();
+    int accountCode = encodeLength(account);
+    int quantityCode = encodeLength(quantity);
+    int priceCode = encodeLength(priceOrAmount);
+    boolean hasClient = clientHash != 0 && type == RecordType.NEW_ORDER;
+    int descriptor =
+        accountCode
+            | (quantityCode << LENGTH_BITS)
+            | (priceCode << (2 * LENGTH_BITS))
+            | (sideCode << SIDE_SHIFT)
+            | (isPermanent ? IS_PERMANENT : 0)
+            | (hasClient ? HAS_CLIENT : 0);
+    target.putInt(bodyOffset, descriptor | (epochDay << (DAY_OFFSET * Byte.SIZE)));
+    target.putLong(bodyOffset + KEY_OFFSET, keyHigh);
+    target.putInt(bodyOffset + KEY_OFFSET + Long.BYTES, keyLow);
+    int offset = getAccountOffset(type.getCode(), bodyOffset);
+    target.putLong(offset, account);
+    offset += decodeLength(accountCode);
+    target.putLong(offset, quantity);
+    offset += decodeLength(quantityCode);
+    target.putLong(offset, priceOrAmount);
+    offset += decodeLength(priceCode);
+    target.putLong(offset, clientHash);
+    offset += hasClient ? Long.BYTES : 0;
+    copySymbol(symbol, symbolOffset, symbolLength, target, offset);
+    output.endRecord(type.getCode(), offset + symbolLength - bodyOffset);
+  }
+
+  /** Returns whether {@code typeCode} is that of a forwarded request. */
+  public static boolean isForwarded(int typeCode) {
+    return typeCode >= ORDER_CODE && typeCode < END_CODE;
+  }
+
+  /** Returns the account of the forwarded request that {@code input} is on. */
+  public static long readAccount(BatchReader input) {
+    Buffer source = input.getBuffer();
+    int bodyOffset = input.getBodyOffset();
+    return readNumber(
+        source,
+        getAccountOffset(input.getType(), bodyOffset),
+        decodeLength(source.getByte(bodyOffset)));
+  }
+
+  /** Like {@link #readAccount}. The result is arbitrary for a type without an order key. */
+  public static long readKeyHigh(BatchReader input) {
+    return input.getBuffer().getLong(getKeyOffset(input.getType(), input.getBodyOffset()));
+  }
+
+  /** Decodes the forwarded request that {@code input} is on. */
+  public ForwardedRequest read(BatchReader input) {
+    Buffer source = input.getBuffer();
+    int bodyOffset = input.getBodyOffset();
+    int header = source.getInt(bodyOffset);
+    descriptor = header;
+    epochDay = header >>> (DAY_OFFSET * Byte.SIZE);
+    int keyOffset = getKeyOffset(input.getType(), bodyOffset);
+    keyHigh = source.getLong(keyOffset);
+    keyLow = source.getInt(keyOffset + Long.BYTES);
+    int offset = keyOffset + KEY_BYTES;
+    int length = decodeLength(header);
+    account = readNumber(source, offset, length);
+    offset += length;
+    length = decodeLength(header >>> LENGTH_BITS);
+    quantity = readNumber(source, offset, length);
+    offset += length;
+    length = decodeLength(header >>> (2 * LENGTH_BITS));
+    priceOrAmount = readNumber(source, offset, length);
+    offset += length;
+    length = (header & HAS_CLIENT) / (HAS_CLIENT / Long.BYTES);
+    clientHash = readNumber(source, offset, length);
+    symbolOffset = offset + length;
+    symbolLength = bodyOffset + input.getBodyLength() - symbolOffset;
+    if (symbolLength <= Long.BYTES) {
+      firstSymbolWord = readNumber(source, symbolOffset, symbolLength);
+    } else {
+      readLongSymbol(source);
+    }
+    return this;
+  }
+
+  public long getAccount() {
+    return account;
+  }
+
+  public long getKeyHigh() {
+    return keyHigh;
+  }
+
+  public int getKeyLow() {
+    return keyLow;
+  }
+
+  public int getEpochDay() {
+    return epochDay;
+  }
+
+  public boolean isPermanent() {
+    return (descriptor & IS_PERMANENT) != 0;
+  }
+
+  public long getQuantity() {
+    return quantity;
+  }
+
+  public long getPriceOrAmount() {
+    return priceOrAmount;
+  }
+
+  /** Returns the code of the {@link Side}, or 0. */
+  public int getSideCode() {
+    return (descriptor >>> SIDE_SHIFT) & SIDE_MASK;
+  }
+
+  public long getClientHash() {
+    return clientHash;
+  }
+
+  public int getSymbolLength() {
+    return symbolLength;
+  }
+
+  /** Returns 8 characters of the symbol, little-endian and padded with zeros. */
+  public long getSymbolWord(int index) {
+    if (symbolLength > Long.BYTES) {
+      return longSymbolWords[index];
+    }
+    return index == 0 ? firstSymbolWord : 0;
+  }
+
+  /** Returns the longest body for a request with {@code numberCount} of quantity and price. */
+  static int computeMaxBytes(boolean hasKey, int numberCount, boolean hasSymbol) {
+    return KEY_OFFSET
+        + (hasKey ? KEY_BYTES : 0)
+        + (1 + numberCount) * Long.BYTES
+        + (hasSymbol ? Limits.MAX_SYMBOL_LENGTH : 0);
+  }
+
+  private void readLongSymbol(Buffer source) {
+    for (int i = 0; i < SYMBOL_WORD_COUNT; i++) {
+      int start = Math.min(i * Long.BYTES, symbolLength);
+      longSymbolWords[i] =
+          readNumber(source, symbolOffset + start, Math.min(Long.BYTES, symbolLength - start));
+    }
+  }
+
+  /** One word is faster than an array copy. The bytes after the symbol are arbitrary. */
+  private static void copySymbol(
+      Buffer source, int sourceOffset, int length, Buffer target, int targetOffset) {
+    if (length <= Long.BYTES && sourceOffset + Long.BYTES <= source.capacity()) {
+      target.putLong(targetOffset, source.getLong(sourceOffset));
+    } else {
+      target.putBytes(targetOffset, source, sourceOffset, length);
+    }
+  }
+
+  private static int getAccountOffset(int typeCode, int bodyOffset) {
+    return bodyOffset + KEY_OFFSET + (KEY_BYTES & ((typeCode - DEPOSIT_CODE) >> 31));
+  }
+
+  /** For a type without a key it returns an earlier offset, which still is inside the batch. */
+  private static int getKeyOffset(int typeCode, int bodyOffset) {
+    return getAccountOffset(typeCode, bodyOffset) - KEY_BYTES;
+  }
+
+  private static int encodeLength(long value) {
+    int length = Long.BYTES - (Long.numberOfLeadingZeros(value) >>> 3);
+    return length - (length >>> LENGTH_BITS);
+  }
+
+  /** Decodes the length code in the lowest bits of {@code bits}. */
+  private static int decodeLength(int bits) {
+    int code = bits & LENGTH_MASK;
+    return code + ((code + 1) >>> LENGTH_BITS);
+  }
+
+  /** Reads the 8 bytes that end with the number, because the buffer may end there. */
+  private static long readNumber(Buffer source, int offset, int length) {
+    // One shift by 64 bits would have no effect.
+    int halfShift = (Long.BYTES - length) * (Byte.SIZE / 2);
+    return source.getLong(offset + length - Long.BYTES) >>> halfShift >>> halfShift;
+  }
+}

@@ -16,17 +16,17 @@
 
   <!-- The order stage's output. keyHigh and keyLow are the secret hash of an order's account and
        ID. OrderFields describes the packed fields that follow in NewOrder and NewCancel. -->
-  <sbe:message name="NewOrder" id="40">
+  <sbe:message name="NewOrder" id="60">
     <field name="account" id="1" type="int32"/>
     <field name="keyHigh" id="2" type="int64"/>
     <field name="keyLow" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="NewCancel" id="41">
+  <sbe:message name="NewCancel" id="61">
     <field name="account" id="1" type="int32"/>
     <field name="keyHigh" id="2" type="int64"/>
     <field name="keyLow" id="3" type="int32"/>
   </sbe:message>
-  <sbe:message name="NewFill" id="47">
+  <sbe:message name="NewFill" id="62">
     <field name="account" id="1" type="int32"/>
     <field name="keyHigh" id="2" type="int64"/>
     <field name="keyLow" id="3" type="int32"/>
@@ -58,19 +58,19 @@
     <field name="currentDay" id="1" type="uint16"/>
     <field name="firstKeptSequence" id="2" type="int64"/>
   </sbe:message>
-  <sbe:message name="NewDeposit" id="42">
+  <sbe:message name="NewDeposit" id="70">
     <field name="account" id="1" type="int32"/>
     <field name="amount" id="2" type="int64"/>
   </sbe:message>
-  <sbe:message name="NewWithdrawal" id="49">
+  <sbe:message name="NewWithdrawal" id="71">
     <field name="account" id="1" type="int32"/>
     <field name="amount" id="2" type="int64"/>
   </sbe:message>
-  <sbe:message name="NewSettlement" id="50">
+  <sbe:message name="NewSettlement" id="72">
     <field name="account" id="1" type="int32"/>
     <field name="amount" id="2" type="int64"/>
   </sbe:message>
-  <sbe:message name="NewMassCancel" id="51">
+  <sbe:message name="NewMassCancel" id="73">
     <field name="account" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Retry" id="43">

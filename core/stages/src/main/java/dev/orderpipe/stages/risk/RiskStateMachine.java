@@ -164,6 +164,7 @@ public final class RiskStateMachine implements StateMachine {
         output.copyRecord(input);
       }
       case RETRY,
+          DAYS_CHANGED,
           DATED_DECISION,
           DECISION,
           SESSION_OPENED,

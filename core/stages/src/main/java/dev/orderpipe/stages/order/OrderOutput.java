@@ -85,6 +85,7 @@ final class OrderOutput {
           NEW_MASS_CANCEL,
           RETRY,
           DATED_DECISION,
+          DAYS_CHANGED,
           DECISION,
           ACCOUNT_STATE,
           ORDER_STATE,

@@ -50,6 +50,7 @@ enum ReplyForm {
           DAY_PLANNED,
           DAY_STARTED,
           NEW_ORDER,
+          DAYS_CHANGED,
           NEW_CANCEL,
           NEW_FILL,
           ORDER_LOOKUP,

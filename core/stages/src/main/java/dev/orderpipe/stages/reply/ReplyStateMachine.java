@@ -223,6 +223,7 @@ public final class ReplyStateMachine implements StateMachine {
           CONTROL_QUERY,
           RESIZE,
           NEW_ORDER,
+          DAYS_CHANGED,
           NEW_CANCEL,
           NEW_FILL,
           ORDER_LOOKUP,

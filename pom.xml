@@ -13,6 +13,7 @@
   <modules>
     <module>core/io</module>
     <module>core/protocol</module>
+    <module>core/migration-records</module>
     <module>core/transport</module>
     <module>core/config</module>
     <module>core/multicast</module>
@@ -25,6 +26,7 @@
     <module>core/replica</module>
     <module>core/stages</module>
     <module>server/tuning</module>
+    <module>server/migration</module>
     <module>server/node</module>
     <module>server/warmup</module>
     <module>server/supervisor</module>
@@ -158,6 +160,16 @@
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-stages</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-migration-records</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

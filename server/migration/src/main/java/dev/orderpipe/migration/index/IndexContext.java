@@ -1,0 +1,49 @@
+package dev.orderpipe.migration.index;
+
+import dev.orderpipe.migration.block.ReadPool;
+import dev.orderpipe.migration.block.StoreRuntime;
+import dev.orderpipe.storage.StorageSettings;
+
+/** What the days of one {@link RequestIndex} share. Its archive has a context of its own. */
+record IndexContext(
+    StoreRuntime runtime,
+    IndexLayout layout,
+    RecentMemoryPool recentPool,
+    RunWriter runWriter,
+    SegmentPool segmentPool,
+    SegmentLoader segmentLoader,
+    LocatorMaintenance maintenance,
+    LookupResolver stampedResolver,
+    LookupResolver unstampedResolver) {
+
+  static IndexContext createForDays(StoreRuntime runtime, StorageSettings settings) {
+    long memoryCapBytes = settings.indexMemoryCapBytes() - settings.getArchiveMemoryCapBytes();
+    return create(runtime, new IndexLayout(settings.runBits()), memoryCapBytes, "");
+  }
+
+  static IndexContext createForArchive(StoreRuntime runtime, StorageSettings settings) {
+    IndexLayout layout =
+        new IndexLayout(settings.getArchiveRunBits(), StorageSettings.MAX_PENDING_ARCHIVE_FLUSHES);
+    return create(runtime, layout, settings.getArchiveMemoryCapBytes(), "archive_");
+  }
+
+  LookupResolver getResolver(ReadPool.Purpose purpose) {
+    return purpose == ReadPool.Purpose.STAMPED ? stampedResolver : unstampedResolver;
+  }
+
+  private static IndexContext create(
+      StoreRuntime runtime, IndexLayout layout, long memoryCapBytes, String metricPrefix) {
+    SegmentPool segmentPool = new SegmentPool(runtime, layout, memoryCapBytes, metricPrefix);
+
+    return new IndexContext(
+        runtime,
+        layout,
+        new RecentMemoryPool(runtime, layout),
+        new RunWriter(runtime, layout),
+        segmentPool,
+        new SegmentLoader(runtime.getFiles(), layout, segmentPool),
+        new LocatorMaintenance(runtime, layout, segmentPool),
+        new LookupResolver(runtime, layout, ReadPool.Purpose.STAMPED),
+        new LookupResolver(runtime, layout, ReadPool.Purpose.UNSTAMPED));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.orderpipe.migration.index;
+
+import dev.orderpipe.migration.block.Block;
+import dev.orderpipe.migration.block.NativeMemory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A Bloom filter of fixed size over one day's locators below {@link #LEVEL}. One cache miss in it
+ * spares most new keys the three misses in each of those locators. It is derived from them, and
+ * starts again whenever they have been merged into a locator of that level.
+ *
+ * <p>The merger sets bits while the polling thread reads, but a run is covered only once the step
+ * that added it has completed.
+ */
+final class RunFilter {
+  static final int LEVEL = 6;
+
+  /** With four words per entry of a run, 16% of absent keys pass a full filter, 6% on average. */
+  private static final int EXTRA_WORD_BITS = 2;
+
+  private static final int PATTERN_BITS = LocatorBlock.REMAINDER_BITS - EXTRA_WORD_BITS;
+  private static final int BIT_INDEX_BITS = 6;
+
+  private final IndexLayout layout;
+  private final ByteBuffer words;
+  private final long address;
+  private final Block block = new Block();
+  private final int[] values = new int[IndexLayout.MAX_BLOCK_ENTRIES];
+
+  RunFilter(NativeMemory memory, IndexLayout layout) {
+    this.layout = layout;
+    words = memory.allocateHugePages(Long.BYTES << (layout.runBits() + EXTRA_WORD_BITS));
+    address = RawMemory.getAddress(words);
+  }
+
+  /** Returns 0 if the key of {@code prefix} is surely absent, and otherwise 1. */
+  static int testWord(long word, long prefix) {
+    return Long.numberOfTrailingZeros(getPattern(prefix) & ~word) >>> BIT_INDEX_BITS;
+  }
+
+  long getWordAddress(long prefix) {
+    return address + (prefix >>> PATTERN_BITS) * Long.BYTES;
+  }
+
+  /** Blocking. Unlike one large fill, the loop lets the JVM reach a safepoint. */
+  void clear() {
+    for (int offset = 0; offset < words.capacity(); offset += Long.BYTES) {
+      words.putLong(offset, 0);
+    }
+  }
+
+  /** Adds the keys of all {@code segments} of a locator of {@code level}. Blocking. */
+  void addSegments(List<Segment> segments, int level) throws IOException {
+    long blockNumber = 0;
+    for (Segment segment : segments) {
+      for (int i = 0; i < layout.getSegmentBlockCount(); i++, blockNumber++) {
+        segment.readBlock(i, block);
+        addBlock(blockNumber << (layout.getValueBits() - level), level);
+      }
+    }
+  }
+
+  private void addBlock(long firstPrefix, int level) {
+    int count = LocatorBlock.decode(block, layout.getSlotBits(), values);
+    for (int i = 0; i < count; i++) {
+      long prefix = firstPrefix | (values[i] >>> level);
+      long wordAddress = getWordAddress(prefix);
+      RawMemory.putLong(wordAddress, RawMemory.getLong(wordAddress) | getPattern(prefix));
+    }
+  }
+
+  private static long getPattern(long prefix) {
+    return (1L << prefix)
+        | (1L << (prefix >>> BIT_INDEX_BITS))
+        | (1L << (prefix >>> (PATTERN_BITS - BIT_INDEX_BITS)));
+  }
+}

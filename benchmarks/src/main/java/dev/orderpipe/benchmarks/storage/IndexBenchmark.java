@@ -43,7 +43,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--memory-cap", description = "The index memory cap in bytes.")
   private long memoryCapBytes = 3_000_000_000L;
 
-  private final IndexTraffic traffic = new IndexTraffic();
+  private final IndexTraffic traffic = new IndexTraffic(/* tableId= */ 1);
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new IndexBenchmark()).execute(arguments));

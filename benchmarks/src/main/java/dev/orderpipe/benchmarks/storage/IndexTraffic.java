@@ -2,7 +2,7 @@ package dev.orderpipe.benchmarks.storage;
 
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.BatchDigest;
-import dev.orderpipe.storage.index.Lookup;
+import dev.orderpipe.storage.index.FoundEntry;
 import dev.orderpipe.storage.index.LookupBatch;
 import dev.orderpipe.storage.index.RequestIndex;
 import java.util.SplittableRandom;
@@ -11,7 +11,6 @@ import org.agrona.collections.LongArrayList;
 /** Builds and checks batches. The n-th ID's key is a hash of n, so no history is needed. */
 final class IndexTraffic {
   static final int BATCH_SIZE = 100;
-  private static final int DAY = 1;
 
   /** The mean number of requests between an order and its cancel. */
   private static final int MEAN_RECENT_AGE = 50_000;
@@ -20,7 +19,12 @@ final class IndexTraffic {
   private final long seed = random.nextLong();
   private final LookupBatch batch = new LookupBatch();
   private final LongArrayList idNumbers = new LongArrayList();
+  private final int tableId;
   private long insertedCount;
+
+  IndexTraffic(int tableId) {
+    this.tableId = tableId;
+  }
 
   long getInsertedCount() {
     return insertedCount;
@@ -44,24 +48,29 @@ final class IndexTraffic {
 
   /** Checks every result of the resolved batch, and inserts its new IDs. */
   void applyBatch(RequestIndex index) {
-    for (int i = 0; i < batch.size(); i++) {
-      Lookup lookup = batch.get(i);
+    for (int i = 0; i < idNumbers.size(); i++) {
       long number = idNumbers.getLong(i);
-      if (index.find(lookup)) {
+      FoundEntry entry = index.findEntry(tableId, hashId(number), (int) number);
+      if (entry != null) {
         Invariants.check(
-            lookup.getSequence() == number && lookup.getFingerprint() == ~number,
+            entry.getSequence() == number && entry.getFingerprint() == ~number,
             "a lookup returns its own entry",
             number,
-            lookup.getSequence());
+            entry.getSequence());
       } else {
         Invariants.check(number > insertedCount, "an inserted ID is found", number, insertedCount);
-        index.insert(lookup, ++insertedCount, ~number, /* tags= */ 0);
+        index.insertEntry(
+            tableId, hashId(number), (int) number, ++insertedCount, ~number, /* tags= */ 0);
       }
     }
   }
 
   private void addLookup(long idNumber) {
     idNumbers.addLong(idNumber);
-    batch.add(DAY, BatchDigest.HASHER.hashLongLongToLong(seed, idNumber), (int) idNumber);
+    batch.getKeys(tableId).addKey(hashId(idNumber), (int) idNumber, /* ownerId= */ 0);
+  }
+
+  private long hashId(long idNumber) {
+    return BatchDigest.HASHER.hashLongLongToLong(seed, idNumber);
   }
 }

@@ -68,7 +68,7 @@ public final class LateDayIndex implements Callable<Integer> {
   }
 
   private List<StoredFile> generateIndex(IndexDriver driver) throws IOException {
-    IndexTraffic traffic = new IndexTraffic();
+    IndexTraffic traffic = new IndexTraffic(/* tableId= */ 0);
     while (traffic.getInsertedCount() < idCount) {
       driver.applyBatch(traffic, traffic.createBatch(IndexTraffic.BATCH_SIZE, 0, 0));
     }

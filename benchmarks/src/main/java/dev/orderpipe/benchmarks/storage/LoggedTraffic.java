@@ -12,14 +12,13 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
+import java.util.function.IntPredicate;
 
-/**
- * Encodes a workload as the batches that the sequencer would log. The sessions take turns, and the
- * requests are undated, as the library sends them by default.
- */
+/** Encodes a workload as the batches that the sequencer would log. The sessions take turns. */
 final class LoggedTraffic {
   static final int BATCH_SIZE = 200;
   static final int CHECKPOINT_INTERVAL = 4_000_000;
@@ -41,6 +40,7 @@ final class LoggedTraffic {
   private final long maxOpenOrders;
   private final long recordsPerDay;
   private final long massCancelStart;
+  private final IntPredicate isDated;
 
   private long recordCount;
   private long requestCount;
@@ -48,7 +48,14 @@ final class LoggedTraffic {
   private int massCancelCount;
   private int tradingDay = 1;
 
-  LoggedTraffic(Workload workload, long maxOpenOrders, long recordsPerDay, long massCancelStart) {
+  /** {@code isDated} selects the accounts whose requests have the current date. */
+  LoggedTraffic(
+      Workload workload,
+      long maxOpenOrders,
+      long recordsPerDay,
+      long massCancelStart,
+      IntPredicate isDated) {
+    this.isDated = isDated;
     this.workload = workload;
     this.maxOpenOrders = maxOpenOrders;
     this.recordsPerDay = recordsPerDay;
@@ -90,15 +97,26 @@ final class LoggedTraffic {
       new SessionOpenedEncoder().wrap(buffer, batch.getBodyOffset()).sessionId(sessionId);
       batch.endRecord(RecordType.SESSION_OPENED);
     }
-    return 1 + SESSION_COUNT;
+    appendTradingDay();
+    return 2 + SESSION_COUNT;
   }
 
   private int appendEndOfDay() {
     batch.beginRun(Sessions.SEQUENCER, 0, 0);
     EndOfDayEncoder record = new EndOfDayEncoder().wrap(buffer, batch.getBodyOffset());
-    record.tradingDay(tradingDay++).operator("").cause("");
+    record.number(tradingDay).tradingDay(tradingDay++).operator("").cause("");
     batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, record.encodedLength());
-    return 1;
+    appendTradingDay();
+    return 2;
+  }
+
+  private void appendTradingDay() {
+    new TradingDayChangedEncoder()
+        .wrap(buffer, batch.getBodyOffset())
+        .currentDay(tradingDay)
+        .latestDay(tradingDay)
+        .retainedDay(tradingDay - 1);
+    batch.endRecord(RecordType.TRADING_DAY_CHANGED);
   }
 
   private void appendRequests(int count) {
@@ -163,6 +181,9 @@ final class LoggedTraffic {
     }
     if (request.getClient() != null) {
       encoder.setClient(text.copyFrom(request.getClient()));
+    }
+    if (isDated.test((int) account)) {
+      encoder.setEpochDay(tradingDay).setOrderEpochDay(type == RecordType.FILL ? tradingDay : 0);
     }
     encoder.appendTo(batch);
   }

@@ -71,6 +71,12 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
       description = "Cancels the orders of every account after so many requests.")
   private long massCancelStart = Long.MAX_VALUE;
 
+  @Option(names = "--dated-percent", description = "The share of accounts that date requests.")
+  private int datedPercent = 100;
+
+  @Option(names = "--order-only", description = "Omits the risk and reply stages.")
+  private boolean isOrderOnly;
+
   private Supplier<BatchReader> traffic = BatchReader::new;
   private BatchReader batch = stageOutput;
   private int stageIndex;
@@ -91,7 +97,13 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
             new Range(1, 1),
             new Range(1, accountCount));
     traffic =
-        new LoggedTraffic(workload, maxOpenOrders, requestsPerDay, massCancelStart)::createBatch;
+        new LoggedTraffic(
+                workload,
+                maxOpenOrders,
+                requestsPerDay,
+                massCancelStart,
+                account -> account % 100 < datedPercent)
+            ::createBatch;
     batch = traffic.get();
     try (FileDisk disk = new FileDisk(directory);
         SystemEnvironment environment = new SystemEnvironment()) {
@@ -109,6 +121,9 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
     stages.add(
         new TimedStage(
             Role.ORDER, OrderStateMachine.load(environment, store, settings, List.of())));
+    if (isOrderOnly) {
+      return;
+    }
     stages.add(
         new TimedStage(Role.RISK, RiskStateMachine.load(environment, store, List.of()).machine()));
     stages.add(
@@ -164,6 +179,9 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
     private boolean isWritingSnapshot;
     private long snapshotNs;
 
+    /** The time that starting the last snapshot took on the polling thread. */
+    private long snapshotStartNs;
+
     TimedStage(Role role, StateMachine machine) {
       this.role = role;
       this.machine = machine;
@@ -185,6 +203,7 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
           failure -> {
             throw new UncheckedIOException(failure);
           });
+      snapshotStartNs = clock.getMonotonicNs() - startNs;
     }
 
     void recordBatch(long durationNs) {
@@ -193,7 +212,7 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
       if (applier.getSequence() % CHECKPOINT_INTERVAL == 0) {
         System.out.printf(
             "stage=%s requests=%d mean_request_ns=%.0f median_request_ns=%d output_bytes=%.1f"
-                + " batch_p99_us=%d batch_max_us=%d snapshot_ms=%d%n",
+                + " batch_p99_us=%d batch_max_us=%d snapshot_start_us=%d snapshot_ms=%d%n",
             role,
             applier.getSequence(),
             batchNs.getMean() / BATCH_SIZE,
@@ -201,6 +220,7 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
             (double) outputBytes / CHECKPOINT_INTERVAL,
             batchNs.getValueAtPercentile(99) / 1000,
             batchNs.getMaxValue() / 1000,
+            snapshotStartNs / 1000,
             snapshotNs / 1_000_000);
         batchNs.reset();
         outputBytes = 0;

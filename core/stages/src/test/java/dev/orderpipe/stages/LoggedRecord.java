@@ -20,6 +20,8 @@ import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitEncoder;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
@@ -66,6 +68,28 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
         Sessions.SEQUENCER, DayPlannedEncoder.TEMPLATE_ID, _ -> DayPlannedEncoder.BLOCK_LENGTH);
   }
 
+  /** All three are epoch days. */
+  public static LoggedRecord createTradingDayChanged(
+      int currentDay, int latestDay, int retainedDay) {
+    return encode(
+        Sessions.SEQUENCER,
+        TradingDayChangedEncoder.TEMPLATE_ID,
+        body ->
+            new TradingDayChangedEncoder()
+                .wrap(body, 0)
+                .currentDay(currentDay)
+                .latestDay(latestDay)
+                .retainedDay(retainedDay)
+                .limit());
+  }
+
+  public static LoggedRecord createUndatedIdLimit(long maxUndatedIds) {
+    return encode(
+        Sessions.SEQUENCER,
+        UndatedIdLimitEncoder.TEMPLATE_ID,
+        body -> new UndatedIdLimitEncoder().wrap(body, 0).maxUndatedIds(maxUndatedIds).limit());
+  }
+
   /** {@code day} is an epoch day, or 0. */
   public static LoggedRecord createRequest(int day, RequestEncoder request) {
     Buffer record = request.setEpochDay(day).getRecord();
@@ -103,14 +127,14 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
         new RequestEncoder().encodeIdentity(RecordType.DECISION_QUERY, account, TextField.of(id)));
   }
 
-  public static LoggedRecord createEndOfDay(int day) {
+  public static LoggedRecord createEndOfDay(int number) {
     return encode(
         Sessions.FIRST_OPERATOR,
         EndOfDayEncoder.TEMPLATE_ID,
         body ->
             new EndOfDayEncoder()
                 .wrap(body, 0)
-                .tradingDay(day)
+                .number(number)
                 .operator("ada")
                 .cause("close")
                 .limit());

@@ -130,7 +130,7 @@ public final class StageHost implements Agent, AutoCloseable {
     return process.getMetrics().register(name).get();
   }
 
-  /** Returns the hash chain of the state and the output after every record. */
+  /** Returns the hash chain of the state after every record. */
   public long getStageDigest() {
     return applier.getStageDigest();
   }

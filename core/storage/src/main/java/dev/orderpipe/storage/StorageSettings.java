@@ -16,14 +16,6 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   private static final int MAX_RUN_BITS = 20;
   private static final int MAX_DECISION_PAGE_BITS = 22;
 
-  /** The archive's runs are smaller, because its recent entries take memory in proportion. */
-  private static final int ARCHIVE_RUN_SHIFT = 3;
-
-  /** The writer may lag by as many entries of the archive as of a day: one run of the day. */
-  public static final int MAX_PENDING_ARCHIVE_FLUSHES = 1 + (1 << ARCHIVE_RUN_SHIFT);
-
-  /** Holds the locators of the archive while it takes requests of all types. */
-  private static final long PREFERRED_ARCHIVE_BYTES = 16 << 20;
 
   public StorageSettings {
     checkRange("runBits", runBits, MIN_BITS, MAX_RUN_BITS);
@@ -35,12 +27,5 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
     return new StorageSettings(MAX_RUN_BITS, MAX_DECISION_PAGE_BITS, indexMemoryCapBytes);
   }
 
-  public int getArchiveRunBits() {
-    return Math.max(MIN_BITS, runBits - ARCHIVE_RUN_SHIFT);
-  }
 
-  /** Returns the archive's part of {@code indexMemoryCapBytes}: from a sixteenth to a quarter. */
-  public long getArchiveMemoryCapBytes() {
-    return Math.clamp(PREFERRED_ARCHIVE_BYTES, indexMemoryCapBytes / 16, indexMemoryCapBytes / 4);
-  }
 }

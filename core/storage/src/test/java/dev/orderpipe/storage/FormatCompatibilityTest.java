@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.storage.decision.DecisionStore;
-import dev.orderpipe.storage.index.Lookup;
-import dev.orderpipe.storage.index.LookupBatch;
-import dev.orderpipe.storage.index.RequestIndex;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FormatCompatibilityTest {
   private static final StorageSettings SETTINGS = new StorageSettings(9, 12, 0);
   private static final int ENTRY_COUNT = 4150;
-  private static final long KEY_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final List<StoredFile> snapshot = new ArrayList<>();
   private final Path sampleDirectory;
@@ -50,34 +46,6 @@ class FormatCompatibilityTest {
     }
     host.getDisk().syncDirectory();
     host.restartAfterPowerLoss();
-  }
-
-  @Test
-  void indexHasItsEntriesAndStateHashAlsoAfterAnotherSnapshot() throws IOException {
-    RequestIndex index = RequestIndex.load(host.getProcess(), host.getStore(), SETTINGS, snapshot);
-    assertSampleContent(index);
-
-    List<StoredFile> nextSnapshot = host.takeSnapshot(index::writeSnapshot);
-    assertThat(nextSnapshot)
-        .filteredOn(file -> file.name().contains("/run/"))
-        .isNotEmpty()
-        .isSubsetOf(snapshot);
-    index.close();
-    assertSampleContent(
-        RequestIndex.load(host.getProcess(), host.getStore(), SETTINGS, nextSnapshot));
-  }
-
-  private void assertSampleContent(RequestIndex index) throws IOException {
-    assertThat(index.getStateHash()).isEqualTo(0xac4a1c84c3bbd3ebL);
-    for (int sequence = 1; sequence <= ENTRY_COUNT; sequence++) {
-      LookupBatch batch = new LookupBatch();
-      Lookup lookup = batch.add(1, sequence * KEY_MULTIPLIER, sequence);
-      host.waitUntil(() -> index.resolve(batch));
-      assertThat(index.find(lookup)).isTrue();
-      assertThat(lookup.getSequence()).isEqualTo(sequence);
-      assertThat(lookup.getFingerprint()).isEqualTo(-sequence);
-      assertThat(lookup.getTags()).isZero();
-    }
   }
 
   @Test

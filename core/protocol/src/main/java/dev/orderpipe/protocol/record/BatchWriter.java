@@ -83,6 +83,12 @@ public final class BatchWriter {
     run.recordCount(runRecordCount);
   }
 
+  /** Appends a part of another payload, whose run headers already have their record counts. */
+  public void appendBytes(Buffer source, int offset, int byteCount) {
+    buffer.putBytes(length, source, offset, byteCount);
+    length += byteCount;
+  }
+
   /** Appends the record that {@code input} is on, unchanged. */
   public void copyRecord(BatchReader input) {
     appendRecord(input.getType(), input.getBuffer(), input.getBodyOffset(), input.getBodyLength());

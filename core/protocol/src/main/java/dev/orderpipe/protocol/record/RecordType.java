@@ -18,7 +18,7 @@ import java.util.Arrays;
 public enum RecordType {
   // RequestLayout: the code, the required fields, and the optional fields.
   ORDER(1, ID | QUANTITY | PRICE | SIDE | SYMBOL, 0),
-  CANCEL(2, ID | ORDER_ID, SIDE | SYMBOL),
+  CANCEL(2, ID | ORDER_ID, SIDE | SYMBOL | ORDER_DAY),
   DEPOSIT(3, ID | AMOUNT, 0),
   WITHDRAWAL(6, ID | AMOUNT, 0),
   FILL(7, ID | ORDER_ID | QUANTITY | PRICE, ORDER_DAY),

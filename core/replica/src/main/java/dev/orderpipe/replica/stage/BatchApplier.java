@@ -55,11 +55,11 @@ public final class BatchApplier {
         input.getFirstSequence(),
         sequence);
     input.reset();
+    input.setStreamDigest(batchDigest);
     if (!machine.prepareBatch(input)) {
       return false;
     }
     input.reset();
-    input.setStreamDigest(batchDigest);
     output.beginBatch(input.getFirstSequence(), input.getTimestampMicros());
     machine.applyBatch(input, output, stateHashes);
     chainRecordDigests(input);

@@ -1,249 +1,221 @@
 package dev.orderpipe.stages.order;
 
-import static dev.orderpipe.stages.order.PlannedRecord.NO_LOOKUP;
-
-import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
-import dev.orderpipe.storage.block.ReadMode;
-import dev.orderpipe.storage.index.LookupBatch;
-import dev.orderpipe.storage.index.RequestIndex;
-import java.util.ArrayList;
+import dev.orderpipe.protocol.record.StageOutputs;
 import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import org.agrona.collections.IntArrayList;
 
 /**
- * All that one batch needs apart from the index, computed before it is applied: validation results,
- * hashes, the keys to look up, and the output of each request in case it is new.
+ * A batch, validated, hashed and decoded into columns, with the output that results if all its
+ * requests are new. It depends on no state except the {@link HashKey}, so any thread can build it
+ * at any time. It is reused, and grows to the size of the largest batch.
  */
 final class BatchPlan {
-  /** Learns which session's lookup reads a file. */
-  interface SessionReadListener {
-    void onReadStarted(int sessionId, int lookupIndex, ReadMode mode);
-  }
+  // The values of kinds.
+  static final byte INVALID = 0;
+  static final byte CONTROL = 1;
+  static final byte DECISION_QUERY = 2;
+  static final byte ORDER_QUERY = 3;
 
-  private static final Set<RecordType> MONEY_TYPES =
-      EnumSet.of(RecordType.DEPOSIT, RecordType.WITHDRAWAL, RecordType.FILL, RecordType.SETTLEMENT);
+  /** This kind and all higher ones get a recorded decision. */
+  static final byte TRANSFER = 4;
+
+  static final byte ORDER = 5;
+  static final byte CANCEL = 6;
+  static final byte FILL = 7;
+
+  /** Moves a key to the key space of venue events, because an ExecID can equal a ClOrdID. */
+  static final long VENUE_KEY_MASK = 0x9e3779b97f4a7c15L;
+
+  // By the code of a request's type. Tables, because a switch would be mispredicted.
+  private static final byte[] KINDS = new byte[256];
+  private static final RecordType[] OUTPUT_TYPES = new RecordType[256];
+
+  static {
+    defineRequest(RecordType.ORDER, ORDER, RecordType.NEW_ORDER);
+    defineRequest(RecordType.CANCEL, CANCEL, RecordType.NEW_CANCEL);
+    defineRequest(RecordType.MASS_CANCEL, CANCEL, RecordType.NEW_MASS_CANCEL);
+    defineRequest(RecordType.FILL, FILL, RecordType.NEW_FILL);
+    defineRequest(RecordType.DEPOSIT, TRANSFER, RecordType.NEW_DEPOSIT);
+    defineRequest(RecordType.WITHDRAWAL, TRANSFER, RecordType.NEW_WITHDRAWAL);
+    defineRequest(RecordType.SETTLEMENT, TRANSFER, RecordType.NEW_SETTLEMENT);
+    defineRequest(RecordType.DECISION_QUERY, DECISION_QUERY, RecordType.DECISION);
+    defineRequest(RecordType.ORDER_STATUS_QUERY, ORDER_QUERY, RecordType.DECISION);
+  }
 
   private final RecordValidator validator = new RecordValidator();
-  private final OrderOutput encoder = new OrderOutput();
-  private final LookupBatch lookups;
-  private final IntArrayList lookupSessionIds = new IntArrayList();
-
-  // These grow to the size of the largest batch.
   private final BatchWriter output = new BatchWriter(2 * BatchLayout.MAX_RECORD_BYTES);
-  private final List<PlannedRecord> records = new ArrayList<>();
-  private final List<PlannedRecord> undatedRequests = new ArrayList<>();
-  private final List<PlannedRecord> earlierDayRequests = new ArrayList<>();
-  private final List<PlannedRecord> fillsWithoutOrderDay = new ArrayList<>();
-  private final List<PlannedRecord> archivedRequests = new ArrayList<>();
 
-  /** Each plan has its own, because a hasher is not thread-safe. */
-  private RequestHasher hasher = new RequestHasher(0, 0);
+  long firstSequence;
+  int recordCount;
 
-  private long firstSequence;
+  // By the record's index in the batch.
+  byte[] kinds = {};
+  int[] sessionIds = {};
+  int[] outputOffsets = {};
 
-  BatchPlan(SessionReadListener listener) {
-    lookups =
-        new LookupBatch(
-            (index, mode) -> listener.onReadStarted(lookupSessionIds.getInt(index), index, mode));
-  }
+  // These are set only for a valid record with a request ID. Days are epoch days, or 0.
+  long[] accounts = {};
+  int[] days = {};
+  int[] orderDays = {};
+  boolean[] possibleResends = {};
+  long[] keyHighs = {};
+  int[] keyLows = {};
+  long[] fingerprints = {};
+  long[] tags = {};
 
-  boolean isFor(BatchReader batch) {
-    return firstSequence == batch.getFirstSequence();
-  }
+  // The key of the order ID, or else of the request's own ID.
+  long[] orderKeyHighs = {};
+  int[] orderKeyLows = {};
+
+  private HashKey hashKey = HashKey.NONE;
+  private SipHash128 idHash = new SipHash128(0, 0);
 
   /** Plans {@code batch}, and leaves its cursor before the first record. */
-  void build(BatchReader batch, OrderStageState initialState) {
+  void build(BatchReader batch, HashKey initialKey) {
+    setHashKey(initialKey);
     firstSequence = batch.getFirstSequence();
-    lookups.clear();
-    lookupSessionIds.clear();
-    undatedRequests.clear();
-    earlierDayRequests.clear();
-    fillsWithoutOrderDay.clear();
-    archivedRequests.clear();
-    OrderStageState state = initialState;
-    hasher = hasher.withKeyOf(state.hasher());
     output.beginBatch(firstSequence, 0);
-    output.beginRun(Sessions.SEQUENCER, 0, 0);
     batch.reset();
-    for (int index = 0; batch.next(); index++) {
-      if (index == records.size()) {
-        records.add(new PlannedRecord());
-      }
-      PlannedRecord record = records.get(index);
-      record.sessionId = batch.getSessionId();
-      record.type = batch.getRecordType();
-      record.validationResult = validator.validate(batch);
-      if (record.validationResult != Reason.OK) {
-        continue;
-      }
-      if (record.type.hasRequestId()) {
-        planRequest(batch, state, record);
-      } else {
-        state = state.applyRecord(batch);
-        hasher = hasher.withKeyOf(state.hasher());
-      }
-      encodeOutput(batch, record);
+    int count = 0;
+    while (batch.next()) {
+      planRecord(batch, count++);
     }
-    addPreviousDayLookups();
-    addClosedDayLookups(state.retainedDays().closedDays().size());
-    addArchiveLookups();
+    recordCount = count;
     batch.reset();
   }
 
-  LookupBatch getLookups() {
-    return lookups;
+  /**
+   * Returns a batch in which the record at {@code index} starts at {@code outputOffsets[index]}.
+   */
+  BatchWriter getOutput() {
+    return output;
   }
 
-  PlannedRecord getRecord(BatchReader input) {
-    return records.get((int) (input.getSequence() - firstSequence));
+  private static void defineRequest(RecordType type, byte kind, RecordType outputType) {
+    KINDS[type.getCode()] = kind;
+    OUTPUT_TYPES[type.getCode()] = outputType;
   }
 
-  /** Appends the planned output of {@code record} to {@code target}. */
-  void copyOutput(PlannedRecord record, BatchWriter target) {
-    target.appendRecords(1, output.getBuffer(), record.outputOffset, record.outputLength);
+  private void planRecord(BatchReader input, int index) {
+    if (index == kinds.length
+        || output.getLength() + 2 * BatchLayout.MAX_RECORD_BYTES > output.getBuffer().capacity()) {
+      ensureCapacity(index);
+    }
+    if (input.isFirstInRun()) {
+      output.beginRun(input);
+    }
+    sessionIds[index] = input.getSessionId();
+    outputOffsets[index] = output.getLength();
+    Reason validationResult = validator.validate(input);
+    if (validationResult != Reason.OK) {
+      kinds[index] = INVALID;
+      StageOutputs.appendDecision(output, validationResult, false, false);
+    } else if (KINDS[input.getType()] == INVALID) {
+      planControlRecord(input, index);
+    } else {
+      planRequest(validator.getRequest(), index);
+    }
   }
 
-  private void planRequest(BatchReader input, OrderStageState state, PlannedRecord record) {
-    RequestReader request = validator.getRequest();
-    record.account = AccountNumbers.narrow(request.getAccount(), record.sessionId);
-    record.tradingDay = request.getEpochDay() == 0 ? state.tradingDay() : request.getEpochDay();
-    hasher.hashRequest(input, request, record);
-    addLookups(request, state, record);
-    selectEarlierLookups(request, state, record);
+  private void planControlRecord(BatchReader input, int index) {
+    kinds[index] = CONTROL;
+    output.copyRecord(input);
+    if (input.getRecordType() == RecordType.CONFIGURE) {
+      setHashKey(hashKey.applyConfigure(input.getBuffer(), input.getBodyOffset()));
+    }
   }
 
-  private void encodeOutput(BatchReader input, PlannedRecord record) {
+  private void planRequest(RequestReader request, int index) {
+    RecordType type = request.getType();
+    byte kind = KINDS[type.getCode()];
+    long account = request.getAccount();
+    kinds[index] = kind;
+    accounts[index] = account;
+    days[index] = request.getEpochDay();
+    orderDays[index] = request.getOrderEpochDay();
+    possibleResends[index] = request.isPossibleResend();
+    hashId(account, request.decodeId());
+    keyHighs[index] = idHash.getFirstHalf() ^ (kind == FILL ? VENUE_KEY_MASK : 0);
+    keyLows[index] = (int) idHash.getSecondHalf();
+    if (type.hasOrderId()) {
+      hashId(account, request.decodeOrderId());
+    }
+    long orderKeyHigh = idHash.getFirstHalf();
+    long clientHash = request.getClientHash();
+    orderKeyHighs[index] = orderKeyHigh;
+    orderKeyLows[index] = (int) idHash.getSecondHalf();
+    fingerprints[index] = Fingerprints.createFingerprint(request, type, orderKeyHigh);
+    tags[index] = Fingerprints.createTags(request, type, orderKeyHigh, clientHash);
+    if (kind < TRANSFER) {
+      StageOutputs.appendDecision(output, Reason.NOT_FOUND, false, false);
+    } else {
+      appendForwardedRequest(request, index, clientHash);
+    }
+  }
+
+  private void appendForwardedRequest(RequestReader request, int index, long clientHash) {
+    TextField symbol = request.getSymbol();
+    ForwardedRequest.append(
+        output,
+        OUTPUT_TYPES[request.getType().getCode()],
+        request.getAccount(),
+        idHash.getFirstHalf(),
+        (int) idHash.getSecondHalf(),
+        kinds[index] == FILL || orderDays[index] != TradingDays.NONE
+            ? orderDays[index]
+            : days[index],
+        /* isPermanent= */ request.getEpochDay() == TradingDays.NONE,
+        request.getQuantity(),
+        request.getPriceOrAmount(),
+        request.getSideCode(),
+        symbol.getBuffer(),
+        symbol.getOffset(),
+        symbol.getLength(),
+        clientHash);
+  }
+
+  private void hashId(long account, TextField id) {
+    idHash.hash(account, id.getBuffer(), id.getOffset(), id.getLength());
+  }
+
+  private void setHashKey(HashKey key) {
+    if (!key.equals(hashKey)) {
+      hashKey = key;
+      idHash = new SipHash128(key.high(), key.low());
+    }
+  }
+
+  private void ensureCapacity(int index) {
     Buffer buffer = output.getBuffer();
-    if (output.getLength() + BatchLayout.MAX_RECORD_BYTES > buffer.capacity()) {
+    if (index < kinds.length) {
       buffer.wrap(Arrays.copyOf(buffer.byteArray(), 2 * buffer.capacity()));
-    }
-    record.outputOffset = output.getLength();
-    encoder.appendForwardedRecord(
-        input,
-        validator.getRequest(),
-        record,
-        null,
-        record.currentDay,
-        hasher.getKeyHash(),
-        output);
-    record.outputLength = output.getLength() - record.outputOffset;
-  }
-
-  private void addLookups(RequestReader request, OrderStageState state, PlannedRecord record) {
-    record.currentDay = state.tradingDay();
-    record.rulesVersion = state.rulesVersion();
-    int day = request.getEpochDay() == 0 ? state.tradingDay() : request.getEpochDay();
-    record.lookupIndex = addLookup(record, day, record.keyHigh, record.keyLow);
-    record.orderLookupIndex =
-        state.hasMigratedOrders() && request.getType().hasOrderId()
-            ? addLookup(record, day, record.orderKeyHigh, record.orderKeyLow)
-            : NO_LOOKUP;
-    record.nextDayLookupIndex = NO_LOOKUP;
-    record.previousDayLookupIndex = NO_LOOKUP;
-    if ((request.getEpochDay() == 0) && day > 1) {
-      undatedRequests.add(record);
-    }
-  }
-
-  private void selectEarlierLookups(
-      RequestReader request, OrderStageState state, PlannedRecord record) {
-    record.archiveLookupIndex = NO_LOOKUP;
-    record.archivedOrderLookupIndex = NO_LOOKUP;
-    record.conflictLookupIndex = NO_LOOKUP;
-    record.closedConflictLookupIndexes.clear();
-    record.earlierLookupIndexes.clear();
-    record.closedOrderLookupIndexes.clear();
-    record.searchesEarlierDays = false;
-    if (!state.keepsEarlierDays() || record.isQuery()) {
       return;
     }
-    record.conflictLookupIndex =
-        addLookup(record, record.currentDay, record.contentKeyHigh, record.keyLow);
-    record.closedDays = state.retainedDays().closedDays();
-    record.movesMoney = MONEY_TYPES.contains(record.type);
-    boolean usesArchive = record.movesMoney || state.archivesAllTypes();
-    record.firstSearchedDay = usesArchive ? 0 : state.retainedDays().firstKeptDay();
-    record.searchesEarlierDays = request.getEpochDay() == 0;
-    if (record.searchesEarlierDays) {
-      earlierDayRequests.add(record);
-    }
-    if (record.isFillWithoutOrderDay()) {
-      fillsWithoutOrderDay.add(record);
-    }
-    if (usesArchive) {
-      archivedRequests.add(record);
-    }
-  }
-
-  /** Each pass adds the lookups of one day, unless the batch has a close. */
-  private void addClosedDayLookups(int dayCount) {
-    for (int dayIndex = 0; dayIndex < dayCount; dayIndex++) {
-      for (int i = 0; i < earlierDayRequests.size(); i++) {
-        PlannedRecord record = earlierDayRequests.get(i);
-        addClosedDayLookup(
-            record,
-            dayIndex,
-            record.contentKeyHigh,
-            record.keyLow,
-            record.closedConflictLookupIndexes);
-        if (dayIndex > 0) {
-          addClosedDayLookup(
-              record, dayIndex, record.keyHigh, record.keyLow, record.earlierLookupIndexes);
-        }
-      }
-      for (int i = 0; i < fillsWithoutOrderDay.size(); i++) {
-        PlannedRecord fill = fillsWithoutOrderDay.get(i);
-        addClosedDayLookup(
-            fill, dayIndex, fill.orderKeyHigh, fill.orderKeyLow, fill.closedOrderLookupIndexes);
-      }
-    }
-  }
-
-  private void addClosedDayLookup(
-      PlannedRecord record, int dayIndex, long keyHigh, int keyLow, IntArrayList lookupIndexes) {
-    if (dayIndex < record.closedDays.size()
-        && record.closedDays.get(dayIndex).number() >= record.firstSearchedDay) {
-      int day = record.closedDays.get(dayIndex).number();
-      lookupIndexes.addInt(addLookup(record, day, keyHigh, keyLow));
-    }
-  }
-
-  private void addArchiveLookups() {
-    for (int i = 0; i < archivedRequests.size(); i++) {
-      PlannedRecord record = archivedRequests.get(i);
-      record.archiveLookupIndex =
-          addLookup(record, RequestIndex.ARCHIVE_DAY, record.contentKeyHigh, record.keyLow);
-      if (record.type == RecordType.ORDER || record.isFillWithoutOrderDay()) {
-        record.archivedOrderLookupIndex =
-            addLookup(record, RequestIndex.ARCHIVE_DAY, record.orderKeyHigh, record.orderKeyLow);
-      }
-    }
-  }
-
-  /** They follow the others, because the index resolves consecutive lookups of one day together. */
-  private void addPreviousDayLookups() {
-    for (int i = 0; i < undatedRequests.size(); i++) {
-      PlannedRecord record = undatedRequests.get(i);
-      record.previousDayLookupIndex =
-          addLookup(record, record.currentDay - 1, record.keyHigh, record.keyLow);
-    }
-  }
-
-  private int addLookup(PlannedRecord record, int day, long keyHigh, int keyLow) {
-    lookupSessionIds.addInt(record.sessionId);
-    lookups.add(day, keyHigh, keyLow);
-    return lookups.size() - 1;
+    int capacity = Math.max(64, 2 * index);
+    buffer.wrap(
+        Arrays.copyOf(buffer.byteArray(), buffer.capacity() + 2 * BatchLayout.MAX_RECORD_BYTES));
+    kinds = Arrays.copyOf(kinds, capacity);
+    sessionIds = Arrays.copyOf(sessionIds, capacity);
+    outputOffsets = Arrays.copyOf(outputOffsets, capacity);
+    accounts = Arrays.copyOf(accounts, capacity);
+    days = Arrays.copyOf(days, capacity);
+    orderDays = Arrays.copyOf(orderDays, capacity);
+    possibleResends = Arrays.copyOf(possibleResends, capacity);
+    keyHighs = Arrays.copyOf(keyHighs, capacity);
+    keyLows = Arrays.copyOf(keyLows, capacity);
+    fingerprints = Arrays.copyOf(fingerprints, capacity);
+    tags = Arrays.copyOf(tags, capacity);
+    orderKeyHighs = Arrays.copyOf(orderKeyHighs, capacity);
+    orderKeyLows = Arrays.copyOf(orderKeyLows, capacity);
   }
 }

@@ -20,7 +20,6 @@ final class BatchPlanner implements AutoCloseable {
   private static final int MAX_JOBS = 16;
 
   private final Environment environment;
-  private final BatchPlan.SessionReadListener readListener;
   private final AtomicLong plannedAheadCount;
   private final ArrayDeque<PlanJob> idleJobs = new ArrayDeque<>();
 
@@ -31,19 +30,18 @@ final class BatchPlanner implements AutoCloseable {
   private BatchPlan currentPlan;
   private int jobCount;
 
-  BatchPlanner(Environment environment, BatchPlan.SessionReadListener readListener) {
+  BatchPlanner(Environment environment) {
     this.environment = environment;
-    this.readListener = readListener;
     plannedAheadCount = environment.getMetrics().register("order_batches_planned_ahead_total");
-    currentPlan = new BatchPlan(readListener);
+    currentPlan = new BatchPlan();
   }
 
-  /** Starts planning a later batch, whose plan is used if {@code state} lasts until then. */
-  void planAhead(BatchReader batch, OrderStageState state) {
+  /** Starts planning a later batch, whose plan is used if {@code key} lasts until then. */
+  void planAhead(BatchReader batch, HashKey key) {
     if (worker == null) {
       worker = environment.createWorker("planner", Environment.Priority.LATENCY_CRITICAL);
     }
-    PlanJob job = addJob(batch, state);
+    PlanJob job = addJob(batch, key);
     if (job != null) {
       job.isSubmitted = true;
       worker.submit(job);
@@ -51,8 +49,8 @@ final class BatchPlanner implements AutoCloseable {
   }
 
   /** Like {@link #planAhead}, on this thread. Returns null if the plan cannot be had at once. */
-  @Nullable BatchPlan getLaterPlan(BatchReader batch, OrderStageState state) {
-    PlanJob newJob = addJob(batch, state);
+  @Nullable BatchPlan getLaterPlan(BatchReader batch, HashKey key) {
+    PlanJob newJob = addJob(batch, key);
     if (newJob != null) {
       newJob.run();
     }
@@ -69,14 +67,15 @@ final class BatchPlanner implements AutoCloseable {
     return !idleJobs.isEmpty() || jobCount < MAX_JOBS;
   }
 
-  /** Returns the plan of the next batch. It is valid until a call for another batch. */
-  BatchPlan getPlan(BatchReader batch, OrderStageState state) {
+  /** Returns the plan of the next batch. It is valid until the next call. */
+  BatchPlan getPlan(BatchReader batch, HashKey key) {
+    boolean isDelivered = false;
     while (!pendingJobs.isEmpty()
         && pendingJobs.getFirst().firstSequence <= batch.getFirstSequence()) {
-      pendingJobs.removeFirst().deliverPlanIfReady(batch, state);
+      isDelivered = pendingJobs.removeFirst().tryDeliverPlan(batch, key);
     }
-    if (!currentPlan.isFor(batch)) {
-      currentPlan.build(batch, state);
+    if (!isDelivered) {
+      currentPlan.build(batch, key);
     }
     return currentPlan;
   }
@@ -89,7 +88,7 @@ final class BatchPlanner implements AutoCloseable {
   }
 
   /** Returns null if no job is free, or if this batch or a later one has a job. */
-  private @Nullable PlanJob addJob(BatchReader batch, OrderStageState state) {
+  private @Nullable PlanJob addJob(BatchReader batch, HashKey key) {
     if (!hasFreeJob()
         || (!pendingJobs.isEmpty()
             && pendingJobs.getLast().firstSequence >= batch.getFirstSequence())) {
@@ -100,7 +99,7 @@ final class BatchPlanner implements AutoCloseable {
       idleJobs.push(new PlanJob());
     }
     PlanJob job = idleJobs.pop();
-    job.setBatch(batch, state);
+    job.setBatch(batch, key);
     pendingJobs.add(job);
     return job;
   }
@@ -109,37 +108,39 @@ final class BatchPlanner implements AutoCloseable {
   private final class PlanJob implements Worker.Job {
     private final Buffer payload = new Buffer(0);
     private final BatchReader reader = new BatchReader();
-    private BatchPlan plan = new BatchPlan(readListener);
-    private @Nullable OrderStageState assumedState;
+    private BatchPlan plan = new BatchPlan();
+    private @Nullable HashKey assumedKey;
     private long firstSequence;
     private boolean isSubmitted;
     private volatile boolean isPending;
     private volatile boolean isReady;
 
-    void setBatch(BatchReader batch, OrderStageState state) {
+    void setBatch(BatchReader batch, HashKey key) {
       reader.wrap(payload, 0, batch.copyPayloadTo(payload));
       firstSequence = batch.getFirstSequence();
-      assumedState = state;
+      assumedKey = key;
       isPending = true;
       isReady = false;
     }
 
     /** The link may have replaced an outvoted copy of the batch meanwhile. */
-    void deliverPlanIfReady(BatchReader batch, OrderStageState state) {
+    boolean tryDeliverPlan(BatchReader batch, HashKey key) {
       isPending = false;
-      if (isReady && state.equals(assumedState) && batch.hasSamePayload(reader)) {
+      boolean isUsable = isReady && key.equals(assumedKey) && batch.hasSamePayload(reader);
+      if (isUsable) {
         BatchPlan usedPlan = currentPlan;
         currentPlan = plan;
         plan = usedPlan;
         plannedAheadCount.incrementAndGet();
       }
       releaseIfUnused();
+      return isUsable;
     }
 
     @Override
     public void run() {
       if (isPending) {
-        plan.build(reader, Objects.requireNonNull(assumedState));
+        plan.build(reader, Objects.requireNonNull(assumedKey));
         isReady = true;
       }
     }

@@ -1,69 +1,82 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.storage.index.Lookup;
+import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.storage.index.FoundEntry;
 
 /**
- * What an index entry keeps of its request. The fingerprint is the hash of the values. The tags
- * stand for the optional parts, from the lowest bit: the client, a cancel's side, and its symbol. A
- * tag is 0 if the request lacks that part, and then matches every value. The side tag's unused
- * value marks an order.
- *
- * <p>The bits of a symbol's hash that do not fit the tags change the lowest bits of the
- * fingerprint, by exclusive or. See journal/request-identity.md.
+ * What an index entry keeps of its request's values. The fingerprint is the hash of those that must
+ * be equal in a retry. The tags stand for those that a retry may omit or add: the client, and a
+ * cancel's side and symbol. A tag is 0 if the request lacks that value, and then matches any other.
+ * Neither depends on the request's own date.
  */
 final class Fingerprints {
-  private static final int HASH_BITS = 40;
-  private static final int SIDE_BITS = 2;
-  private static final long CLIENT_MASK = (1L << HASH_BITS) - 1;
-  private static final long SYMBOL_MASK = -1L << (HASH_BITS + SIDE_BITS);
-  private static final long SIDE_MASK = ~(CLIENT_MASK | SYMBOL_MASK);
-  private static final long SYMBOL_REMAINDER_MASK = CLIENT_MASK >>> Long.bitCount(SYMBOL_MASK);
+  /** Marks a permanent entry that is a copy of a dated one. It is never compared. */
+  static final long ALIAS_TAG = 1L << 63;
+
+  private static final long CLIENT_MASK = 0xffff_ffffL;
+  private static final int SIDE_SHIFT = 32;
+  private static final long SIDE_MASK = 3L << SIDE_SHIFT;
+  private static final long SYMBOL_MASK = ~(CLIENT_MASK | SIDE_MASK | ALIAS_TAG);
 
   private Fingerprints() {}
 
-  /**
-   * A fill's order day counts as its distance from {@code entryDay}, whether it is named or not.
-   */
-  static long createFingerprint(PlannedRecord request, int entryDay) {
-    int orderAgeDays = request.orderDay == 0 ? 0 : entryDay - request.orderDay;
-    return (request.valueHash + orderAgeDays) ^ (request.symbolHash & SYMBOL_REMAINDER_MASK);
+  /** {@code orderKey} is the secret hash of the order ID, or else of the request's own ID. */
+  static long createFingerprint(RequestReader request, RecordType type, long orderKey) {
+    long header = type.getCode() | ((long) request.getOrderEpochDay() << Byte.SIZE);
+    if (type == RecordType.CANCEL) {
+      return mixWord(orderKey, header);
+    }
+    long hash = mixWord(orderKey, header | ((long) request.getSideCode() << SIDE_SHIFT));
+    hash = mixWord(mixWord(hash, request.getQuantity()), request.getPriceOrAmount());
+    return mixSymbol(hash, request.getSymbol());
   }
 
-  static long createTags(PlannedRecord request) {
-    return createTag(request.clientHash, CLIENT_MASK)
-        | ((long) request.sideCode << HASH_BITS)
-        | createTag(request.symbolHash, SYMBOL_MASK);
+  static long createTags(RequestReader request, RecordType type, long orderKey, long clientHash) {
+    long tags = clientHash == 0 ? 0 : createTag(mixWord(orderKey, clientHash), CLIENT_MASK);
+    if (type != RecordType.CANCEL) {
+      return tags;
+    }
+    TextField symbol = request.getSymbol();
+    return tags
+        | ((long) request.getSideCode() << SIDE_SHIFT)
+        | (symbol.getLength() == 0 ? 0 : createTag(mixSymbol(orderKey, symbol), SYMBOL_MASK));
   }
 
-  /** The first rules stored {@link #createTags}, and their logs must replay to the same state. */
-  static long createTypedTags(PlannedRecord request) {
-    return createTags(request) | (request.type == RecordType.ORDER ? SIDE_MASK : 0);
+  /** Returns whether a request with these values repeats the request of {@code entry}. */
+  static boolean matches(FoundEntry entry, long fingerprint, long tags) {
+    return entry.getFingerprint() == fingerprint
+        && matchesTag(entry.getTags(), tags, CLIENT_MASK)
+        && matchesTag(entry.getTags(), tags, SIDE_MASK)
+        && matchesTag(entry.getTags(), tags, SYMBOL_MASK);
   }
 
-  static boolean hasOrderTag(Lookup entry) {
-    return (entry.getTags() & SIDE_MASK) == SIDE_MASK;
+  static boolean isAlias(FoundEntry entry) {
+    return (entry.getTags() & ALIAS_TAG) != 0;
   }
 
-  /** Returns whether {@code request} repeats the request of {@code entry}. */
-  static boolean matches(Lookup entry, PlannedRecord request) {
-    long storedTags = entry.getTags();
-    long tags = createTags(request);
-    boolean hasOnlyOneSymbol = ((storedTags & SYMBOL_MASK) == 0) != ((tags & SYMBOL_MASK) == 0);
-    long comparedBits = hasOnlyOneSymbol ? ~SYMBOL_REMAINDER_MASK : -1L;
-    return ((entry.getFingerprint() ^ createFingerprint(request, entry.getDay())) & comparedBits)
-            == 0
-        && matchesTag(storedTags & CLIENT_MASK, tags & CLIENT_MASK)
-        && matchesTag(storedTags & SIDE_MASK, tags & SIDE_MASK)
-        && matchesTag(storedTags & SYMBOL_MASK, tags & SYMBOL_MASK);
+  private static boolean matchesTag(long storedTags, long tags, long mask) {
+    return (storedTags & mask) == 0 || (tags & mask) == 0 || ((storedTags ^ tags) & mask) == 0;
   }
 
-  private static boolean matchesTag(long storedTag, long tag) {
-    return storedTag == 0 || tag == 0 || storedTag == tag;
-  }
-
-  /** Returns 0 only if {@code hash} is 0. */
   private static long createTag(long hash, long mask) {
-    return hash != 0 && (hash & mask) == 0 ? mask : hash & mask;
+    return (hash & mask) == 0 ? mask : hash & mask;
+  }
+
+  private static long mixSymbol(long initialHash, TextField symbol) {
+    long hash = initialHash;
+    for (int word = 0; word * Long.BYTES < symbol.getLength(); word++) {
+      hash = mixWord(hash, symbol.getWord(word));
+    }
+    return hash;
+  }
+
+  /** The finalizer of SplitMix64: a bijection, so that a change of one value always shows. */
+  private static long mixWord(long hash, long word) {
+    long value = hash ^ word;
+    value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    value = (value ^ (value >>> 27)) * 0x94d049bb133111ebL;
+    return value ^ (value >>> 31);
   }
 }

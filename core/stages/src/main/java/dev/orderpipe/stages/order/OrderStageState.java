@@ -1,139 +1,119 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.EndOfDayDecoder;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RulesVersion;
+import dev.orderpipe.storage.CorruptFileException;
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
+import java.nio.LongBuffer;
+import java.util.List;
+import java.util.function.IntConsumer;
 
-/**
- * The part of the order stage's state that is not in the request index.
- *
- * @param dayStartSequence the sequence number at which {@code tradingDay} began, or 0 if that day
- *     was loaded from a snapshot of format 2
- * @param retainedDays empty until the state {@link #keepsEarlierDays}
- * @param archivesAllTypes false once the archive is known to take only requests that move money
- */
-record OrderStageState(
-    int tradingDay,
-    long dayStartSequence,
-    RequestHasher hasher,
-    int rulesVersion,
-    RetainedDays retainedDays,
-    boolean archivesAllTypes) {
-  private static final long UNKNOWN_SEQUENCE = 0;
+/** The part of the order stage's state that is not in the request index, and its one file. */
+final class OrderStageState {
+  private static final String FILE_NAME = "order-state";
 
-  static OrderStageState createInitial() {
-    return new OrderStageState(
-        1, 1, new RequestHasher(0, 0), RulesVersion.FIRST, RetainedDays.NONE, true);
-  }
+  private final KeptDates dates;
+  private HashKey hashKey = HashKey.NONE;
+  private long maxUndatedIds = Long.MAX_VALUE;
+  private int endOfDayCount;
+  private long settingsHash;
 
-  /** Blocking. */
-  static OrderStageState read(StoredFileReader input) throws IOException {
-    int tradingDay = (int) input.readLong();
-    RequestHasher hasher = new RequestHasher(input.readLong(), input.readLong());
-    long dayStartSequence = input.hasRemaining() ? input.readLong() : UNKNOWN_SEQUENCE;
-    int rulesVersion = input.hasRemaining() ? (int) input.readLong() : RulesVersion.FIRST;
-    return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, rulesVersion, RetainedDays.read(input), true);
-  }
-
-  void write(StoredFileWriter output) throws IOException {
-    output.writeLong(tradingDay);
-    output.writeLong(hasher.getKeyHigh());
-    output.writeLong(hasher.getKeyLow());
-    output.writeLong(dayStartSequence);
-    output.writeLong(rulesVersion);
-    retainedDays.write(output);
-  }
-
-  /** Returns the state after the valid record that {@code input} is on. A close drops no day. */
-  OrderStageState applyRecord(BatchReader input) {
-    if (input.getRecordType() == RecordType.CONFIGURE) {
-      return new OrderStageState(
-          tradingDay,
-          dayStartSequence,
-          hasher.configure(input),
-          rulesVersion,
-          retainedDays,
-          archivesAllTypes);
+  /** {@code words} are the result of {@link #readFile}. */
+  OrderStageState(LongBuffer words, IntConsumer dropListener) {
+    dates = new KeptDates(dropListener);
+    if (words.hasRemaining()) {
+      hashKey = new HashKey(words.get(), words.get());
+      maxUndatedIds = words.get();
+      endOfDayCount = (int) words.get();
+      dates.decodeState(words);
     }
-    if (input.getRecordType() == RecordType.SESSION_OPENED) {
-      return withRulesVersion(RulesVersion.readVersion(input));
+    updateSettingsHash();
+  }
+
+  /** Returns no words if {@code snapshot} is empty. Blocking. */
+  static LongBuffer readFile(FileStore store, List<StoredFile> snapshot) throws IOException {
+    if (snapshot.isEmpty()) {
+      return LongBuffer.allocate(0);
     }
-    if (input.getRecordType() == RecordType.DAY_PLANNED) {
-      return withRulesVersion(RulesVersion.OF_DAY_PLANNED);
+    StoredFile file =
+        snapshot.stream()
+            .filter(candidate -> candidate.name().equals(FILE_NAME))
+            .findFirst()
+            .orElseThrow(
+                () -> new CorruptFileException(FILE_NAME, "the snapshot does not list it"));
+    store.verify(file);
+    LongBuffer words = LongBuffer.allocate((int) file.length() / Long.BYTES);
+    try (StoredFileReader input = store.openReader(file)) {
+      while (words.hasRemaining()) {
+        words.put(input.readLong());
+      }
     }
-    if (input.getRecordType() == RecordType.END_OF_DAY && checkEndOfDay(input) == Reason.OK) {
-      RetainedDays days =
-          keepsEarlierDays()
-              ? retainedDays.withPreviousDay(new ClosedDay(tradingDay, input.getSequence()))
-              : retainedDays;
-      return new OrderStageState(
-          tradingDay + 1, input.getSequence(), hasher, rulesVersion, days, archivesAllTypes);
-    }
-    return this;
+    return words.flip();
   }
 
-  OrderStageState withRetainedDays(RetainedDays days) {
-    return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, rulesVersion, days, archivesAllTypes);
+  /** Returns the task that writes the state as it is now. */
+  Worker.Task<StoredFile> captureFile(FileStore store) {
+    long[][] parts = {encodeSettings(), dates.encodeState()};
+    return () -> {
+      try (StoredFileWriter output = store.createWriter(FILE_NAME)) {
+        for (long[] part : parts) {
+          for (long word : part) {
+            output.writeLong(word);
+          }
+        }
+        return output.finish();
+      }
+    };
   }
 
-  OrderStageState withoutArchivingAllTypes() {
-    return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, rulesVersion, retainedDays, false);
+  KeptDates getDates() {
+    return dates;
   }
 
-  boolean keepsEarlierDays() {
-    return rulesVersion >= RulesVersion.EARLIER_DAYS;
+  HashKey getHashKey() {
+    return hashKey;
   }
 
-  /** Returns {@code OK} if the {@code EndOfDay} that {@code input} is on names the current day. */
-  Reason checkEndOfDay(BatchReader input) {
-    int day =
-        input
-            .getBuffer()
-            .getInt(input.getBodyOffset() + EndOfDayDecoder.tradingDayEncodingOffset());
-    if (day == tradingDay) {
-      return Reason.OK;
-    }
-    return day < tradingDay ? Reason.DAY_CLOSED : Reason.MALFORMED;
-  }
-
-  /** Returns whether the risk stage may hold open orders under their sequence numbers. */
-  boolean hasMigratedOrders() {
-    return dayStartSequence == UNKNOWN_SEQUENCE;
-  }
-
-  /** Returns whether the previous day's entry at {@code sequence} certainly got DAY_CLOSED. */
-  boolean isAfterClose(long sequence) {
-    return dayStartSequence != UNKNOWN_SEQUENCE && sequence > dayStartSequence;
+  long getMaxUndatedIds() {
+    return maxUndatedIds;
   }
 
   long getStateHash() {
-    long hash = hasher.getKeyHash() + tradingDay + dayStartSequence + retainedDays.getStateHash();
-    return hash + rulesVersion - RulesVersion.FIRST;
+    return settingsHash + dates.getStateHash();
   }
 
-  private OrderStageState withRulesVersion(int version) {
-    Invariants.check(
-        version <= RulesVersion.CURRENT,
-        "this build has the log's rules",
-        version,
-        RulesVersion.CURRENT);
-    if (version <= rulesVersion) {
-      return this;
+  void applyConfigure(Buffer buffer, int bodyOffset) {
+    hashKey = hashKey.applyConfigure(buffer, bodyOffset);
+    updateSettingsHash();
+  }
+
+  void setMaxUndatedIds(long maxUndatedIds) {
+    this.maxUndatedIds = maxUndatedIds;
+    updateSettingsHash();
+  }
+
+  /** Returns {@code OK} if it takes effect. A repeated command must not expire newer orders. */
+  Reason applyEndOfDay(int number) {
+    if (number != endOfDayCount + 1) {
+      return number <= endOfDayCount ? Reason.DAY_CLOSED : Reason.MALFORMED;
     }
-    RetainedDays days =
-        keepsEarlierDays()
-            ? retainedDays
-            : RetainedDays.createAtUpgrade(new ClosedDay(tradingDay - 1, dayStartSequence));
-    return new OrderStageState(
-        tradingDay, dayStartSequence, hasher, version, days, archivesAllTypes);
+    endOfDayCount = number;
+    updateSettingsHash();
+    dates.expireOrders();
+    return Reason.OK;
+  }
+
+  private long[] encodeSettings() {
+    return new long[] {hashKey.high(), hashKey.low(), maxUndatedIds, endOfDayCount};
+  }
+
+  private void updateSettingsHash() {
+    settingsHash = BatchDigest.HASHER.hashStream().putLongs(encodeSettings()).getAsLong();
   }
 }

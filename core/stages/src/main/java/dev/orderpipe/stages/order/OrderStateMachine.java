@@ -1,66 +1,66 @@
 package dev.orderpipe.stages.order;
 
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.index.Lookup;
+import dev.orderpipe.storage.index.LookupBatch;
 import dev.orderpipe.storage.index.RequestIndex;
 import java.io.IOException;
+import java.nio.LongBuffer;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The order stage. It validates each logged record, classifies a request as new, retry or conflict,
- * and replaces IDs by their keys. {@code docs/requests.md} states the rules.
+ * and replaces IDs by their keys. A batch takes three steps: its {@link BatchPlan} is built, the
+ * index loads what the plan's keys need, and the {@link IdentityRules} are applied in order.
  */
 public final class OrderStateMachine implements StateMachine {
   private final FileStore store;
   private final RequestIndex index;
-  private final OrderIdRanges orderIds;
-
-  /** The copy that a snapshot's writer reads. */
-  private final OrderIdRanges savedOrderIds = new OrderIdRanges();
-
-  private final EarlierRequests earlierRequests;
+  private final OrderStageState state;
+  private final OutputEditor editor = new OutputEditor();
+  private final IdentityRules rules;
   private final BatchPlanner planner;
   private final ReadBudgets budgets;
+  private final LookupBatch lookups;
+  private final LookupBatch laterLookups;
   private final Metrics metrics;
-  private final AtomicLong forgottenDay;
-  private final RequestReader request = new RequestReader();
-  private final OrderOutput encoder = new OrderOutput();
-  private OrderStageState state;
-  private BatchPlan plan;
+  private final UndatedIdGauges gauges;
+  private BatchPlan plan = new BatchPlan();
+
+  /** The stream digest of the batch of {@link #plan}. The link can replace an outvoted copy. */
+  private long planDigest;
 
   private OrderStateMachine(
-      Environment environment,
-      FileStore store,
-      RequestIndex index,
-      OrderStageFile file,
-      RetentionLimits limits) {
+      Environment environment, FileStore store, RequestIndex index, LongBuffer stateWords) {
     this.store = store;
     this.index = index;
-    state = file.state();
-    orderIds = file.orderIds();
-    earlierRequests = new EarlierRequests(index, orderIds, limits);
+    state = new OrderStageState(stateWords, index::dropTable);
+    rules = new IdentityRules(index, state, editor);
+    planner = new BatchPlanner(environment);
     budgets = new ReadBudgets(environment.getClock());
+    lookups = new LookupBatch(budgets::recordRead);
+    laterLookups = new LookupBatch(budgets::recordRead);
     metrics = environment.getMetrics();
-    forgottenDay = metrics.register("order_forgotten_day");
-    BatchPlan.SessionReadListener listener =
-        (sessionId, _, mode) -> budgets.recordRead(sessionId, mode);
-    planner = new BatchPlanner(environment, listener);
-    plan = new BatchPlan(listener);
+    gauges = new UndatedIdGauges(metrics);
+    publishLevel();
   }
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
@@ -81,46 +81,42 @@ public final class OrderStateMachine implements StateMachine {
       RequestIndex.Loader indexLoader,
       List<StoredFile> snapshot)
       throws IOException {
-    return load(environment, store, indexLoader, snapshot, RetentionLimits.DEFAULT);
-  }
-
-  static OrderStateMachine load(
-      Environment environment,
-      FileStore store,
-      RequestIndex.Loader indexLoader,
-      List<StoredFile> snapshot,
-      RetentionLimits limits)
-      throws IOException {
-    OrderStageFile file = OrderStageFile.read(store, snapshot);
-    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), file, limits);
+    LongBuffer stateWords = OrderStageState.readFile(store, snapshot);
+    return new OrderStateMachine(environment, store, indexLoader.load(snapshot), stateWords);
   }
 
   /** Returns this machine with the prefetcher of the replica in {@code slot}. */
   public Stage createStage(Transport transport, int slot) {
     return new Stage(
-        this, null, new RequestPrefetcher(() -> state, index, budgets, transport, slot, metrics));
+        this, null, new RequestPrefetcher(state, rules, index, budgets, transport, slot, metrics));
+  }
+
+  /** Makes all later batches consult {@code migrated}. */
+  public void setMigratedRequests(MigratedRequests migrated) {
+    rules.setMigratedRequests(migrated);
   }
 
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
-    if (state.archivesAllTypes() && !earlierRequests.archivesAllTypes(state.retainedDays())) {
-      state = state.withoutArchivingAllTypes();
+    if (plan.firstSequence != batch.getFirstSequence() || planDigest != batch.getStreamDigest()) {
+      plan = planner.getPlan(batch, state.getHashKey());
+      planDigest = batch.getStreamDigest();
+      rules.collectKeys(plan, lookups);
     }
-    forgottenDay.setRelease(state.retainedDays().getForgottenDay());
-    plan = planner.getPlan(batch, state);
-    return index.resolve(plan.getLookups());
+    return index.resolve(lookups);
   }
 
   @Override
   public void planAhead(BatchReader batch) {
-    planner.planAhead(batch, state);
+    planner.planAhead(batch, state.getHashKey());
   }
 
   @Override
   public void prefetchBatch(BatchReader batch) {
-    BatchPlan laterPlan = planner.getLaterPlan(batch, state);
+    BatchPlan laterPlan = planner.getLaterPlan(batch, state.getHashKey());
     if (laterPlan != null) {
-      index.prefetch(laterPlan.getLookups());
+      rules.collectKeys(laterPlan, laterLookups);
+      index.prefetch(laterLookups);
     }
   }
 
@@ -131,273 +127,95 @@ public final class OrderStateMachine implements StateMachine {
 
   @Override
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
-    for (int i = 0; input.next(); i++) {
-      if (input.isFirstInRun()) {
-        output.beginRun(input);
+    BatchPlan plan = this.plan;
+    Invariants.check(plan.firstSequence == input.getFirstSequence(), "the batch was prepared");
+    editor.beginBatch(plan, output);
+    for (int i = 0; i < plan.recordCount; i++) {
+      if (plan.kinds[i] >= BatchPlan.TRANSFER) {
+        rules.applyRequest(plan, i);
+      } else {
+        applyOtherRecord(i);
       }
-      applyRecord(input, output);
       stateHashes[i] = getStateHash();
     }
-  }
-
-  private void applyRecord(BatchReader input, BatchWriter output) {
-    PlannedRecord record = plan.getRecord(input);
-    budgets.recordRequest(record.sessionId);
-    if (record.validationResult != Reason.OK) {
-      output.appendDecision(record.validationResult);
-    } else if (record.type == RecordType.END_OF_DAY) {
-      applyEndOfDay(input, output);
-    } else if (!record.type.hasRequestId()) {
-      applyControlRecord(input);
-      plan.copyOutput(record, output);
-    } else if (classifyRequest(input, record, output)) {
-      forwardRequest(input, record, output);
-    }
+    editor.endBatch();
+    budgets.recordRequests(plan.sessionIds, plan.recordCount);
+    publishLevel();
+    gauges.recordBatch(input.getTimestampMicros());
   }
 
   @Override
   public long getStateHash() {
-    return index.getStateHash() + state.getStateHash() + orderIds.getStateHash();
+    return index.getStateHash() + state.getStateHash();
   }
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    orderIds.copyTo(savedOrderIds);
-    OrderStageFile file = new OrderStageFile(state, savedOrderIds);
-    index.writeSnapshot(() -> file.write(store), onSuccess, onFailure);
+    index.writeSnapshot(state.captureFile(store), onSuccess, onFailure);
   }
 
   /** The index's background work advances through job completions alone. */
+  @Override
+  public int doWork(long nowNs) {
+    gauges.expireProjection(nowNs);
+    return 0;
+  }
+
   @Override
   public void close() {
     planner.close();
     index.close();
   }
 
-  /** Returns true for a new request of the current day. Otherwise it appends the output. */
-  private boolean classifyRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
-    int day = record.tradingDay;
-    Lookup lookup = selectLookup(record);
-    if (day < 1 || Math.max(day, record.orderDay) > state.tradingDay()) {
-      output.appendDecision(Reason.MALFORMED);
-    } else if (lookup.getDay() < state.tradingDay() - 1) {
-      output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (record.isQuery()) {
-      answerQuery(lookup, record, output);
-    } else if (index.find(lookup)) {
-      appendRetryOrConflict(lookup, input, record, output);
-    } else if (record.previousDayLookupIndex != PlannedRecord.NO_LOOKUP) {
-      return classifyUndatedRequest(input, record, output);
-    } else if (!answerEarlierRequest(record, output)) {
-      return insertRequest(lookup, input, record, output);
+  private void applyOtherRecord(int i) {
+    switch (plan.kinds[i]) {
+      case BatchPlan.CONTROL -> applyControlRecord(i);
+      case BatchPlan.DECISION_QUERY -> rules.answerDecisionQuery(plan, i);
+      case BatchPlan.ORDER_QUERY -> rules.forwardOrderQuery(plan, i);
+      default -> {} // The plan has the rejection of an invalid record.
     }
-    return false;
   }
 
-  /**
-   * A gateway may have assumed a day that was already closed. So unless that day has executed the
-   * request, an attempt that another gateway made in the current day has its decision.
-   */
-  private Lookup selectLookup(PlannedRecord record) {
-    Lookup lookup = plan.getLookups().get(record.lookupIndex);
-    Lookup nextDayEntry = findEntry(record.nextDayLookupIndex);
-    if (nextDayEntry == null || !isSameRequest(nextDayEntry, record)) {
-      return lookup;
-    }
-    boolean isExecuted =
-        index.find(lookup)
-            && isSameRequest(lookup, record)
-            && !state.isAfterClose(lookup.getSequence());
-    return isExecuted ? lookup : nextDayEntry;
-  }
-
-  private static boolean isSameRequest(Lookup entry, PlannedRecord record) {
-    return record.isQuery() || Fingerprints.matches(entry, record);
-  }
-
-  /** Like {@link #classifyRequest}, for an ID that the current day lacks. */
-  private boolean classifyUndatedRequest(
-      BatchReader input, PlannedRecord record, BatchWriter output) {
-    Lookup previous = plan.getLookups().get(record.previousDayLookupIndex);
-    boolean isInPreviousDay = index.find(previous);
-    boolean isRepeated = isInPreviousDay && Fingerprints.matches(previous, record);
-    if (answerRepetition(record, output)) {
-      return false;
-    } else if (record.tradingDay == state.tradingDay()) {
-      return insertRequest(plan.getLookups().get(record.lookupIndex), input, record, output);
-    } else if (!state.keepsEarlierDays() && record.tradingDay < previous.getDay()) {
-      output.appendDecision(Reason.DAY_EXPIRED);
-    } else if (!state.keepsEarlierDays() && isInPreviousDay && !isRepeated) {
-      output.appendDecision(Reason.DAY_CLOSED);
-    } else if (isInPreviousDay) {
-      appendRetryOrConflict(previous, input, record, output);
-    } else {
-      return insertRequest(previous, input, record, output);
-    }
-    return false;
-  }
-
-  /** Returns true, after appending the output, if a closed day decided this undated request. */
-  private boolean answerRepetition(PlannedRecord record, BatchWriter output) {
-    if (record.previousDayLookupIndex == PlannedRecord.NO_LOOKUP) {
-      return false;
-    }
-    Lookup previous = findEntry(record.previousDayLookupIndex);
-    boolean wasExecuted =
-        previous != null
-            && Fingerprints.matches(previous, record)
-            && !state.isAfterClose(previous.getSequence());
-    if (wasExecuted || earlierRequests.hasConflict(record, plan.getLookups(), 0)) {
-      encoder.appendDatedDecision(Reason.AMBIGUOUS_DAY, state.tradingDay() - 1, output);
-      return true;
-    }
-    return answerEarlierRequest(record, output);
-  }
-
-  /** Returns true, after appending the output, if a day before the previous one executed it. */
-  private boolean answerEarlierRequest(PlannedRecord record, BatchWriter output) {
-    int day = earlierRequests.findExecutionDay(record, plan.getLookups(), state.retainedDays());
-    if (day != EarlierRequests.NO_DAY) {
-      encoder.appendDatedDecision(Reason.DAY_EXPIRED, day, output);
-    }
-    return day != EarlierRequests.NO_DAY;
-  }
-
-  /** Adds the absent key of {@code lookup}. Returns false after rejecting the request. */
-  private boolean insertRequest(
-      Lookup lookup, BatchReader input, PlannedRecord record, BatchWriter output) {
-    if (lookup.getDay() == state.tradingDay()
-        && state.keepsEarlierDays()
-        && !archiveRequest(input, record, output)) {
-      return false;
-    }
-    index.insert(
-        lookup,
-        input.getSequence(),
-        Fingerprints.createFingerprint(record, lookup.getDay()),
-        state.keepsEarlierDays()
-            ? Fingerprints.createTypedTags(record)
-            : Fingerprints.createTags(record));
-    if (lookup.getDay() == state.tradingDay()) {
-      return true;
-    }
-    if (state.retainedDays().closedDays().size() > 1) {
-      dropSurplusDays();
-    }
-    encoder.appendDayClosed(record, lookup.getDay(), output);
-    return false;
-  }
-
-  /** Returns false, after appending the output, if a retry could move the money again. */
-  private boolean archiveRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
-    RetainedDays days = state.retainedDays();
-    if (earlierRequests.tryArchive(record, plan.getLookups(), days, input.getSequence())) {
-      return true;
-    }
-    if (record.type == RecordType.ORDER) {
-      orderIds.addOrderId(record);
-    }
-    if (!record.movesMoney || !record.searchesEarlierDays) {
-      if (days.firstUnarchivedDay() == EarlierRequests.NO_DAY) {
-        state = state.withRetainedDays(days.withFirstUnarchivedDay(state.tradingDay()));
+  /** Reads the record from its copy in the planned output. */
+  private void applyControlRecord(int i) {
+    Buffer buffer = plan.getOutput().getBuffer();
+    int offset = plan.outputOffsets[i] + BatchLayout.RECORD_HEADER_BYTES;
+    switch (RecordType.fromCode(BatchLayout.getRecordType(buffer, plan.outputOffsets[i]))) {
+      case CONFIGURE -> state.applyConfigure(buffer, offset);
+      case TRADING_DAY_CHANGED -> applyCalendar(i, buffer, offset);
+      case UNDATED_ID_LIMIT ->
+          state.setMaxUndatedIds(
+              buffer.getLong(offset + UndatedIdLimitDecoder.maxUndatedIdsEncodingOffset()));
+      case END_OF_DAY -> {
+        Reason reason =
+            state.applyEndOfDay(buffer.getInt(offset + EndOfDayDecoder.numberEncodingOffset()));
+        if (reason != Reason.OK) {
+          editor.replaceByReason(i, reason);
+        }
       }
-      return true;
-    }
-    if (days.getForgottenDay() == EarlierRequests.NO_DAY) {
-      output.appendDecision(Reason.DAY_REQUIRED);
-    } else {
-      // A dropped day may have accepted a dated attempt, which a rejection would contradict.
-      encoder.appendDatedDecision(Reason.DAY_EXPIRED, days.firstKeptDay() - 1, output);
-    }
-    return false;
-  }
-
-  private void appendRetryOrConflict(
-      Lookup entry, BatchReader input, PlannedRecord record, BatchWriter output) {
-    if (Fingerprints.matches(entry, record)) {
-      encoder.appendRetry(entry, output);
-    } else if (!state.keepsEarlierDays() || entry.getDay() < state.tradingDay()) {
-      encoder.appendConflict(record, entry.getDay(), output);
-    } else if (!answerRepetition(record, output)) {
-      earlierRequests.recordConflict(
-          record, plan.getLookups(), state.retainedDays(), input.getSequence());
-      encoder.appendConflict(record, entry.getDay(), output);
+      default -> {}
     }
   }
 
-  private void answerQuery(Lookup lookup, PlannedRecord record, BatchWriter output) {
-    Lookup entry = index.find(lookup) ? lookup : findPreviousDayEntry(record);
-    if (entry == null) {
-      encoder.appendDatedDecision(Reason.NOT_FOUND, lookup.getDay(), output);
-    } else if (record.type == RecordType.DECISION_QUERY) {
-      encoder.appendRetry(entry, output);
-    } else {
-      Lookup earlier = index.find(lookup) ? findPreviousDayEntry(record) : null;
-      encoder.appendOrderLookup(record, entry, earlier == null ? 0 : earlier.getSequence(), output);
-    }
+  private void applyCalendar(int i, Buffer buffer, int offset) {
+    TradingDayChangedDecoder calendar =
+        new TradingDayChangedDecoder()
+            .wrap(
+                buffer,
+                offset,
+                TradingDayChangedDecoder.BLOCK_LENGTH,
+                TradingDayChangedDecoder.SCHEMA_VERSION);
+    KeptDates dates = state.getDates();
+    dates.setCalendar(
+        calendar.currentDay(),
+        calendar.latestDay(),
+        calendar.retainedDay(),
+        plan.firstSequence + i);
+    StageOutputs.appendDaysChanged(
+        editor.replaceRecord(i), dates.getCurrentDay(), dates.getFirstKeptSequence());
   }
 
-  /** Skips a request that missed the close, which an undated retry would execute. */
-  private @Nullable Lookup findPreviousDayEntry(PlannedRecord query) {
-    Lookup entry = findEntry(query.previousDayLookupIndex);
-    return entry != null && state.keepsEarlierDays() && state.isAfterClose(entry.getSequence())
-        ? null
-        : entry;
-  }
-
-  /** The planned output assumes that no migrated order is named, and that no fill is ambiguous. */
-  private void forwardRequest(BatchReader input, PlannedRecord record, BatchWriter output) {
-    Lookup order = findEntry(record.orderLookupIndex);
-    int closedOrderDay =
-        earlierRequests.findOrderDay(record, plan.getLookups(), state.retainedDays());
-    if (order == null && closedOrderDay == EarlierRequests.NO_DAY) {
-      plan.copyOutput(record, output);
-    } else {
-      int orderDay = closedOrderDay == EarlierRequests.NO_DAY ? record.currentDay : closedOrderDay;
-      encoder.appendForwardedRecord(
-          input, request.wrap(input), record, order, orderDay, state.hasher().getKeyHash(), output);
-    }
-  }
-
-  private void applyControlRecord(BatchReader input) {
-    boolean hadFirstRules = !state.keepsEarlierDays();
-    state = state.applyRecord(input);
-    if (hadFirstRules && state.keepsEarlierDays() && index.getEntryCount(state.tradingDay()) > 0) {
-      state = state.withRetainedDays(state.retainedDays().withLastPermanentDay(state.tradingDay()));
-    }
-  }
-
-  private void applyEndOfDay(BatchReader input, BatchWriter output) {
-    Reason result = state.checkEndOfDay(input);
-    if (result == Reason.OK) {
-      state = state.applyRecord(input);
-      if (state.keepsEarlierDays()) {
-        dropSurplusDays();
-      } else {
-        index.dropDaysBefore(state.tradingDay() - 1);
-      }
-      orderIds.closeDay();
-      index.prepareNextDay();
-      output.copyRecord(input);
-    } else {
-      output.appendDecision(result);
-    }
-  }
-
-  private void dropSurplusDays() {
-    RetainedDays days =
-        state.retainedDays().withKeptDays(earlierRequests.selectKeptDays(state.retainedDays()));
-    if (!days.equals(state.retainedDays())) {
-      state = state.withRetainedDays(days);
-      index.dropDaysBetween(days.lastPermanentDay(), days.firstKeptDay());
-    }
-  }
-
-  private @Nullable Lookup findEntry(int lookupIndex) {
-    if (lookupIndex == PlannedRecord.NO_LOOKUP) {
-      return null;
-    }
-    Lookup lookup = plan.getLookups().get(lookupIndex);
-    return index.find(lookup) ? lookup : null;
+  private void publishLevel() {
+    gauges.setLevel(index.getEntryCount(IdentityRules.PERMANENT_TABLE), state.getMaxUndatedIds());
   }
 }

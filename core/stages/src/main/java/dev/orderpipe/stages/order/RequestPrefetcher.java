@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.storage.index.LookupBatch;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
@@ -50,9 +51,10 @@ final class RequestPrefetcher implements Prefetcher {
   /** Collects the messages that arrive during the reads for {@link #plan}, one run each. */
   private final BatchWriter queue = new BatchWriter(MAX_QUEUED_BYTES);
 
-  private final BatchPlan plan = new BatchPlan(this::onReadStarted);
-  private final IntArrayList readLookupIndexes = new IntArrayList();
-  private final Supplier<OrderStageState> state;
+  private final BatchPlan plan = new BatchPlan();
+  private final LookupBatch lookups = new LookupBatch(this::onReadStarted);
+  private final OrderStageState state;
+  private final IdentityRules rules;
   private final RequestIndex index;
   private final ReadBudgets budgets;
   private final Transport transport;
@@ -62,7 +64,7 @@ final class RequestPrefetcher implements Prefetcher {
   private boolean hasPlan;
 
   RequestPrefetcher(
-      Supplier<OrderStageState> state,
+      OrderStageState state, IdentityRules rules,
       RequestIndex index,
       ReadBudgets budgets,
       Transport transport,
@@ -70,6 +72,7 @@ final class RequestPrefetcher implements Prefetcher {
       Metrics metrics) {
     prefetchedCount = metrics.register("order_prefetched_requests_total");
     this.state = state;
+    this.rules = rules;
     this.index = index;
     this.budgets = budgets;
     this.transport = transport;
@@ -111,10 +114,10 @@ final class RequestPrefetcher implements Prefetcher {
     if (!hasPlan && queue.getLength() > BatchLayout.HEADER_BYTES) {
       planQueuedRequests();
     }
-    if (hasPlan && index.resolveUnstamped(plan.getLookups())) {
-      for (int first = 0; first < readLookupIndexes.size(); first += MAX_HINTS_PER_MESSAGE) {
+    if (hasPlan && index.resolveUnstamped(lookups)) {
+      for (int first = 0; first < lookups.getOldEntryCount(); first += MAX_HINTS_PER_MESSAGE) {
         sendDecisionPrefetch(
-            first, Math.min(MAX_HINTS_PER_MESSAGE, readLookupIndexes.size() - first));
+            first, Math.min(MAX_HINTS_PER_MESSAGE, lookups.getOldEntryCount() - first));
       }
       for (int i = 0; i < sessionIds.size(); i++) {
         sendDone(sessionIds.getInt(i));
@@ -127,9 +130,9 @@ final class RequestPrefetcher implements Prefetcher {
 
   private void planQueuedRequests() {
     hasPlan = true;
-    readLookupIndexes.clear();
     sessionIds.clear();
-    plan.build(batch.wrap(queue.getBuffer(), 0, queue.getLength()), state.get());
+    plan.build(batch.wrap(queue.getBuffer(), 0, queue.getLength()), state.getHashKey());
+    rules.collectKeys(plan, lookups);
     while (batch.next()) {
       if (requestCounts[batch.getSessionId()]++ == 0) {
         sessionIds.addInt(batch.getSessionId());
@@ -139,10 +142,9 @@ final class RequestPrefetcher implements Prefetcher {
     queue.beginBatch(0, 0);
   }
 
-  private void onReadStarted(int sessionId, int lookupIndex, ReadMode mode) {
+  private void onReadStarted(int sessionId, ReadMode mode) {
     budgets.recordRead(sessionId, mode);
     costsNs[sessionId] += ReadBudgets.getReadIntervalNs(mode);
-    readLookupIndexes.addInt(lookupIndex);
   }
 
   private void reportOverrun(int sessionId) {
@@ -165,7 +167,7 @@ final class RequestPrefetcher implements Prefetcher {
           .getBuffer()
           .putLong(
               offset + i * Long.BYTES,
-              plan.getLookups().get(readLookupIndexes.getInt(first + i)).getSequence());
+              lookups.getOldEntry(first + i).getSequence());
     }
   }
 

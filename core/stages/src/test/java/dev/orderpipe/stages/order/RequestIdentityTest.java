@@ -1,349 +1,369 @@
 package dev.orderpipe.stages.order;
 
-import static dev.orderpipe.stages.LoggedRecord.createCancel;
-import static dev.orderpipe.stages.LoggedRecord.createConfigure;
-import static dev.orderpipe.stages.LoggedRecord.createDecisionQuery;
-import static dev.orderpipe.stages.LoggedRecord.createDeposit;
-import static dev.orderpipe.stages.LoggedRecord.createEndOfDay;
-import static dev.orderpipe.stages.LoggedRecord.createFill;
-import static dev.orderpipe.stages.LoggedRecord.createOrder;
-import static dev.orderpipe.stages.LoggedRecord.createSessionOpened;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
-import dev.orderpipe.protocol.Outcome;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.DatedDecisionDecoder;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RulesVersion;
-import dev.orderpipe.protocol.record.Side;
-import dev.orderpipe.stages.LoggedRecord;
-import dev.orderpipe.stages.StageChain;
-import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The rules for the clients of a request ID, and for undated requests. */
+/** The identity rule of {@code docs/requests.md}. {@link IdentityTable} describes the columns. */
 class RequestIdentityTest {
-  private final StageChain chain = new StageChain(new StorageSettings(4, 4, 0));
-
-  RequestIdentityTest() throws IOException {
-    assertDecision(createConfigure(1), "ok");
-    assertDecision(createSessionOpened(RulesVersion.CURRENT), "ok");
-    assertDecision(createDeposit(1, 1, "D", 100).withoutDate(), "ok");
-  }
-
-  @AfterEach
-  void closeChain() {
-    chain.close();
+  @Test
+  void equalValuesGetTheOriginalDecisionAndOthersAConflict() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9                  | calendar
+        2 | order 10 A                        | new
+        3 | order 10 A                        | retry 2
+        4 | order 10 A session=2 resend       | retry 2
+        5 | order 10 A quantity=2             | id_conflict
+        6 | order 10 A price=2                | id_conflict
+        7 | order 10 A side=SELL              | id_conflict
+        8 | order 10 A symbol=ABCDEFGHIJKLMNO | id_conflict
+        9 | deposit 10 A                      | id_conflict
+        10| order 10 A                        | retry 2
+        11| order 10 A account=4294967297     | new
+        12| order 10 a                        | new
+        13| order 10 B symbol=ABCDEFGHIJKLMNO | new
+        14| order 10 B symbol=ABCDEFGHIJKLMNP | id_conflict
+        15| deposit 10 D                      | new
+        16| withdrawal 10 D                   | id_conflict
+        """);
   }
 
   @Test
-  void accountStateNamesTheDayOnWhichItWasRead() {
-    assertThat(chain.queryAccountState(1).tradingDay()).isEqualTo(1);
-    assertDecision(createEndOfDay(1), "ok");
-    assertThat(chain.queryAccountState(1).tradingDay()).isEqualTo(2);
+  void retryMayOmitOrAddTheOptionalValues() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9                              | calendar
+        2 | cancel 10 C order=A client=x symbol=S side=BUY | new
+        3 | cancel 10 C order=A                           | retry 2
+        4 | cancel 10 C order=B                           | id_conflict
+        5 | cancel 10 C order=A client=y                  | id_conflict
+        6 | cancel 10 C order=A symbol=T                  | id_conflict
+        7 | cancel 10 C order=A side=SELL                 | id_conflict
+        8 | cancel 10 D order=A                           | new
+        9 | cancel 10 D order=A client=y symbol=T side=BUY | retry 8
+        10| cancel 10 D order=A order_day=9               | id_conflict
+        """);
   }
 
   @Test
-  void anotherNamedClientsUseOfAnIdIsAConflict() {
-    for (LoggedRecord request :
-        List.of(
-            createOrder(1, 1, "A", 2, 5),
-            createFill(1, 1, "F", "A", 1, 5),
-            createCancel(1, 1, "C", "A"))) {
-      assertDecision(request.withClient("desk-a"), "ok");
-      assertDecision(request.withClient("desk-b"), "id_conflict");
-      assertDecision(request.withClient("desk-a").withSession(2), "ok, duplicate");
-      assertDecision(request, "ok, duplicate");
+  void twoLatestDatesWithRequestsAreKept() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9  | calendar
+        2 | deposit 10 A      | new
+        3 | calendar 11 11 10 | calendar keeps 2
+        4 | deposit 11 A      | new
+        5 | deposit 10 A      | retry 2
+        6 | calendar 14 14 13 | calendar keeps 2
+        7 | deposit 10 A      | retry 2
+        8 | deposit 14 A      | new
+        9 | deposit 10 A      | day_expired
+        10| deposit 10 B      | day_expired
+        11| query 10 A        | day_expired
+        12| deposit 9 A       | day_expired
+        13| deposit 11 A      | retry 4
+        14| calendar 15 15 14 | calendar keeps 4
+        """);
+  }
+
+  @Test
+  void nextDateOpensBeforeItsBoundaryAndEvictsNothingUntilThen() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | deposit 10 A      | day_not_started
+        2 | calendar 10 10 9  | calendar
+        3 | deposit 9 A       | new
+        4 | deposit 10 A      | new
+        5 | order 11 A        | day_not_started
+        6 | query 11 A        | not_found
+        7 | calendar 10 11 9  | calendar keeps 3
+        8 | order 11 A        | new
+        9 | order 12 A        | day_not_started
+        10| deposit 9 A       | retry 3
+        11| calendar 11 11 10 | calendar keeps 4
+        12| deposit 9 A       | day_expired
+        """);
+  }
+
+  @Test
+  void onlyANewOrderOfAnEndedDateIsClosed() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9     | calendar
+        2 | order 10 A           | new
+        3 | end_of_day 1         | copy
+        4 | order 10 B           | new
+        5 | calendar 11 11 10    | calendar keeps 2
+        6 | order 10 A           | retry 2
+        7 | order 10 C           | day_closed order
+        8 | order 10 C           | retry 7
+        9 | cancel 10 D order=A  | new
+        10| deposit 10 E         | new
+        11| order 11 C           | new
+        """);
+  }
+
+  @Test
+  void requestOfAPastDateEvictsNothing() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9  | calendar
+        2 | deposit 10 A      | new
+        3 | calendar 20 20 19 | calendar keeps 2
+        4 | deposit 20 A      | new
+        5 | deposit 18 A      | new
+        6 | deposit 19 A      | day_expired
+        7 | deposit 10 A      | retry 2
+        """);
+  }
+
+  @Test
+  void tradingContinuesAfterTwoClocksJumpAWeekAheadAndReturn() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9  | calendar
+        2 | deposit 9 A       | new
+        3 | deposit 10 A      | new
+        4 | calendar 17 17 10 | calendar keeps 2
+        5 | order 17 A        | new
+        6 | order 10 B        | day_closed order
+        7 | calendar 10 10 9  | calendar keeps 3
+        8 | deposit 9 A       | day_expired
+        9 | deposit 10 A      | retry 3
+        10| order 10 B        | retry 6
+        11| order 10 C        | new
+        12| order 16 A        | day_not_started
+        13| calendar 11 11 10 | calendar keeps 3
+        14| order 11 A        | new
+        15| deposit 10 A      | retry 3
+        16| calendar 12 12 11 | calendar keeps 3
+        17| order 12 A        | new
+        18| deposit 10 A      | day_expired
+        19| calendar 17 17 16 | calendar keeps 5
+        20| order 17 A        | retry 5
+        21| order 17 B        | new
+        """);
+  }
+
+  @Test
+  void droppedDateNeverOpensAgainButAnUnusedOneDoes() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9  | calendar
+        2 | deposit 10 A      | new
+        3 | calendar 18 18 17 | calendar keeps 2
+        4 | deposit 17 A      | new
+        5 | deposit 18 A      | new
+        6 | deposit 11 A      | day_expired
+        7 | calendar 10 10 9  | calendar keeps 4
+        8 | deposit 10 A      | day_expired
+        9 | deposit 10 B      | day_expired
+        10| calendar 11 11 10 | calendar keeps 4
+        11| deposit 11 A      | new
+        """);
+  }
+
+  @Test
+  void farthestDateIsDroppedAtTheBound() throws IOException {
+    StringBuilder table = new StringBuilder();
+    int row = 0;
+    for (int day = 100 + KeptDates.MAX_COUNT; day >= 100; day--) {
+      table.append("%d | calendar %d %d %d | calendar*\n".formatted(++row, day, day, day));
+      table.append("%d | deposit %d A | new\n".formatted(++row, day));
     }
-    assertDecision(createDeposit(1, 1, "D", 100).withClient("desk-b"), "ok, duplicate");
-    assertDecision(createDeposit(1, 1, "D", 101).withClient("desk-b"), "id_conflict");
+    table.append("%d | deposit %d A | day_expired\n".formatted(++row, 100 + KeptDates.MAX_COUNT));
+    table.append("%d | deposit %d A | retry 4\n".formatted(++row, 99 + KeptDates.MAX_COUNT));
+    IdentityTable.assertOutputs(table.toString());
   }
 
   @Test
-  void repeatedCancelWithAnotherSymbolIsAConflict() {
-    LoggedRecord cancel = createCancel(1, 1, "C", "A");
-    assertDecision(createOrder(1, 1, "A", 2, 5), "ok");
-    assertDecision(cancel.withClient("desk-a").withCondition("BRK.B", Side.BUY), "ok");
-    assertDecision(cancel.withClient("desk-a").withCondition("MSFT", Side.BUY), "id_conflict");
-    assertDecision(cancel.withClient("desk-a").withCondition("BRK.B", Side.BUY), "ok, duplicate");
-    assertDecision(cancel.withClient("desk-a"), "ok, duplicate");
-    assertDecision(cancel, "ok, duplicate");
+  void distantFutureDateDoesNotRetainDecisions() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 400 400 10 | calendar
+        2 | deposit 400 A       | new
+        3 | calendar 10 10 9    | calendar
+        4 | deposit 400 A       | retry 2
+        """);
   }
 
   @Test
-  void symbolAndSideOfACancelAreEachComparedIfBothRequestsHaveThem() {
-    LoggedRecord cancel = createCancel(1, 1, "C", "A").withClient("");
-    assertDecision(cancel.withCondition("IBM", Side.BUY), "unknown_order");
-
-    assertDecision(cancel.withCondition("IBM", Side.NULL_VAL), "unknown_order, duplicate");
-    assertDecision(cancel.withCondition("", Side.BUY), "unknown_order, duplicate");
-    assertDecision(cancel.withCondition("IBM", Side.SELL), "id_conflict");
-    assertDecision(cancel.withCondition("", Side.SELL), "id_conflict");
-    assertDecision(cancel.withCondition("F", Side.NULL_VAL), "id_conflict");
-    assertDecision(createCancel(1, 1, "C", "B"), "id_conflict");
+  void undatedIdIsNeverUsedAgain() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | order 0 A            | new permanent
+        2 | calendar 10 10 9     | calendar
+        3 | order 10 A           | new
+        4 | calendar 21 21 20    | calendar keeps 3
+        5 | deposit 20 B         | new
+        6 | deposit 21 B         | new
+        7 | order 0 A            | retry 1
+        8 | order 0 A quantity=2 | id_conflict
+        9 | query 0 A            | retry 1
+        10| query 21 A           | not_found
+        """);
   }
 
-  /** Tags of 16 bits would let four of each pass. */
   @Test
-  void noneOfManyOtherClientsAndSymbolsPassesAsARetryOfACancel() throws IOException {
-    LoggedRecord cancel = createCancel(1, 1, "C", "A");
-    assertDecision(cancel.withClient("desk").withCondition("IBM", Side.BUY), "unknown_order");
+  void undatedRequestFindsADatedOriginalAlsoAfterItsDateIsDropped() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 11 11 10    | calendar
+        2 | deposit 10 A price=1 | new
+        3 | deposit 11 A price=2 | new
+        4 | deposit 10 B price=1 | new
+        5 | query 0 A            | retry 3
+        6 | deposit 0 A price=1  | retry 2
+        7 | deposit 0 B price=3  | id_conflict
+        8 | calendar 21 21 20    | calendar keeps 2
+        9 | deposit 20 C         | new
+        10| deposit 21 C         | new
+        11| deposit 0 A price=1  | retry 2
+        12| deposit 0 B price=3  | id_conflict
+        """);
+  }
 
-    for (int first = 0; first < 1 << 18; first += 64) {
-      List<LoggedRecord> conflicts = new ArrayList<>();
-      for (int i = first; i < first + 64; i++) {
-        conflicts.add(cancel.withClient("desk" + i).withCondition("IBM", Side.BUY));
-        conflicts.add(cancel.withClient("desk").withCondition("S" + i, Side.BUY));
-      }
-      BatchReader output = chain.getStage(Role.ORDER).applyRecords(conflicts);
-      while (output.next()) {
-        assertEquals(RecordType.DECISION, output.getRecordType());
-      }
+  @Test
+  void fullPermanentIndexRequiresADateExceptWithinItsReserve() throws IOException {
+    StringBuilder table =
+        new StringBuilder("1 | calendar 10 10 9 | calendar\n2 | limit 32 | copy\n");
+    for (int row = 3; row <= 34; row++) {
+      table.append("%d | order 0 A%d | new permanent\n".formatted(row, row));
     }
+    table.append(
+        """
+        35| order 0 B            | day_required
+        36| deposit 0 B          | day_required
+        37| order 0 A3           | retry 3
+        38| cancel 0 C order=A3  | new permanent
+        39| fill 0 F order=A4    | new permanent
+        40| cancel 0 D order=A4  | day_required
+        41| order 10 E           | new
+        42| limit 1              | copy
+        43| order 0 A34          | retry 34
+        44| limit 100            | copy
+        45| order 0 B            | new permanent
+        """);
+    IdentityTable.assertOutputs(table.toString());
   }
 
   @Test
-  void clientAndSymbolAreComparedWithAnEntryInARunFile() throws IOException {
-    LoggedRecord cancel = createCancel(1, 1, "C", "A");
-    assertDecision(cancel.withClient("desk-a").withCondition("IBM", Side.BUY), "unknown_order");
-    for (int i = 0; i < 20; i++) {
-      assertDecision(createDeposit(1, 1, "D" + i, 1), "ok");
-    }
-    chain.reloadFromSnapshots();
-
-    assertDecision(cancel.withClient("desk-b").withCondition("IBM", Side.BUY), "id_conflict");
-    assertDecision(cancel.withClient("desk-a").withCondition("F", Side.BUY), "id_conflict");
-    assertDecision(
-        cancel.withClient("desk-a").withCondition("IBM", Side.BUY), "unknown_order, duplicate");
+  void venueEventsHaveTheirOwnKeys() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9                       | calendar
+        2 | order 10 A                             | new
+        3 | fill 10 A order=A order_day=10         | new
+        4 | fill 10 A order=A order_day=10         | retry 3
+        5 | fill 0 A order=A order_day=10          | retry 3
+        6 | fill 10 A order=A order_day=9          | id_conflict
+        7 | fill 10 A order=B order_day=10         | id_conflict
+        8 | order 10 A                             | retry 2
+        9 | query 10 A                             | retry 2
+        10| fill 10 F order=A order_day=10         | new
+        11| query 10 F                             | retry 10
+        12| query 0 F                              | retry 10
+        13| status 10 F                            | status not_found
+        """);
   }
 
   @Test
-  void repeatedFillForAnOrderOfAnotherDayIsAConflict() {
-    assertDecision(createEndOfDay(1), "ok");
-    LoggedRecord fill = createFill(2, 1, "F", "A", 1, 5);
-    LoggedRecord oldFill = createFill(2, 1, "G", "A", 1, 5);
-    assertDecision(fill, "late_fill");
-    assertDecision(oldFill.withOrderDay(1), "late_fill");
-
-    assertDecision(fill.withOrderDay(2), "late_fill, duplicate");
-    assertDecision(fill.withOrderDay(1), "id_conflict");
-    assertDecision(oldFill, "id_conflict");
-    assertDecision(createEndOfDay(2), "ok");
-    assertDecision(fill.withoutDate(), "ambiguous_day");
-    assertDecision(oldFill.withOrderDay(1).withoutDate(), "ambiguous_day");
+  void fillMustNameTheDayOfADatedOrder() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9               | calendar
+        2 | order 10 A                     | new
+        3 | order 0 U                      | new permanent
+        4 | fill 10 F order=A              | order_day_required
+        5 | fill 0 F order=A               | order_day_required
+        6 | order 0 A                      | retry 2
+        7 | fill 10 F order=A              | order_day_required
+        8 | fill 10 F order=A order_day=10 | new
+        9 | fill 10 G order=U              | new
+        10| fill 10 H order=unknown        | new
+        11| calendar 21 21 20              | calendar keeps 2
+        12| deposit 20 D                   | new
+        13| deposit 21 D                   | new
+        14| fill 21 I order=A              | order_day_required
+        15| fill 21 J order=U              | new
+        16| end_of_day 1                   | copy
+        17| fill 21 I order=A              | new
+        """);
   }
 
   @Test
-  void conflictOfAnUndatedRequestNamesTheDayThatHasItsId() throws IOException {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(2, 1, "E", 1), "ok");
-
-    BatchReader output =
-        chain.getStage(Role.ORDER).applyRecords(List.of(createDeposit(1, 1, "E", 2).withoutDate()));
-    output.next();
-
-    assertThat(output.getRecordType()).isEqualTo(RecordType.DATED_DECISION);
-    var decision =
-        new DatedDecisionDecoder()
-            .wrap(output.getBuffer(), output.getBodyOffset(), output.getBodyLength(), 0);
-    assertThat(decision.reason()).isEqualTo(Reason.ID_CONFLICT.code());
-    assertThat(decision.tradingDay()).isEqualTo(2);
+  void flaggedResendThatEqualsARequestOfThePreviousDateIsRejected() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9              | calendar
+        2 | order 10 A                    | new
+        3 | order 10 B                    | new
+        4 | order 10 C                    | new
+        5 | cancel 10 D order=A           | new
+        6 | calendar 13 13 12             | calendar keeps 2
+        7 | order 13 A resend             | possible_duplicate order
+        8 | order 13 A                    | retry 7
+        9 | order 13 B resend quantity=2  | new
+        10| order 13 C                    | new
+        11| order 13 C resend             | retry 10
+        12| cancel 13 D order=A resend    | possible_duplicate
+        13| order 13 E resend             | new
+        14| order 10 A resend             | retry 2
+        """);
   }
 
   @Test
-  void statusQueryFindsAnOrderThatMissedTheClose() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createOrder(1, 1, "A", 1, 1), "day_closed");
-    assertDecision(createDeposit(1, 1, "E", 1), "day_closed");
-
-    assertDecision(createDecisionQuery(1, 1, "A").withType(RecordType.ORDER_STATUS_QUERY), "ok");
-    assertThat(chain.queryOrder(1, 1, "E")).isEqualTo("not_found");
+  void statusQueryNamesTheEntryOfItsId() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9  | calendar
+        2 | order 10 A        | new
+        3 | order 0 U         | new permanent
+        4 | order 0 A         | retry 2
+        5 | status 10 A       | status 2 day 10
+        6 | status 0 A        | status 2 day 10
+        7 | status 0 U        | status 3 day 0
+        8 | status 10 U       | status not_found
+        9 | calendar 21 21 20 | calendar keeps 2
+        10| deposit 20 D      | new
+        11| deposit 21 D      | new
+        12| status 10 A       | status day_expired
+        13| status 0 A        | status day_expired
+        """);
   }
 
   @Test
-  void undatedStatusQuerySkipsARequestOfAnotherType() {
-    assertDecision(createOrder(1, 1, "A", 1, 1), "ok");
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(2, 1, "A", 1), "ok");
-    assertDecision(createDeposit(2, 1, "D", 1), "ok");
-
-    RecordType type = RecordType.ORDER_STATUS_QUERY;
-    assertDecision(createDecisionQuery(2, 1, "A").withType(type).withoutDate(), "ok");
-    assertDecision(createDecisionQuery(2, 1, "A").withType(type), "not_found");
-    assertDecision(createDecisionQuery(2, 1, "D").withType(type).withoutDate(), "not_found");
+  void unrecordedAnswersLeaveTheIdAndTheDateUnused() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9      | calendar
+        2 | deposit 10 A price=0  | malformed
+        3 | query 10 A            | not_found
+        4 | calendar 11 11 10     | calendar
+        5 | deposit 10 A          | new
+        6 | query 10 A            | retry 5
+        """);
   }
 
   @Test
-  void anotherTypeWithEqualFieldsIsAConflict() {
-    assertDecision(createDeposit(1, 1, "D", 100).withType(RecordType.WITHDRAWAL), "id_conflict");
-    assertDecision(createDeposit(1, 1, "W", 1).withType(RecordType.WITHDRAWAL), "ok");
-    assertDecision(createDeposit(1, 1, "W", 1).withType(RecordType.SETTLEMENT), "id_conflict");
+  void endOfDayTakesEffectOnlyWithTheNextNumber() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | end_of_day 2           | malformed
+        2 | end_of_day 1 session=1 | not_permitted
+        3 | end_of_day 1           | copy
+        4 | end_of_day 1           | day_closed
+        5 | end_of_day 2           | copy
+        """);
   }
 
   @Test
-  void undatedRepeatOfThePreviousDayExecutesNothing() throws IOException {
-    assertDecision(createOrder(1, 1, "A", 1, 5), "ok");
-    assertDecision(createCancel(1, 1, "C", "A"), "ok");
-    assertDecision(createEndOfDay(1), "ok");
-    chain.reloadFromSnapshots();
-    for (int assumedDay = 1; assumedDay <= 2; assumedDay++) {
-      assertDecision(createDeposit(assumedDay, 1, "D", 100).withoutDate(), "ambiguous_day");
-      assertDecision(createOrder(assumedDay, 1, "A", 1, 5).withoutDate(), "ambiguous_day");
-    }
-    assertDecision(createOrder(2, 1, "A", 1, 5), "ok");
-    assertDecision(createOrder(2, 1, "A", 1, 5).withoutDate(), "ok, duplicate");
-    assertDecision(createCancel(2, 1, "C", "A").withoutDate(), "ambiguous_day");
-    assertThat(chain.queryAccount(1)).containsExactly(100L, 5L, 0L, 1L);
-    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
-  }
-
-  @Test
-  void undatedRequestThatMissedTheCloseCanBeSentAgain() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "day_closed");
-    assertDecision(createDeposit(1, 1, "E", 1), "day_closed, duplicate");
-    assertDecision(createDeposit(2, 1, "E", 1).withoutDate(), "ok");
-    assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "ok, duplicate");
-  }
-
-  @Test
-  void undatedQuerySkipsARequestThatMissedTheCloseAsItsRetryDoes() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createOrder(1, 1, "A", 1, 1).withoutDate(), "day_closed");
-
-    LoggedRecord query = createDecisionQuery(2, 1, "A").withoutDate();
-    assertDecision(query, "not_found");
-    assertDecision(query.withType(RecordType.ORDER_STATUS_QUERY), "not_found");
-    assertDecision(createDecisionQuery(1, 1, "A"), "day_closed, duplicate");
-    assertDecision(createOrder(2, 1, "A", 1, 1).withoutDate(), "ok");
-  }
-
-  @Test
-  void conflictThatMissedTheCloseGetsTheSameAnswerAsItsRetries() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
-    assertThat(chain.getDecisionDay()).as("marks the day as closed").isEqualTo(-1);
-    assertDecision(createDeposit(-1, 1, "D", 7), "id_conflict");
-    assertDecision(createDeposit(1, 1, "D", 7), "id_conflict");
-    assertDecision(createDeposit(1, 1, "D", 100), "ok, duplicate");
-    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
-  }
-
-  @Test
-  void delayedAttemptOfAConflictIsNotExecutedOnTheNextDay() throws IOException {
-    LoggedRecord order = createOrder(1, 1, "A", 1, 5);
-    assertDecision(order.withClient("desk-a"), "ok");
-    assertDecision(order.withClient("desk-b"), "id_conflict");
-    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
-    assertDecision(createDeposit(1, 1, "D", 7).withoutDate(), "id_conflict");
-    assertDecision(createEndOfDay(1), "ok");
-    chain.reloadFromSnapshots();
-
-    assertDecision(
-        createOrder(2, 1, "A", 1, 5).withClient("desk-b").withoutDate(), "ambiguous_day");
-    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ambiguous_day");
-    assertDecision(createDeposit(chain.getDecisionDay(), 1, "D", 7), "id_conflict");
-    assertDecision(createDeposit(-2, 1, "D", 7), "ambiguous_day");
-    assertThat(chain.queryAccount(1)).containsExactly(100L, 0L, 0L, 0L);
-    assertDecision(createDeposit(2, 1, "D", 7), "ok");
-  }
-
-  @Test
-  void retryOfAnAcceptedRequestIsNotRejectedAfterALaterDayHasReusedItsId() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(2, 1, "D", 7).withoutDate(), "ok");
-    assertDecision(createDeposit(2, 1, "D", 100).withoutDate(), "ambiguous_day");
-    assertDecision(createDeposit(2, 1, "D", 8).withoutDate(), "id_conflict");
-
-    assertDecision(createEndOfDay(2), "ok");
-    assertDecision(createDeposit(3, 1, "D", 9).withoutDate(), "ok");
-    assertDecision(createDeposit(3, 1, "D", 100).withoutDate(), "day_expired");
-    assertDecision(createDeposit(3, 1, "D", 100), "id_conflict");
-  }
-
-  @Test
-  void repetitionOfAnAcceptedRequestIsNoRejection() {
-    assertDecision(createEndOfDay(1), "ok");
-
-    String reason = chain.decideRecord(createDeposit(2, 1, "D", 100).withoutDate());
-
-    assertThat(Reason.valueOf(reason.toUpperCase(Locale.ROOT)).outcome())
-        .isNotEqualTo(Outcome.REJECTED);
-  }
-
-  @Test
-  void retryWithAnAssumedDayIsUndatedUntilThatDayCloses() {
-    assertDecision(createEndOfDay(1), "ok");
-
-    assertDecision(createDeposit(-2, 1, "D", 100), "ambiguous_day");
-    assertDecision(createDeposit(-1, 1, "D", 100), "ok, duplicate");
-    assertDecision(createEndOfDay(2), "ok");
-    assertDecision(createDeposit(-2, 1, "D", 100), "day_expired");
-    assertDecision(createDeposit(-2, 1, "E", 100), "day_closed");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "The cluster cannot tell a lost sign from a request that is dated to execute it again",
-      withExceptions = AssertionError.class)
-  void retryThatDropsTheSignOfAnAssumedDayExecutesNothing() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(2, 1, "D", 100).withoutDate(), "ambiguous_day");
-
-    assertDecision(createDeposit(2, 1, "D", 100), "ambiguous_day");
-  }
-
-  @Test
-  void newRequestThroughAGatewayThatMissedTwoClosesCanBeSentAgain() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createEndOfDay(2), "ok");
-
-    assertDecision(createDeposit(1, 1, "E", 1).withoutDate(), "day_closed");
-    assertThat(chain.getDecisionDay()).isEqualTo(2);
-    assertDecision(createDeposit(2, 1, "E", 1), "day_closed, duplicate");
-    assertDecision(createDeposit(1, 1, "D", 100).withoutDate(), "day_expired");
-    assertDecision(createDeposit(3, 1, "E", 1).withoutDate(), "ok");
-  }
-
-  @Test
-  void retryWithAStaleAssumedDayFindsAnAttemptOfTheCurrentDay() {
-    assertDecision(createOrder(1, 1, "A", 1, 101), "insufficient_funds");
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createDeposit(1, 1, "LATE", 7).withoutDate(), "day_closed");
-
-    // Day 1 lacks the first ID, has the second with other values, and the third as day_closed.
-    for (String id : new String[] {"NEW", "D", "LATE"}) {
-      assertDecision(createDeposit(2, 1, id, 7).withoutDate(), "ok");
-      assertDecision(createDeposit(-1, 1, id, 7), "ok, duplicate");
-    }
-    assertDecision(createDecisionQuery(-1, 1, "NEW"), "ok, duplicate");
-    assertDecision(createDecisionQuery(-1, 1, "LATE"), "ok, duplicate");
-    assertDecision(createDeposit(-1, 1, "NEW", 8), "day_closed");
-    assertDecision(createDeposit(1, 1, "LATE", 7), "day_closed, duplicate");
-    assertDecision(createOrder(2, 1, "A", 1, 101), "ok");
-    assertDecision(createOrder(-1, 1, "A", 1, 101), "insufficient_funds, duplicate");
-  }
-
-  @Test
-  void undatedQuerySearchesBothDaysWhateverDayItsGatewayAssumes() {
-    assertDecision(createEndOfDay(1), "ok");
-    assertDecision(createOrder(2, 1, "A", 1, 101), "insufficient_funds");
-    assertDecision(createDecisionQuery(1, 1, "A").withoutDate(), "insufficient_funds, duplicate");
-    assertDecision(createDecisionQuery(2, 1, "D").withoutDate(), "ok, duplicate");
-    assertDecision(createDecisionQuery(2, 1, "D"), "not_found");
-  }
-
-  private void assertDecision(LoggedRecord record, String expected) {
-    assertThat(chain.decideRecord(record)).isEqualTo(expected);
+  void secondHashKeyIsIgnored() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | deposit 0 A  | new permanent
+        2 | configure 43 | copy
+        3 | deposit 0 A  | retry 1
+        """);
   }
 }

@@ -75,7 +75,7 @@ class RequestPrefetcherTest {
 
   @Test
   void confirmsAfterItsReadsAndHintsAtTheDecision() throws IOException {
-    LoggedRecord retry = createDeposit(1, 1, "D5", 1);
+    LoggedRecord retry = createDeposit(0, 1, "D5", 1);
     int recordOffset = PrefetchRequestsEncoder.BLOCK_LENGTH;
     Buffer message = new Buffer(recordOffset + BatchLayout.RECORD_HEADER_BYTES + retry.length());
     new PrefetchRequestsEncoder().wrap(message, 0).sessionId(1).firstRequestNumber(10);
@@ -105,7 +105,7 @@ class RequestPrefetcherTest {
     for (int start = first; start < end; start += 100) {
       host.applyRecords(
           IntStream.range(start, start + 100)
-              .mapToObj(i -> createDeposit(1, 1, "D" + i, 1).withSession(sessionId))
+              .mapToObj(i -> createDeposit(0, 1, "D" + i, 1).withSession(sessionId))
               .toList());
     }
   }

@@ -1,16 +1,19 @@
 package dev.orderpipe.storage.index;
 
 /**
- * A cache line that refers to the newest 16 entries whose keys select it, newest first. An insert
- * shifts the oldest slot out, so a table of buckets is never cleared or rehashed.
+ * A cache line that refers to the newest 15 entries whose keys select it. An insert overwrites the
+ * oldest slot, so a table of buckets is never cleared or rehashed.
  *
- * <p>Layout: a tag of 8 key bits per slot, then a reference of 24 bits per slot.
+ * <p>Layout: a tag of 8 key bits per slot, one byte with the index of the newest slot, and a
+ * reference of 24 bits per slot. Any initial content is valid.
  */
 final class Bucket {
   static final int BYTES = 64;
-  static final int OLDEST_SLOT = 15;
+  static final int SLOT_COUNT = 15;
   static final int REFERENCE_MASK = (1 << 24) - 1;
 
+  private static final int NEWEST_SLOT_OFFSET = SLOT_COUNT;
+  private static final int SLOT_MASK = 15;
   private static final int REFERENCE_BYTES = 3;
   private static final int REFERENCES_OFFSET = 2 * Long.BYTES;
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
@@ -20,35 +23,46 @@ final class Bucket {
 
   private Bucket() {}
 
-  /** Returns one bit per slot, which is set at least for the slots with the tag of the key. */
-  static int matchSlots(long address, long keyHigh) {
+  /**
+   * Returns one bit per slot, which is set at least for the slots with the tag of the key.
+   *
+   * @param firstWord the bucket's first 8 bytes
+   * @param secondWord its next 8 bytes
+   */
+  static int matchSlots(long firstWord, long secondWord, long keyHigh) {
     long tags = (keyHigh & 0xff) * EACH_BYTE;
-    return findZeroBytes(RawMemory.getLong(address) ^ tags)
-        | (findZeroBytes(RawMemory.getLong(address + Long.BYTES) ^ tags) << Long.BYTES);
+    return (findZeroBytes(firstWord ^ tags) | (findZeroBytes(secondWord ^ tags) << Long.BYTES))
+        & ((1 << SLOT_COUNT) - 1);
+  }
+
+  static int getOldestSlot(long secondWord) {
+    return getNextSlot((int) (secondWord >>> (Long.SIZE - Byte.SIZE)) & SLOT_MASK);
   }
 
   static int getReference(long address, int slot) {
-    int offset = REFERENCES_OFFSET + slot * REFERENCE_BYTES;
-    return RawMemory.getInt(address + offset - 1) >>> Byte.SIZE;
+    return RawMemory.getInt(address + (REFERENCES_OFFSET - 1) + slot * (long) REFERENCE_BYTES)
+        >>> Byte.SIZE;
   }
 
-  static void push(long address, long keyHigh, int reference) {
-    shiftWord(address + Long.BYTES, Byte.SIZE, shiftWord(address, Byte.SIZE, keyHigh & 0xff));
-    long carry = reference & REFERENCE_MASK;
-    for (int offset = REFERENCES_OFFSET; offset < BYTES; offset += Long.BYTES) {
-      carry = shiftWord(address + offset, REFERENCE_BYTES * Byte.SIZE, carry);
-    }
+  /** Overwrites the oldest slot, and returns the reference that was the newest. */
+  static int push(long address, long keyHigh, int reference) {
+    int previousSlot = RawMemory.getByte(address + NEWEST_SLOT_OFFSET) & SLOT_MASK;
+    int previousReference = getReference(address, previousSlot);
+    int slot = getNextSlot(previousSlot);
+    RawMemory.putByte(address + NEWEST_SLOT_OFFSET, (byte) slot);
+    RawMemory.putByte(address + slot, (byte) keyHigh);
+    long referenceAddress = address + REFERENCES_OFFSET + slot * (long) REFERENCE_BYTES;
+    int nextByte = RawMemory.getInt(referenceAddress) & ~REFERENCE_MASK;
+    RawMemory.putInt(referenceAddress, nextByte | (reference & REFERENCE_MASK));
+    return previousReference;
   }
 
-  /** Shifts {@code carry} into the word at {@code address}, and returns the bits shifted out. */
-  private static long shiftWord(long address, int bitCount, long carry) {
-    long word = RawMemory.getLong(address);
-    RawMemory.putLong(address, (word << bitCount) | carry);
-    return word >>> (Long.SIZE - bitCount);
+  /** Has no branch, which would be mispredicted. */
+  private static int getNextSlot(int slot) {
+    return (slot + 1) & ((slot + 1 - SLOT_COUNT) >> (Integer.SIZE - 1));
   }
 
   private static int findZeroBytes(long word) {
-    long highestBits = (word - EACH_BYTE) & ~word & (EACH_BYTE << 7);
-    return (int) ((highestBits * GATHERING_FACTOR) >>> (Long.SIZE - Byte.SIZE));
+    return (int) ((((word - EACH_BYTE) & ~word & (EACH_BYTE << 7)) * GATHERING_FACTOR) >>> 56);
   }
 }

@@ -5,11 +5,10 @@ import dev.orderpipe.storage.block.NativeMemory;
 import java.nio.ByteBuffer;
 
 /**
- * The memory of a day's newest entries in insertion order, each with a link to an older entry. A
- * position counts the entries of the day; an age counts back from the newest one, from 0.
+ * The memory of a table's newest entries in insertion order, each with a link to an older entry. A
+ * position counts the entries of the table; an age counts back from the newest one, from 0.
  */
 final class EntryRing {
-  static final int BYTES_PER_ENTRY = IndexEntry.BYTES + Integer.BYTES;
 
   private final int capacity;
   private final ByteBuffer entries;
@@ -64,20 +63,7 @@ final class EntryRing {
     MemoryPages.discardPages(links);
   }
 
-  /**
-   * Like {@link #discardPages}, except for the run of {@code count} entries at {@code position}.
-   */
-  void discardOtherPages(long position, int count) {
-    for (long start = position + count; start < position + capacity; start += count) {
-      discardRunPages(start, count);
-    }
-  }
 
-  /** Like {@link #discardPages}, for the run of {@code count} entries at {@code position}. */
-  void discardRunPages(long position, int count) {
-    MemoryPages.discardPages(sliceEntries(position, count));
-    MemoryPages.discardPages(slice(links, Integer.BYTES, position, count));
-  }
 
   private ByteBuffer slice(ByteBuffer buffer, int elementBytes, long position, int count) {
     return buffer.slice(getIndexOfPosition(position) * elementBytes, count * elementBytes);

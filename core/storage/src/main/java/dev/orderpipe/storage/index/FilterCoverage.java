@@ -10,10 +10,11 @@ final class FilterCoverage {
   /** Until then no locator is probed, so the filter's memory can stay untouched. */
   private static final int MIN_RUN_COUNT = 2;
 
-  /** The runs of {@code locators} from {@code first} to before {@code end}. */
-  record Range(@Nullable LocatorSet locators, int first, int end) {}
+  /** The runs from {@code first} to before {@code end}. */
+  record Range(int first, int end) {}
 
-  private static final Range NO_RUNS = new Range(null, 0, 0);
+  /** The filter has not been cleared yet, or is being cleared. */
+  private static final Range NO_RUNS = new Range(-1, -1);
 
   private final RunFilter filter;
   private Range covered = NO_RUNS;
@@ -26,27 +27,24 @@ final class FilterCoverage {
     return filter;
   }
 
-  boolean covers(LocatorSet locators, RunRange runs) {
-    return locators.equals(covered.locators())
-        && runs.first() >= covered.first()
-        && runs.getEnd() <= covered.end();
+  boolean covers(RunRange runs) {
+    return runs.first() >= covered.first() && runs.getEnd() <= covered.end();
   }
 
   /**
-   * Returns the next task for its day's {@code locators}, or null if there is none. It must precede
+   * Returns the next task for its table's {@code locators}, or null if there is none. It must precede
    * any merge step, which would take segments from a locator that is still to be added.
    */
   Worker.@Nullable Task<Range> createStep(LocatorSet locators) {
     int firstRun = locators.getRunCount() >>> RunFilter.LEVEL << RunFilter.LEVEL;
-    boolean isSameDay = locators.equals(covered.locators());
-    if ((!isSameDay || firstRun > covered.first()) && canRestart(locators)) {
+    if (firstRun > covered.first() && canRestart(locators)) {
       covered = NO_RUNS;
       return () -> {
         filter.clear();
-        return new Range(locators, firstRun, firstRun);
+        return new Range(firstRun, firstRun);
       };
     }
-    return isSameDay && covered.end() < locators.getRunCount() ? createAddition(locators) : null;
+    return !covered.equals(NO_RUNS) && covered.end() < locators.getRunCount() ? createAddition(locators) : null;
   }
 
   void completeStep(Range covered) {
@@ -57,7 +55,7 @@ final class FilterCoverage {
     Locator locator = locators.getSmallestLocatorFrom(covered.end());
     List<Segment> segments = locator.listSegments();
     Invariants.check(segments.size() == locator.getRuns().getCount(), "a locator is added whole");
-    Range extended = new Range(locators, covered.first(), locator.getRuns().getEnd());
+    Range extended = new Range(covered.first(), locator.getRuns().getEnd());
     return () -> {
       filter.addSegments(segments, locator.getRuns().level());
       return extended;

@@ -4,7 +4,7 @@ import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.block.ReadPool;
 import dev.orderpipe.storage.block.StoreRuntime;
 
-/** What the days of one {@link RequestIndex} share. Its archive has a context of its own. */
+/** What the tables of one {@link RequestIndex} share. */
 record IndexContext(
     StoreRuntime runtime,
     IndexLayout layout,
@@ -16,25 +16,15 @@ record IndexContext(
     LookupResolver stampedResolver,
     LookupResolver unstampedResolver) {
 
-  static IndexContext createForDays(StoreRuntime runtime, StorageSettings settings) {
-    long memoryCapBytes = settings.indexMemoryCapBytes() - settings.getArchiveMemoryCapBytes();
-    return create(runtime, new IndexLayout(settings.runBits()), memoryCapBytes, "");
-  }
 
-  static IndexContext createForArchive(StoreRuntime runtime, StorageSettings settings) {
-    IndexLayout layout =
-        new IndexLayout(settings.getArchiveRunBits(), StorageSettings.MAX_PENDING_ARCHIVE_FLUSHES);
-    return create(runtime, layout, settings.getArchiveMemoryCapBytes(), "archive_");
-  }
 
   LookupResolver getResolver(ReadPool.Purpose purpose) {
     return purpose == ReadPool.Purpose.STAMPED ? stampedResolver : unstampedResolver;
   }
 
-  private static IndexContext create(
-      StoreRuntime runtime, IndexLayout layout, long memoryCapBytes, String metricPrefix) {
-    SegmentPool segmentPool = new SegmentPool(runtime, layout, memoryCapBytes, metricPrefix);
-
+  static IndexContext create(StoreRuntime runtime, StorageSettings settings) {
+    IndexLayout layout = new IndexLayout(settings.runBits());
+    SegmentPool segmentPool = new SegmentPool(runtime, layout, settings.indexMemoryCapBytes());
     return new IndexContext(
         runtime,
         layout,

@@ -11,8 +11,7 @@ final class IndexEntry {
   private static final int TAGS_OFFSET = 28;
   static final int BYTES = 36;
 
-  /** In a tail file of format 2, an entry ends before its tags. */
-  static final int FORMAT_2_BYTES = TAGS_OFFSET;
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private IndexEntry() {}
 
@@ -36,41 +35,42 @@ final class IndexEntry {
     return RawMemory.getLong(address + TAGS_OFFSET);
   }
 
-  static void write(long address, Lookup key, long sequence, long fingerprint, long tags) {
-    RawMemory.putLong(address + KEY_HIGH_OFFSET, key.getKeyHigh());
-    RawMemory.putInt(address + KEY_LOW_OFFSET, key.getKeyLow());
+  static void write(
+      long address, long keyHigh, int keyLow, long sequence, long fingerprint, long tags) {
+    RawMemory.putLong(address + KEY_HIGH_OFFSET, keyHigh);
+    RawMemory.putInt(address + KEY_LOW_OFFSET, keyLow);
     RawMemory.putLong(address + SEQUENCE_OFFSET, sequence);
     RawMemory.putLong(address + FINGERPRINT_OFFSET, fingerprint);
     RawMemory.putLong(address + TAGS_OFFSET, tags);
   }
 
-  /** Sets the entry of {@code lookup} if the entry at {@code address} has its key. */
-  static boolean readIfEqual(long address, Lookup lookup) {
-    if (!lookup.hasKey(getKeyHigh(address), getKeyLow(address))) {
-      return false;
-    }
-    lookup.setEntry(getSequence(address), getFingerprint(address), getTags(address));
-    return true;
+  static boolean hasKey(long address, long keyHigh, int keyLow) {
+    return getKeyHigh(address) == keyHigh && getKeyLow(address) == keyLow;
   }
 
-  /**
-   * Returns the entry's term in the sum that forms the state hash. Tags of 0 leave it as in format
-   * 2.
-   */
+  static void readValues(long address, FoundEntry target) {
+    target.setValues(getSequence(address), getFingerprint(address), getTags(address));
+  }
+
   static long hash(long address) {
     return hash(
-        getKeyHigh(address) + getKeyLow(address),
+        getKeyHigh(address),
+        getKeyLow(address),
         getSequence(address),
         getFingerprint(address),
         getTags(address));
   }
 
-  static long hash(Lookup key, long sequence, long fingerprint, long tags) {
-    return hash(key.getKeyHigh() + key.getKeyLow(), sequence, fingerprint, tags);
+  /**
+   * Returns the entry's term in the sum that forms the state hash. It is a bijection of each
+   * argument, so a change of one field always changes it. It detects faults, not forgery.
+   */
+  static long hash(long keyHigh, int keyLow, long sequence, long fingerprint, long tags) {
+    return mixWord(mixWord(keyHigh + sequence) + mixWord(fingerprint + keyLow) * 3 + tags);
   }
 
-  private static long hash(long keySum, long sequence, long fingerprint, long tags) {
-    return BatchDigest.HASHER.hashLongLongLongToLong(
-        keySum, sequence + Long.reverseBytes(tags), fingerprint);
+  private static long mixWord(long word) {
+    long product = word * MULTIPLIER;
+    return product ^ (product >>> Integer.SIZE);
   }
 }

@@ -6,14 +6,12 @@ import dev.orderpipe.storage.block.Block;
  * The sizes that follow from the number of entries per run, and the division of a key's leading
  * bits. In a locator of level {@code n}, those are the segment index ({@code n} bits), the block
  * index, the slot, and the part of the remainder that the {@code n}-bit run offset leaves free.
- *
- * @param maxPendingFlushes the most full runs without a file for which the ring has room
  */
-record IndexLayout(int runBits, int maxPendingFlushes) {
+record IndexLayout(int runBits) {
   /** Keys are uniform, so this is over 40 standard deviations above any block's mean. */
   static final int MAX_BLOCK_ENTRIES = 1024;
 
-  /** No batch starts while so many full runs of one day wait for the disk. */
+  /** No batch starts while so many full runs of one table wait for the disk. */
   static final int MAX_PENDING_FLUSHES = 2;
 
   /** The most inserts between two resolved batches; more than fit in a datagram. */
@@ -28,9 +26,6 @@ record IndexLayout(int runBits, int maxPendingFlushes) {
   /** A segment overflows its buffer with a probability below 10^-22. */
   private static final int SEGMENT_SLACK_DEVIATIONS = 10;
 
-  IndexLayout(int runBits) {
-    this(runBits, MAX_PENDING_FLUSHES);
-  }
 
   /** Returns the first {@code bitCount} bits of {@code key}; {@code bitCount} may be 0. */
   static int getLeadingBits(long key, int bitCount) {
@@ -41,25 +36,24 @@ record IndexLayout(int runBits, int maxPendingFlushes) {
     return 1 << runBits;
   }
 
-  /** Returns the number of the day's entries that precede the run. */
+  /** Returns the number of the table's entries that precede the run. */
   long getFirstPosition(int runNumber) {
     return (long) runNumber << runBits;
   }
 
-  /** A longer ring gets twice the buckets, because a search beyond a full bucket is slow. */
   int getBucketBits() {
-    return runBits - BUCKET_LOAD_BITS + (maxPendingFlushes > MAX_PENDING_FLUSHES ? 1 : 0);
+    return runBits - BUCKET_LOAD_BITS;
   }
 
   /** Returns the most entries whose retries need no file read. */
   int getCachedEntryCount() {
-    return (maxPendingFlushes + 1) << runBits;
+    return (MAX_PENDING_FLUSHES + 1) << runBits;
   }
 
   /** Returns whole runs, enough that no batch overwrites an entry that has no file yet. */
   int getRingCapacity() {
     int batchRunCount = Math.ceilDiv(MAX_BATCH_INSERTS, getRunEntryCount());
-    return (maxPendingFlushes + batchRunCount) << runBits;
+    return (MAX_PENDING_FLUSHES + batchRunCount) << runBits;
   }
 
   int getRunBlockIndex(long keyHigh) {

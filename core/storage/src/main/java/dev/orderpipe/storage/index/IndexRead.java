@@ -1,5 +1,7 @@
 package dev.orderpipe.storage.index;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.orderpipe.storage.block.Block;
 import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.ReadMode;
@@ -16,10 +18,8 @@ final class IndexRead implements ReadPool.Read {
   private final Block block = new Block();
   private final int[] values = new int[IndexLayout.MAX_BLOCK_ENTRIES];
 
-  /** A private copy of the key, because the caller reuses a prefetched lookup at once. */
-  private final Lookup result = new Lookup();
-
-  private Lookup target = result;
+  private final FoundEntry result = new FoundEntry();
+  private @Nullable FoundEntries target;
   private List<BlockFile> runFiles = List.of();
 
   IndexRead(IndexLayout layout) {
@@ -27,11 +27,11 @@ final class IndexRead implements ReadPool.Read {
     blockFormat = new RunBlock(layout);
   }
 
-  void setTarget(Lookup lookup, Candidates candidates, List<BlockFile> runFiles) {
+  void setTarget(FoundEntry key, FoundEntries target, Candidates candidates, List<BlockFile> runFiles) {
     this.candidates.copyFrom(candidates);
     this.runFiles = runFiles;
-    target = lookup;
-    result.reset(lookup.getDay(), lookup.getKeyHigh(), lookup.getKeyLow());
+    this.target = target;
+    result.setKey(key.tableId, key.keyHigh, key.keyLow);
   }
 
   /** A merge may replace an evicted segment while the worker reads it. */
@@ -53,17 +53,19 @@ final class IndexRead implements ReadPool.Read {
 
   @Override
   public void deliverResult() {
-    target.setEntry(result.getSequence(), result.getFingerprint(), result.getTags());
+    if (result.hasValues()) {
+      Objects.requireNonNull(target).addCopy(result);
+    }
   }
 
   private boolean searchSegments(ReadMode mode) throws IOException {
-    for (int i = 0; i < candidates.getSegmentFiles().size() && !result.isFound(); i++) {
+    for (int i = 0; i < candidates.getSegmentFiles().size() && !result.hasValues(); i++) {
       RunRange range = candidates.getSegmentRange(i);
-      int blockIndex = layout.getSegmentBlockIndex(result.getKeyHigh(), range.level());
+      int blockIndex = layout.getSegmentBlockIndex(result.keyHigh, range.level());
       if (!candidates.getSegmentFiles().get(i).readBlock(blockIndex, block, mode)) {
         return false;
       }
-      int keyValue = layout.getValue(result.getKeyHigh(), range.level());
+      int keyValue = layout.getValue(result.keyHigh, range.level());
       int count = LocatorBlock.decode(block, layout.getSlotBits(), values);
       for (int j = 0; j < count; j++) {
         int run = range.findRun(values[j], keyValue);
@@ -77,7 +79,7 @@ final class IndexRead implements ReadPool.Read {
 
   private boolean searchRuns(ReadMode mode) throws IOException {
     IntArrayList runs = candidates.getRuns();
-    for (int i = 0; i < runs.size() && !result.isFound(); i++) {
+    for (int i = 0; i < runs.size() && !result.hasValues(); i++) {
       if (!searchRun(runs.getInt(i), mode)) {
         return false;
       }
@@ -86,7 +88,7 @@ final class IndexRead implements ReadPool.Read {
   }
 
   private boolean searchRun(int run, ReadMode mode) throws IOException {
-    if (!runFiles.get(run).readBlock(layout.getRunBlockIndex(result.getKeyHigh()), block, mode)) {
+    if (!runFiles.get(run).readBlock(layout.getRunBlockIndex(result.keyHigh), block, mode)) {
       return false;
     }
     blockFormat.search(block, result);

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads one day's locators from a snapshot. Blocking. */
+/** Reads one table's locators from a snapshot. Blocking. */
 final class LocatorLoader {
   private final IndexContext context;
   private final IndexFileNames names;

@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import java.util.ArrayDeque;
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.block.StoreRuntime;
@@ -22,10 +23,11 @@ final class LocatorMaintenance {
   private final IndexLayout layout;
   private final SegmentPool pool;
 
-  /** By the parity of the day, because an undated request probes the previous day too. */
-  private final FilterCoverage[] coverages = new FilterCoverage[2];
+  private final ArrayDeque<RunFilter> freeFilters = new ArrayDeque<>();
 
-  private final SortedMap<Integer, LocatorSet> setsByDay = new TreeMap<>();
+  /** From the table that has flushed most recently. The last is evicted first, and merged last. */
+  private final List<LocatorSet> sets = new ArrayList<>();
+
   private final List<LocatorSet> droppedSets = new ArrayList<>();
   private final AtomicLong mergeStepCount;
   private final AtomicLong evictionCount;
@@ -35,19 +37,26 @@ final class LocatorMaintenance {
     this.runtime = runtime;
     this.layout = layout;
     this.pool = pool;
-    Arrays.setAll(coverages, _ -> new FilterCoverage(new RunFilter(runtime.getMemory(), layout)));
     mergeStepCount = runtime.registerMetric("merge_steps_total");
     evictionCount = runtime.registerMetric("evictions_total");
   }
 
-  LocatorSet addDay(int day) {
-    LocatorSet locators = new LocatorSet(layout, coverages[day % coverages.length]);
-    setsByDay.put(day, locators);
+  LocatorSet addTable() {
+    RunFilter filter =
+        freeFilters.isEmpty() ? new RunFilter(runtime.getMemory(), layout) : freeFilters.pop();
+    LocatorSet locators = new LocatorSet(layout, new FilterCoverage(filter));
+    sets.add(locators);
     return locators;
   }
 
-  void dropDay(int day) {
-    droppedSets.add(setsByDay.remove(day));
+  void recordFlush(LocatorSet locators) {
+    sets.remove(locators);
+    sets.addFirst(locators);
+  }
+
+  void dropTable(LocatorSet locators) {
+    sets.remove(locators);
+    droppedSets.add(locators);
     startNextStep();
   }
 
@@ -67,11 +76,9 @@ final class LocatorMaintenance {
   }
 
   private boolean tryStartFilterStep() {
-    for (var entry : setsByDay.reversed().entrySet()) {
-      FilterCoverage coverage = entry.getValue().getFilterCoverage();
-      boolean ownsFilter = entry.getKey() > setsByDay.lastKey() - coverages.length;
-      Worker.Task<FilterCoverage.Range> step =
-          ownsFilter ? coverage.createStep(entry.getValue()) : null;
+    for (LocatorSet locators : sets) {
+      FilterCoverage coverage = locators.getFilterCoverage();
+      Worker.Task<FilterCoverage.Range> step = coverage.createStep(locators);
       if (step != null) {
         startStep(step, coverage::completeStep);
         return true;
@@ -84,13 +91,14 @@ final class LocatorMaintenance {
     for (LocatorSet locators : droppedSets) {
       locators.getLocators().forEach(locator -> pool.releaseSegments(locator.listSegments()));
       runtime.closeLater(locators.listSnapshotFiles());
+      freeFilters.push(locators.getFilterCoverage().getFilter());
     }
     droppedSets.clear();
   }
 
-  /** Evicts a segment that the fewest lookups read: one of the oldest day's highest level. */
+  /** Evicts a segment that the fewest lookups read: one of the last table's highest level. */
   private void startEviction() {
-    for (LocatorSet locators : setsByDay.values()) {
+    for (LocatorSet locators : sets.reversed()) {
       for (Locator locator : locators.getLocators().reversed()) {
         int segmentIndex = locator.findResidentSegment();
         if (segmentIndex >= 0) {
@@ -113,7 +121,7 @@ final class LocatorMaintenance {
   }
 
   private void startMergeStep() {
-    for (LocatorSet locators : setsByDay.reversed().values()) {
+    for (LocatorSet locators : sets) {
       LocatorMerge merge = locators.getSmallestMerge();
       if (merge != null) {
         Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool);

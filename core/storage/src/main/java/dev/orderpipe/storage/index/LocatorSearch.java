@@ -55,7 +55,7 @@ final class LocatorSearch {
       if (locator.getRuns().first() >= endRun) {
         continue;
       }
-      if (!coverage.covers(set, locator.getRuns())) {
+      if (!coverage.covers(locator.getRuns())) {
         probeLocator(locator, keys, ALL_KEY_INDEXES, keyCount);
         continue;
       }

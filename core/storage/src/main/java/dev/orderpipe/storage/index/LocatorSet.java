@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The locators that together cover a day's run files. Siblings are merged like the carries of a
+ * The locators that together cover a table's run files. Siblings are merged like the carries of a
  * binary counter, so a lookup probes about as many locators as the run count has one-bits.
  */
 final class LocatorSet {

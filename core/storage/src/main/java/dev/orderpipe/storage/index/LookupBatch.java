@@ -1,18 +1,20 @@
 package dev.orderpipe.storage.index;
 
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The reusable lookups of one batch of records. It grows to the size of the largest batch. */
+/** The keys that one batch of records may search, by table. It is reused. */
 public final class LookupBatch {
-  /** Small enough that a group's cache lines stay in the first-level cache. */
-  static final int MAX_GROUP_SIZE = 192;
+  /** The keys of one pass. Their cache lines stay in the first-level cache. */
+  static final int MAX_GROUP_SIZE = 256;
 
   private final ReadListener readListener;
-  private Lookup[] lookups = {new Lookup()};
-  private int size;
-  private int startedCount;
-  private boolean isPrefetched;
+  private final FoundEntries foundEntries = new FoundEntries();
+
+  /** The first {@link #tableCount} are in use. */
+  private final List<KeyColumns> tables = new ArrayList<>();
+
+  private int tableCount;
 
   public LookupBatch() {
     this((_, _) -> {});
@@ -22,68 +24,50 @@ public final class LookupBatch {
     this.readListener = readListener;
   }
 
+  public void clear() {
+    tableCount = 0;
+    foundEntries.clear();
+  }
+
+  /** Returns the keys of the table {@code tableId}, for adding more. */
+  public KeyColumns getKeys(int tableId) {
+    for (int i = 0; i < tableCount; i++) {
+      if (tables.get(i).tableId == tableId) {
+        return tables.get(i);
+      }
+    }
+    if (tableCount == tables.size()) {
+      tables.add(new KeyColumns());
+    }
+    KeyColumns keys = tables.get(tableCount++);
+    keys.tableId = tableId;
+    keys.count = 0;
+    keys.startedCount = 0;
+    return keys;
+  }
+
+  /** Returns how many keys were found through a locator, so in a run that has a file. */
+  public int getOldEntryCount() {
+    return foundEntries.getCount();
+  }
+
+  public FoundEntry getOldEntry(int index) {
+    return foundEntries.getEntry(index);
+  }
+
   ReadListener getReadListener() {
     return readListener;
   }
 
-  public void clear() {
-    size = 0;
-    startedCount = 0;
-    isPrefetched = false;
+  FoundEntries getFoundEntries() {
+    return foundEntries;
   }
 
-  /** Adds a lookup of a 96-bit key. Keys must be uniformly distributed, as a keyed hash is. */
-  public Lookup add(int day, long keyHigh, int keyLow) {
-    if (size == lookups.length) {
-      doubleCapacity();
-    }
-    Lookup lookup = lookups[size++];
-    lookup.reset(day, keyHigh, keyLow);
-    return lookup;
+  int getTableCount() {
+    return tableCount;
   }
 
-  public int size() {
-    return size;
-  }
-
-  public Lookup get(int index) {
-    return lookups[Objects.checkIndex(index, size)];
-  }
-
-  /** Returns the end of the at most {@code maxSize} lookups of one day from {@code first} on. */
-  int findGroupEnd(int first, int maxSize) {
-    int day = lookups[first].getDay();
-    int limit = Math.min(size, first + maxSize);
-    int end = first + 1;
-    while (end < limit && lookups[end].getDay() == day) {
-      end++;
-    }
-    return end;
-  }
-
-  /** Returns how many of the first lookups are resolved or have a read in progress. */
-  int getStartedCount() {
-    return startedCount;
-  }
-
-  void setStartedCount(int startedCount) {
-    this.startedCount = startedCount;
-  }
-
-  boolean isPrefetched() {
-    return isPrefetched;
-  }
-
-  /** Lets the lookups start again, with what the prefetch has learned. */
-  void endPrefetch() {
-    startedCount = 0;
-    isPrefetched = true;
-  }
-
-  private void doubleCapacity() {
-    lookups = Arrays.copyOf(lookups, 2 * size);
-    for (int i = size; i < lookups.length; i++) {
-      lookups[i] = new Lookup();
-    }
+  KeyColumns getKeysAt(int index) {
+    return tables.get(index);
   }
 }

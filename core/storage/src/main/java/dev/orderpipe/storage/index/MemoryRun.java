@@ -17,11 +17,9 @@ import org.jspecify.annotations.Nullable;
  * while the writer reads what was inserted before its job was submitted.
  */
 final class MemoryRun implements Closeable {
-  private final FileScope files;
   private final IndexFileNames names;
   private final int number;
   private final int capacity;
-  private final ByteBuffer entries;
   private final long address;
   private final TailFiles tailFiles;
   private int count;
@@ -34,10 +32,9 @@ final class MemoryRun implements Closeable {
     this.names = names;
     this.number = number;
     capacity = context.layout().getRunEntryCount();
-    files = context.runtime().getFiles();
-    entries = ring.sliceEntries(context.layout().getFirstPosition(number), capacity);
+    ByteBuffer entries = ring.sliceEntries(context.layout().getFirstPosition(number), capacity);
     address = RawMemory.getAddress(entries);
-    tailFiles = new TailFiles(files, names.getTailPrefix(), number, entries);
+    tailFiles = new TailFiles(context.runtime().getFiles(), names.getTailPrefix(), number, entries);
   }
 
   int getNumber() {
@@ -59,11 +56,7 @@ final class MemoryRun implements Closeable {
 
   /** Fills the empty run from a snapshot, and adds its entries to {@code recent}. Blocking. */
   void load(List<StoredFile> snapshot, RecentEntries recent) throws IOException {
-    FileSeries format2Tail = new FileSeries(snapshot, names.getFormat2TailPrefix());
-    int length =
-        format2Tail.getNumbers().isEmpty()
-            ? tailFiles.load(new FileSeries(snapshot, names.getTailPrefix()))
-            : loadFormat2Tail(format2Tail);
+    int length = tailFiles.load(new FileSeries(snapshot, names.getTailPrefix()));
     for (long entry = address; entry < address + length; entry += IndexEntry.BYTES) {
       countEntry(IndexEntry.hash(recent.add(IndexEntry.getKeyHigh(entry))));
     }
@@ -95,20 +88,6 @@ final class MemoryRun implements Closeable {
     tailFiles.close();
   }
 
-  /** Widens the entries in place, from the last one, and returns their new length in bytes. */
-  private int loadFormat2Tail(FileSeries tail) throws IOException {
-    ByteBuffer narrowEntries = entries.slice(0, capacity * IndexEntry.FORMAT_2_BYTES);
-    try (TailFiles chunks =
-        new TailFiles(files, names.getFormat2TailPrefix(), number, narrowEntries)) {
-      int entryCount = chunks.load(tail) / IndexEntry.FORMAT_2_BYTES;
-      byte[] entry = new byte[IndexEntry.BYTES];
-      for (int i = entryCount - 1; i >= 0; i--) {
-        narrowEntries.get(i * IndexEntry.FORMAT_2_BYTES, entry, 0, IndexEntry.FORMAT_2_BYTES);
-        entries.put(i * IndexEntry.BYTES, entry);
-      }
-      return entryCount * IndexEntry.BYTES;
-    }
-  }
 
   private List<StoredFile> listFlushedFiles() throws IOException {
     if (flushResult == null) {

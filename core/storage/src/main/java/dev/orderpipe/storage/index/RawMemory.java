@@ -37,6 +37,10 @@ final class RawMemory {
     return ALL.get(LONG, address);
   }
 
+  static void putByte(long address, byte value) {
+    ALL.set(ValueLayout.JAVA_BYTE, address, value);
+  }
+
   static void putInt(long address, int value) {
     ALL.set(INT, address, value);
   }

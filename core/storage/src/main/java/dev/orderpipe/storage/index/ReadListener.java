@@ -2,8 +2,8 @@ package dev.orderpipe.storage.index;
 
 import dev.orderpipe.storage.block.ReadMode;
 
-/** Learns which lookups of a {@link LookupBatch} read a file. */
+/** Learns which keys of a {@link LookupBatch} cause a file read. */
 public interface ReadListener {
-  /** Runs on the polling thread when the read has started. */
-  void onReadStarted(int lookupIndex, ReadMode mode);
+  /** {@code mode} is {@code BLOCKING} if the page cache lacked the data. */
+  void onReadStarted(int ownerId, ReadMode mode);
 }

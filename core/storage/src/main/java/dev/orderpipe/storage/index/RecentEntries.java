@@ -3,35 +3,47 @@ package dev.orderpipe.storage.index;
 import java.nio.ByteBuffer;
 
 /**
- * Finds a day's newest entries by key, through a table of {@link Bucket}s over an {@link
- * EntryRing}. Looking up and inserting a new key touch one random cache line together.
+ * Finds a table's newest entries by key, through {@link Bucket}s over an {@link EntryRing}. Looking
+ * up and inserting a new key touch one random cache line together.
  *
- * <p>A reference is the day's entry count after an insert, modulo 2^24, so it expires by itself. An
- * entry links to the previous one of its bucket, which keeps an entry reachable after it has been
- * shifted out. The table may start with any content, because a hit compares the entry's whole key.
+ * <p>A reference is the number of inserts into the buckets, modulo 2^24, so it expires by itself.
+ * An entry links to the previous one of its bucket, which keeps an entry reachable after its slot
+ * was overwritten. The buckets may start with any content, because a hit compares the whole key.
  */
 final class RecentEntries {
-  private final ByteBuffer table;
-  private final long tableAddress;
-  private final int bucketBits;
+  /** No entry has this address. */
+  static final long ABSENT = 0;
+
+  /** The memory of the buckets, and the last reference that was stored in it. */
+  record Buckets(ByteBuffer memory, int lastReference) {}
+
+  private final ByteBuffer bucketMemory;
+  private final long bucketsAddress;
+  private final int bucketShift;
   private final EntryRing ring;
   private final int maxCachedCount;
-  private long firstPosition;
+  private final long firstPosition;
   private long nextPosition;
+  private int lastReference;
 
-  RecentEntries(IndexLayout layout, ByteBuffer table, EntryRing ring, long firstPosition) {
-    this.table = table;
+  /** Keeps the compiler from removing the loads that only fill the cache. */
+  @SuppressWarnings("unused")
+  private int touchedSum;
+
+  RecentEntries(IndexLayout layout, Buckets buckets, EntryRing ring, long firstPosition) {
     this.ring = ring;
     this.firstPosition = firstPosition;
-    tableAddress = RawMemory.getAddress(table);
-    bucketBits = layout.getBucketBits();
+    bucketMemory = buckets.memory();
+    lastReference = buckets.lastReference();
+    bucketsAddress = RawMemory.getAddress(bucketMemory);
+    bucketShift = Long.SIZE - layout.getBucketBits();
     maxCachedCount = layout.getCachedEntryCount();
     nextPosition = firstPosition;
     ring.setNextPosition(firstPosition);
   }
 
-  ByteBuffer getTable() {
-    return table;
+  Buckets getBuckets() {
+    return new Buckets(bucketMemory, lastReference);
   }
 
   EntryRing getRing() {
@@ -42,87 +54,74 @@ final class RecentEntries {
     return nextPosition;
   }
 
-  /** Returns how many of the newest entries a search may use. */
-  int getCachedCount() {
-    return (int) Math.min(maxCachedCount, nextPosition - firstPosition);
-  }
-
-  /** Excludes the entries before {@code position} from later searches. */
-  void expireEntriesBefore(long position) {
-    firstPosition = position;
-  }
-
-  long getBucketAddress(long keyHigh) {
-    return tableAddress + (keyHigh >>> -bucketBits) * Bucket.BYTES;
+  /** Loads the buckets of {@code count} keys into the processor's cache, with overlapping misses. */
+  void touchBuckets(long[] keyHighs, int count) {
+    long address = bucketsAddress;
+    int shift = bucketShift;
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += RawMemory.getByte(address + (keyHighs[i] >>> shift) * Bucket.BYTES);
+    }
+    touchedSum = sum;
   }
 
   /** Makes the ring's next entry reachable by its key, and returns the entry's address. */
   long add(long keyHigh) {
-    long bucket = getBucketAddress(keyHigh);
-    int link = Bucket.getReference(bucket, 0);
-    Bucket.push(bucket, keyHigh, (int) ++nextPosition);
-    return ring.append(link);
+    nextPosition++;
+    return ring.append(Bucket.push(getBucketAddress(keyHigh), keyHigh, ++lastReference));
   }
 
-  /** Returns the age of the first entry that {@link #find} would read if it is cached. */
-  int getFirstCandidateAge(long keyHigh) {
-    long bucket = getBucketAddress(keyHigh);
-    int slots = Bucket.matchSlots(bucket, keyHigh);
-    int slot = Integer.numberOfTrailingZeros(slots) & Bucket.OLDEST_SLOT;
-    // Without a match, the second term makes the age exceed that of every cached entry.
-    return getAge(Bucket.getReference(bucket, slot)) | (((slots - 1) >> Short.SIZE) >>> 1);
+  /** Like {@link #findEntry}, among all entries that the ring still holds. */
+  long findCachedEntry(long keyHigh, int keyLow) {
+    return findEntry(keyHigh, keyLow, Math.max(firstPosition, nextPosition - maxCachedCount));
   }
 
-  /** Returns whether one of the newest {@code count} entries may have left the key's bucket. */
-  boolean hasOverflowed(long keyHigh, int count) {
-    return getAge(Bucket.getReference(getBucketAddress(keyHigh), Bucket.OLDEST_SLOT)) < count;
-  }
-
-  /** Searches the entries that were added from {@code position} on. */
-  boolean findSince(Lookup lookup, long position) {
+  /** Returns the address of the key's entry from {@code position} on, or {@link #ABSENT}. */
+  long findEntry(long keyHigh, int keyLow, long position) {
     int count = (int) (nextPosition - position);
-    return getAge(Bucket.getReference(getBucketAddress(lookup.getKeyHigh()), 0)) < count
-        && findByLinks(lookup, 0, count);
+    long bucket = getBucketAddress(keyHigh);
+    long secondWord = RawMemory.getLong(bucket + Long.BYTES);
+    int slots = Bucket.matchSlots(RawMemory.getLong(bucket), secondWord, keyHigh);
+    long entry = slots == 0 ? ABSENT : searchSlots(keyHigh, keyLow, slots, count);
+    int oldestAge = getAge(Bucket.getReference(bucket, Bucket.getOldestSlot(secondWord)));
+    return oldestAge < count && entry == ABSENT
+        ? searchLinks(keyHigh, keyLow, oldestAge, count)
+        : entry;
   }
 
-  /** Searches those of the newest {@code count} entries that are still in the key's bucket. */
-  boolean find(Lookup lookup, int count) {
-    long bucket = getBucketAddress(lookup.getKeyHigh());
-    for (int slots = Bucket.matchSlots(bucket, lookup.getKeyHigh());
-        slots != 0;
-        slots &= slots - 1) {
-      int age = getAge(Bucket.getReference(bucket, Integer.numberOfTrailingZeros(slots)));
-      if (age < count && IndexEntry.readIfEqual(ring.getEntryAddress(age), lookup)) {
-        return true;
+  private long searchSlots(long keyHigh, int keyLow, int slots, int count) {
+    long bucket = getBucketAddress(keyHigh);
+    for (int remaining = slots; remaining != 0; remaining &= remaining - 1) {
+      int age = getAge(Bucket.getReference(bucket, Integer.numberOfTrailingZeros(remaining)));
+      if (age < count && IndexEntry.hasKey(ring.getEntryAddress(age), keyHigh, keyLow)) {
+        return ring.getEntryAddress(age);
       }
     }
-    return false;
+    return ABSENT;
   }
 
-  /**
-   * Searches the newest {@code count} entries from {@code firstSlot} of the key's bucket on,
-   * including those that have left it. Each step is a cache miss.
-   */
-  boolean findByLinks(Lookup lookup, int firstSlot, int count) {
-    long bucket = getBucketAddress(lookup.getKeyHigh());
+  /** Searches the entries whose slots were overwritten. Each step is a cache miss. */
+  private long searchLinks(long keyHigh, int keyLow, int firstAge, int count) {
+    // Only a reference from the initial content leads to a newer entry or another bucket.
     int previousAge = -1;
-    int age = getAge(Bucket.getReference(bucket, firstSlot));
-    // Only a reference from the table's initial content leads to a newer entry or another bucket.
-    while (age > previousAge && age < count) {
+    for (int age = firstAge; age > previousAge && age < count; age = getAge(ring.getLink(age))) {
       long entry = ring.getEntryAddress(age);
-      if (getBucketAddress(IndexEntry.getKeyHigh(entry)) != bucket) {
-        return false;
+      if (getBucketAddress(IndexEntry.getKeyHigh(entry)) != getBucketAddress(keyHigh)) {
+        break;
       }
-      if (IndexEntry.readIfEqual(entry, lookup)) {
-        return true;
+      if (IndexEntry.hasKey(entry, keyHigh, keyLow)) {
+        return entry;
       }
       previousAge = age;
-      age = getAge(ring.getLink(age));
     }
-    return false;
+    return ABSENT;
+  }
+
+  private long getBucketAddress(long keyHigh) {
+    return bucketsAddress + (keyHigh >>> bucketShift) * Bucket.BYTES;
   }
 
   private int getAge(int reference) {
-    return ((int) nextPosition - reference) & Bucket.REFERENCE_MASK;
+    return (lastReference - reference) & Bucket.REFERENCE_MASK;
   }
 }

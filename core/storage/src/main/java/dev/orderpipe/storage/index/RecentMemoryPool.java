@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.storage.index.RecentEntries.Buckets;
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.StoreRuntime;
@@ -8,79 +9,60 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** Reuses the memory of dropped days, and takes the page faults of new memory on a worker. */
+/** Reuses the memory of dropped tables, and takes the page faults of new memory on a worker. */
 final class RecentMemoryPool {
   /** A ring becomes resident in steps of about 1 MiB, at least two steps ahead of its inserts. */
   private static final int POPULATION_STEP_ENTRIES = 1 << 15;
 
   private static final int POPULATION_LEAD_ENTRIES = 2 * POPULATION_STEP_ENTRIES;
 
-  /** One for the current day, and one for the previous or the next day. */
-  private static final int STEADY_TABLE_COUNT = 2;
 
   private final StoreRuntime runtime;
   private final IndexLayout layout;
-  private final ArrayDeque<ByteBuffer> freeTables = new ArrayDeque<>();
+  private final ArrayDeque<Buckets> freeBuckets = new ArrayDeque<>();
   private final ArrayDeque<EntryRing> freeRings = new ArrayDeque<>();
-  private int tableCount;
+  private int allocationCount;
 
-  /** Blocks while it makes the first table resident. */
+  /** Blocks while it makes the first buckets resident. */
   RecentMemoryPool(StoreRuntime runtime, IndexLayout layout) {
     this.runtime = runtime;
     this.layout = layout;
-    MemoryPages.populatePages(addTable());
+    MemoryPages.populatePages(addBuckets());
   }
 
   /** Does not block, and clears nothing. */
   RecentEntries createEntries(long firstPosition) {
-    if (freeTables.isEmpty()) {
-      addTable();
+    if (freeBuckets.isEmpty()) {
+      addBuckets();
     }
     EntryRing ring =
         freeRings.isEmpty()
             ? new EntryRing(runtime.getMemory(), layout.getRingCapacity())
             : freeRings.pop();
-    return new RecentEntries(layout, freeTables.pop(), ring, firstPosition);
+    return new RecentEntries(layout, freeBuckets.pop(), ring, firstPosition);
   }
 
-  /** Takes back the table at once, and the ring after the writer's queued jobs have read it. */
+  /** Takes back the buckets at once, and the ring after the writer's queued jobs have read it. */
   void releaseEntries(RecentEntries entries) {
-    freeTables.push(entries.getTable());
+    freeBuckets.push(entries.getBuckets());
     EntryRing ring = entries.getRing();
     runtime.closeLater(List.<Closeable>of(ring::discardPages), () -> freeRings.push(ring));
   }
 
-  /** Keeps only the last run of {@code entries} in memory, which starts at {@code position}. */
-  void releaseOtherRuns(RecentEntries entries, long position) {
-    entries.expireEntriesBefore(position);
-    runtime.closeLater(
-        List.<Closeable>of(
-            () -> entries.getRing().discardOtherPages(position, layout.getRunEntryCount())));
-  }
 
-  /**
-   * Releases the oldest run of {@code entries}. No insert may reuse its part of the ring before
-   * {@code onReleased} has run.
-   */
-  void releaseRun(RecentEntries entries, int runNumber, Runnable onReleased) {
-    long position = layout.getFirstPosition(runNumber);
-    entries.expireEntriesBefore(position + layout.getRunEntryCount());
-    runInBackground(
-        () -> entries.getRing().discardRunPages(position, layout.getRunEntryCount()), onReleased);
-  }
 
-  /** Ensures a resident table for the next day. A node without load does not spend that memory. */
-  void prepareNextDay() {
-    if (tableCount < STEADY_TABLE_COUNT) {
-      prepareFreeTable();
+  /** Like {@link #prepareFreeBuckets}, only once: a node without load spends no further memory. */
+  void prepareSecondBuckets() {
+    if (allocationCount == 1) {
+      prepareFreeBuckets();
     }
   }
 
-  /** Ensures a resident table for a day that is about to begin. */
-  void prepareFreeTable() {
-    if (freeTables.isEmpty()) {
-      ByteBuffer table = addTable();
-      runInBackground(() -> MemoryPages.populatePages(table));
+  /** Ensures resident buckets for the next table, whose first inserts would take page faults. */
+  void prepareFreeBuckets() {
+    if (freeBuckets.isEmpty()) {
+      ByteBuffer memory = addBuckets();
+      runInBackground(() -> MemoryPages.populatePages(memory));
     }
   }
 
@@ -100,23 +82,22 @@ final class RecentMemoryPool {
     return position + count;
   }
 
-  private ByteBuffer addTable() {
-    tableCount++;
-    freeTables.push(runtime.getMemory().allocateHugePages(Bucket.BYTES << layout.getBucketBits()));
-    return freeTables.getFirst();
+  private ByteBuffer addBuckets() {
+    allocationCount++;
+    ByteBuffer memory =
+        runtime.getMemory().allocateHugePages(Bucket.BYTES << layout.getBucketBits());
+    freeBuckets.push(new Buckets(memory, /* lastReference= */ 0));
+    return memory;
   }
+
 
   private void runInBackground(Runnable action) {
-    runInBackground(action, () -> {});
-  }
-
-  private void runInBackground(Runnable action, Runnable onCompleted) {
     runtime.submit(
         runtime.getWorker("allocator", Priority.BACKGROUND),
         () -> {
           action.run();
           return action;
         },
-        _ -> onCompleted.run());
+        _ -> {});
   }
 }

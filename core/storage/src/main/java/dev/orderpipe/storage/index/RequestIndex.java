@@ -10,60 +10,41 @@ import dev.orderpipe.storage.block.ReadPool.Purpose;
 import dev.orderpipe.storage.block.StoreRuntime;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps a trading day and a 96-bit key to a sequence number, a fingerprint and 64 bits of tags,
- * which take no space in a run file if they are 0. Entries are never changed, and are removed a day
- * at a time. After the load, only the polling thread uses the index, and no method waits for the
- * disk. The day {@link #ARCHIVE_DAY} is never removed, and has smaller runs.
+ * Numbered tables that map a 96-bit key to a sequence number, a fingerprint and 64 bits of tags,
+ * which take no space in a run file if they are 0. Entries are never changed, and are removed a
+ * table at a time. After the load, only the polling thread uses the index, and no method waits for
+ * the disk.
  *
- * <p>For each batch of records, fill a {@link LookupBatch} and call {@link #resolve} until it
- * returns true. Then apply the records with {@link #find}, {@link #insert} and {@link
- * #dropDaysBefore}. Results and the state hash depend only on the sequence of those calls.
+ * <p>For each batch of records, add every key that it may search in an existing table to a {@link
+ * LookupBatch}, and call {@link #resolve} until it returns true. Then apply the records with {@link
+ * #findEntry}, {@link #insertEntry} and {@link #dropTable}. Results and the state hash depend only
+ * on the sequence of those calls.
  */
 public final class RequestIndex implements AutoCloseable {
-  public static final int ARCHIVE_DAY = Integer.MAX_VALUE;
-
-  /** The memory budget has full rings for the current and the previous day. */
-  private static final int BUDGETED_RING_COUNT = 2;
-
-  private static final int MAX_CACHED_ARCHIVE_RUNS = 3;
-
   private final IndexContext context;
-  private final IndexContext archiveContext;
-  private final List<DayIndex> days = new ArrayList<>();
+  private final List<IndexTable> tables = new ArrayList<>();
+  private final FoundEntry recentEntry = new FoundEntry();
   private final AtomicLong writeStallCount;
-
-  /**
-   * By the parity of the day, because undated requests alternate between two days. The archive is
-   * last.
-   */
-  private final @Nullable DayIndex[] lastUsedDays = new DayIndex[3];
-
+  private LookupBatch resolvedBatch = new LookupBatch();
+  private @Nullable IndexTable lastUsedTable;
   private long stateHash;
-  private long lastSequence;
-  private long lastArchiveSequence;
   private int batchInsertCount;
   private boolean hasStartedMaintenance;
 
-  private RequestIndex(IndexContext context, IndexContext archiveContext, List<StoredFile> snapshot)
-      throws IOException {
+  private RequestIndex(IndexContext context, List<StoredFile> snapshot) throws IOException {
     this.context = context;
-    this.archiveContext = archiveContext;
     writeStallCount = context.runtime().registerMetric("write_stalls_total");
-    // The newest day gets memory first.
-    for (int day : IndexFileNames.listDays(snapshot).reversed()) {
-      days.add(DayIndex.load(context, day, snapshot));
+    // The table with the highest ID gets memory first.
+    for (int tableId : IndexFileNames.listTableIds(snapshot).reversed()) {
+      tables.add(IndexTable.load(context, tableId, snapshot));
     }
-    if (new IndexFileNames(ARCHIVE_DAY).hasFiles(snapshot)) {
-      days.add(DayIndex.load(archiveContext, ARCHIVE_DAY, snapshot));
-    }
-    stateHash = days.stream().mapToLong(DayIndex::getStateHash).sum();
+    stateHash = tables.stream().mapToLong(IndexTable::getStateHash).sum();
   }
 
   /** Loads the files of {@code snapshot} whose names start with "index/". Blocking. */
@@ -87,18 +68,17 @@ public final class RequestIndex implements AutoCloseable {
       throws IOException {
     IndexContext context =
         StoreRuntime.load(
-            "index", environment, store, runtime -> IndexContext.createForDays(runtime, settings));
-    IndexContext archiveContext = IndexContext.createForArchive(context.runtime(), settings);
+            "index", environment, store, runtime -> IndexContext.create(runtime, settings));
     context.segmentLoader().preloadSegments(localSnapshot);
     return snapshot -> {
       context.segmentLoader().releaseSegmentsNotIn(snapshot);
-      return context.runtime().runLoader(_ -> new RequestIndex(context, archiveContext, snapshot));
+      return context.runtime().runLoader(_ -> new RequestIndex(context, snapshot));
     };
   }
 
   /**
    * Continues the lookups of {@code batch}. Returns whether all are resolved and inserts may
-   * follow.
+   * follow. {@code batch} must then stay unchanged until its records are applied.
    *
    * @throws IOException if a read or write has failed, after which the index is unusable
    */
@@ -107,43 +87,30 @@ public final class RequestIndex implements AutoCloseable {
       // A load leaves merges to repeat, but cannot submit jobs from its worker.
       hasStartedMaintenance = true;
       context.maintenance().startNextStep();
-      archiveContext.maintenance().startNextStep();
     }
-
     context.runtime().checkFailure();
-    int archiveFlushLimit = computeArchiveFlushLimit();
-    DayIndex archive = getDay(ARCHIVE_DAY);
-    if (archive != null) {
-      archive.releaseOldRuns(Math.min(archiveFlushLimit - 1, MAX_CACHED_ARCHIVE_RUNS));
-    }
-    if (isWriteStalled(archiveFlushLimit)) {
+    if (isWriteStalled()) {
       writeStallCount.incrementAndGet();
       return false;
     }
-    // Only without a stall are all entries that have no file among the cached ones.
-    startLookups(Purpose.STAMPED, batch, /* isPrefetch= */ false);
-    context.runtime().checkFailure();
-    batchInsertCount = 0;
-    for (int i = 0; i < days.size(); i++) {
-      days.get(i).populateRing();
-      days.get(i).prioritizeLateFlush();
+    for (int i = 0; i < tables.size(); i++) {
+      tables.get(i).beginBatch();
     }
-    return isResolved(Purpose.STAMPED, batch);
+    boolean isResolved = continueLookups(Purpose.STAMPED, batch, /* isPrefetch= */ false);
+    context.runtime().checkFailure();
+    resolvedBatch = batch;
+    batchInsertCount = 0;
+    return isResolved;
   }
 
   /** Returns whether {@link #resolve} waits for a read that is still in progress. */
   public boolean hasRunningReads() {
-    return context.stampedResolver().hasRunningReads()
-        || archiveContext.stampedResolver().hasRunningReads();
+    return context.stampedResolver().hasRunningReads();
   }
 
-  /**
-   * Starts the reads of a later {@code batch}. It may be reused at once, or be passed to {@link
-   * #resolve} in its turn, which then repeats few probes of the locators.
-   */
+  /** Reads the blocks of a later {@code batch} into the page cache. It may be reused at once. */
   public void prefetch(LookupBatch batch) {
-    startLookups(Purpose.STAMPED, batch, /* isPrefetch= */ true);
-    batch.endPrefetch();
+    continueLookups(Purpose.STAMPED, batch, /* isPrefetch= */ true);
   }
 
   /**
@@ -151,76 +118,55 @@ public final class RequestIndex implements AutoCloseable {
    * whether all their reads have ended.
    */
   public boolean resolveUnstamped(LookupBatch batch) {
-    startLookups(Purpose.UNSTAMPED, batch, /* isPrefetch= */ false);
-    return isResolved(Purpose.UNSTAMPED, batch);
+    return continueLookups(Purpose.UNSTAMPED, batch, /* isPrefetch= */ false);
   }
 
-  /** Returns whether the key of a resolved {@code lookup} is present now, and sets its entry. */
-  public boolean find(Lookup lookup) {
-    DayIndex day = getDay(lookup.getDay());
-    if (day == null) {
-      lookup.setEntry(0, 0, 0);
-      return false;
+  /** Returns the entry of a key of the resolved batch, which is valid until the next call. */
+  public @Nullable FoundEntry findEntry(int tableId, long keyHigh, int keyLow) {
+    IndexTable table = findTable(tableId);
+    if (table == null) {
+      return null;
     }
-    return lookup.isFound() || day.findNewEntry(lookup);
+    // A linear search, so it runs only in tests.
+    assert table.isInMemory() || resolvedBatch.getKeys(tableId).containsKey(keyHigh, keyLow);
+    long address = table.findRecentEntry(keyHigh, keyLow);
+    if (address != RecentEntries.ABSENT) {
+      IndexEntry.readValues(address, recentEntry);
+      return recentEntry;
+    }
+    return resolvedBatch.getFoundEntries().findEntry(tableId, keyHigh, keyLow);
   }
 
-  /** Adds the key that {@link #find} has just reported absent. Its day must not be dropped. */
-  public void insert(Lookup lookup, long sequence, long fingerprint, long tags) {
-    boolean isArchive = lookup.getDay() == ARCHIVE_DAY;
+  /** Adds an absent key, and its table if needed. A dropped table's ID must not be used again. */
+  public void insertEntry(
+      int tableId, long keyHigh, int keyLow, long sequence, long fingerprint, long tags) {
     Invariants.check(
-        !lookup.isFound() && sequence > (isArchive ? lastArchiveSequence : lastSequence),
-        "new keys get ascending sequence numbers");
-    if (isArchive) {
-      lastArchiveSequence = sequence;
-    } else {
-      lastSequence = sequence;
+        ++batchInsertCount <= IndexLayout.MAX_BATCH_INSERTS && sequence > 0,
+        "a batch fits in the ring, and has positive sequence numbers");
+    IndexTable table = findTable(tableId);
+    if (table == null) {
+      table = addTable(tableId);
     }
-    Invariants.check(
-        ++batchInsertCount <= IndexLayout.MAX_BATCH_INSERTS, "a batch fits in the ring");
-    DayIndex day = getDay(lookup.getDay());
-    if (day == null) {
-      day = DayIndex.createEmpty(isArchive ? archiveContext : context, lookup.getDay());
-      days.addFirst(day);
+    stateHash += table.insertEntry(keyHigh, keyLow, sequence, fingerprint, tags);
+  }
+
+  /** Removes all entries of a table, if it exists. */
+  public void dropTable(int tableId) {
+    IndexTable table = findTable(tableId);
+    if (table != null) {
+      stateHash -= table.getStateHash();
+      tables.remove(table);
+      lastUsedTable = null;
+      table.drop();
     }
-    stateHash -= day.getStateHash();
-    day.insert(lookup, sequence, fingerprint, tags);
-    stateHash += day.getStateHash();
   }
 
-  /** Removes whole days. */
-  public void dropDaysBefore(int firstKeptDay) {
-    dropDaysBetween(0, firstKeptDay);
+  public long getEntryCount(int tableId) {
+    IndexTable table = findTable(tableId);
+    return table == null ? 0 : table.getEntryCount();
   }
 
-  /**
-   * Removes the days before {@code firstKeptDay}, except those up to {@code lastPermanentDay}.
-   * These release their cached entries, and take no further insert.
-   */
-  public void dropDaysBetween(int lastPermanentDay, int firstKeptDay) {
-    for (int i = days.size() - 1; i >= 0; i--) {
-      int day = days.get(i).getDay();
-      if (day < firstKeptDay && day <= lastPermanentDay) {
-        days.get(i).releaseCache();
-      } else if (day < firstKeptDay) {
-        stateHash -= days.get(i).getStateHash();
-        days.remove(i).drop();
-      }
-    }
-    Arrays.fill(lastUsedDays, null);
-  }
-
-  /** Prepares a table for the day that is about to get its first entry. */
-  public void prepareNextDay() {
-    context.recentPool().prepareFreeTable();
-  }
-
-  public long getEntryCount(int day) {
-    DayIndex index = getDay(day);
-    return index == null ? 0 : index.getEntryCount();
-  }
-
-  /** Returns a hash of all entries and their days, independent of the insertion order. */
+  /** Returns a hash of all entries and their tables, independent of the insertion order. */
   public long getStateHash() {
     return stateHash;
   }
@@ -234,7 +180,9 @@ public final class RequestIndex implements AutoCloseable {
       Consumer<List<StoredFile>> onSuccess,
       Consumer<IOException> onFailure) {
     List<Worker.Task<List<StoredFile>>> parts = new ArrayList<>();
-    days.forEach(day -> parts.addAll(day.captureSnapshot()));
+    for (IndexTable table : tables) {
+      table.captureSnapshot(parts);
+    }
     context.runtime().writeSnapshot(parts, ownerFile, onSuccess, onFailure);
   }
 
@@ -243,72 +191,48 @@ public final class RequestIndex implements AutoCloseable {
     context.runtime().close();
   }
 
-  private boolean isResolved(Purpose purpose, LookupBatch batch) {
-    return batch.getStartedCount() == batch.size()
-        && !context.getResolver(purpose).hasPendingResults()
-        && !archiveContext.getResolver(purpose).hasPendingResults();
-  }
-
-  private void startLookups(Purpose purpose, LookupBatch batch, boolean isPrefetch) {
-    while (batch.getStartedCount() < batch.size()) {
-      int first = batch.getStartedCount();
-      int end = batch.findGroupEnd(first, LookupBatch.MAX_GROUP_SIZE);
-      DayIndex day = getDay(batch.get(first).getDay());
-      LookupResolver resolver = (day == null ? context : day.getContext()).getResolver(purpose);
-      if (!resolver.hasIdleRead()) {
-        return;
-      }
-      batch.setStartedCount(
-          day == null ? end : resolver.startGroup(day, batch, first, end, isPrefetch));
+  /** Keeps {@link #tables} in the order of a load, so that all replicas list their files alike. */
+  private IndexTable addTable(int tableId) {
+    IndexTable table = IndexTable.createEmpty(context, tableId);
+    int index = 0;
+    while (index < tables.size() && tables.get(index).getId() > tableId) {
+      index++;
     }
+    tables.add(index, table);
+    return table;
   }
 
-  /**
-   * Returns the number of the archive's full runs without a file at which inserts wait. Those
-   * beyond {@link IndexLayout#MAX_PENDING_FLUSHES} take memory that the days do not use.
-   */
-  private int computeArchiveFlushLimit() {
-    long unusedRingEntries = (long) BUDGETED_RING_COUNT * context.layout().getCachedEntryCount();
-    for (int i = 0; i < days.size(); i++) {
-      if (days.get(i).getDay() != ARCHIVE_DAY) {
-        unusedRingEntries -= days.get(i).getRecentEntries().getCachedCount();
+  private boolean continueLookups(Purpose purpose, LookupBatch batch, boolean isPrefetch) {
+    LookupResolver resolver = context.getResolver(purpose);
+    for (int i = 0; i < batch.getTableCount(); i++) {
+      KeyColumns keys = batch.getKeysAt(i);
+      IndexTable table = findTable(keys.tableId);
+      if (table != null && !resolver.startLookups(table, batch, keys, isPrefetch)) {
+        return false;
       }
     }
-    long unusedEntries =
-        Math.max(0, unusedRingEntries)
-            + context.segmentPool().getUnusedBytes() / EntryRing.BYTES_PER_ENTRY;
-    IndexLayout layout = archiveContext.layout();
-    return Math.clamp(
-        IndexLayout.MAX_PENDING_FLUSHES + (unusedEntries >> layout.runBits()),
-        IndexLayout.MAX_PENDING_FLUSHES,
-        layout.maxPendingFlushes());
+    return !resolver.hasPendingResults();
   }
 
-  private boolean isWriteStalled(int archiveFlushLimit) {
-    for (int i = 0; i < days.size(); i++) {
-      DayIndex day = days.get(i);
-      if (day.isWriteStalled(
-          day.getDay() == ARCHIVE_DAY ? archiveFlushLimit : IndexLayout.MAX_PENDING_FLUSHES)) {
+  private boolean isWriteStalled() {
+    for (int i = 0; i < tables.size(); i++) {
+      if (tables.get(i).isWriteStalled()) {
         return true;
       }
     }
-    return context.segmentPool().isExhausted() || archiveContext.segmentPool().isExhausted();
+    return context.segmentPool().isExhausted();
   }
 
-  private @Nullable DayIndex getDay(int day) {
-    int slot = day == ARCHIVE_DAY ? lastUsedDays.length - 1 : day & 1;
-    DayIndex index = lastUsedDays[slot];
-    if (index == null || index.getDay() != day) {
-      index = findDay(day);
-      lastUsedDays[slot] = index;
-    }
-    return index;
+  private @Nullable IndexTable findTable(int tableId) {
+    IndexTable table = lastUsedTable;
+    return table != null && table.getId() == tableId ? table : searchTables(tableId);
   }
 
-  private @Nullable DayIndex findDay(int day) {
-    for (int i = 0; i < days.size(); i++) {
-      if (days.get(i).getDay() == day) {
-        return days.get(i);
+  private @Nullable IndexTable searchTables(int tableId) {
+    for (int i = 0; i < tables.size(); i++) {
+      if (tables.get(i).getId() == tableId) {
+        lastUsedTable = tables.get(i);
+        return lastUsedTable;
       }
     }
     return null;

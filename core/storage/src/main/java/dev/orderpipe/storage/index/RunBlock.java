@@ -29,11 +29,16 @@ final class RunBlock {
     sequenceOffset = KEY_HIGH_OFFSET + keyHighBytes;
   }
 
-  /** The entries must be in ascending order of sequence number. */
   void encode(long[] entryAddresses, int count, Block target) {
-    long firstSequence = count == 0 ? 0 : IndexEntry.getSequence(entryAddresses[0]);
-    long lastSequence = count == 0 ? 0 : IndexEntry.getSequence(entryAddresses[count - 1]);
-    int taggedCount = countTaggedEntries(entryAddresses, count);
+    long firstSequence = count == 0 ? 0 : Long.MAX_VALUE;
+    long lastSequence = 0;
+    int taggedCount = 0;
+    for (int i = 0; i < count; i++) {
+      long sequence = IndexEntry.getSequence(entryAddresses[i]);
+      firstSequence = Math.min(firstSequence, sequence);
+      lastSequence = Math.max(lastSequence, sequence);
+      taggedCount += getTagFlag(entryAddresses[i]);
+    }
     int flagBits = Integer.signum(taggedCount);
     long maxDistance = (lastSequence - firstSequence) << flagBits;
     int unusedBytes = Long.numberOfLeadingZeros(maxDistance | 1) / Byte.SIZE;
@@ -55,21 +60,21 @@ final class RunBlock {
     }
   }
 
-  /** Sets the entry of {@code lookup} if {@code block}, which its key selects, has the key. */
-  void search(Block block, Lookup lookup) {
+  /** Sets the values of {@code entry} if {@code block}, which its key selects, has the key. */
+  void search(Block block, FoundEntry entry) {
     Buffer buffer = block.getBuffer();
     int lengthField = Byte.toUnsignedInt(buffer.getByte(ENTRY_LENGTH_OFFSET));
     int flagBits = lengthField >>> ENTRY_LENGTH_BITS;
     int entryBytes = lengthField & ((1 << ENTRY_LENGTH_BITS) - 1);
     for (int offset = HEADER_BYTES; offset < block.getLength(); ) {
       int tagFlag = buffer.getByte(offset + sequenceOffset) & flagBits;
-      if (buffer.getInt(offset) == lookup.getKeyLow()
-          && truncate(buffer.getLong(offset + KEY_HIGH_OFFSET) ^ lookup.getKeyHigh(), keyHighBytes)
+      if (buffer.getInt(offset) == entry.keyLow
+          && truncate(buffer.getLong(offset + KEY_HIGH_OFFSET) ^ entry.keyHigh, keyHighBytes)
               == 0) {
         long distance =
             truncate(buffer.getLong(offset + sequenceOffset), entryBytes - sequenceOffset)
                 >>> flagBits;
-        lookup.setEntry(
+        entry.setValues(
             buffer.getLong(0) + distance,
             buffer.getLong(offset + FINGERPRINT_OFFSET),
             tagFlag == 0 ? 0 : buffer.getLong(offset + entryBytes));
@@ -79,13 +84,6 @@ final class RunBlock {
     }
   }
 
-  private static int countTaggedEntries(long[] entryAddresses, int count) {
-    int taggedCount = 0;
-    for (int i = 0; i < count; i++) {
-      taggedCount += getTagFlag(entryAddresses[i]);
-    }
-    return taggedCount;
-  }
 
   private static int getTagFlag(long entryAddress) {
     return Long.signum(IndexEntry.getTags(entryAddress)) & 1;

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * A Bloom filter of fixed size over one day's locators below {@link #LEVEL}. One cache miss in it
+ * A Bloom filter of fixed size over one table's locators below {@link #LEVEL}. One cache miss in it
  * spares most new keys the three misses in each of those locators. It is derived from them, and
  * starts again whenever they have been merged into a locator of that level.
  *

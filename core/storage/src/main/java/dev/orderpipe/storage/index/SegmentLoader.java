@@ -35,9 +35,9 @@ final class SegmentLoader {
   /** Stops at an unreadable file, which the snapshot that is then loaded may not need. */
   void preloadSegments(List<StoredFile> snapshot) {
     try {
-      for (int day : IndexFileNames.listDays(snapshot).reversed()) {
+      for (int tableId : IndexFileNames.listTableIds(snapshot).reversed()) {
         for (int level = 0; level <= Locator.MAX_LEVEL; level++) {
-          preloadSeries(new FileSeries(snapshot, new IndexFileNames(day).getSegmentPrefix(level)));
+          preloadSeries(new FileSeries(snapshot, new IndexFileNames(tableId).getSegmentPrefix(level)));
         }
       }
     } catch (IOException e) {

@@ -18,7 +18,6 @@ final class SegmentPool {
   private static final int BUFFERS_PER_ALLOCATION = 64;
 
   private final StoreRuntime runtime;
-  private final long memoryCapBytes;
   private final int bufferBytes;
   private final long maxBufferCount;
   private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
@@ -29,14 +28,13 @@ final class SegmentPool {
 
   private int usedBufferCount;
 
-  SegmentPool(StoreRuntime runtime, IndexLayout layout, long memoryCapBytes, String metricPrefix) {
+  SegmentPool(StoreRuntime runtime, IndexLayout layout, long memoryCapBytes) {
     this.runtime = runtime;
-    this.memoryCapBytes = memoryCapBytes;
     bufferBytes = layout.getSegmentCapacityBytes();
     maxBufferCount = Math.max(MIN_BUFFERS, memoryCapBytes / bufferBytes);
-    usedBytes = runtime.registerMetric(metricPrefix + "locator_memory_bytes");
+    usedBytes = runtime.registerMetric("locator_memory_bytes");
     usedBytes.set(0);
-    peakUsedBytes = runtime.registerMetric(metricPrefix + "locator_resident_bytes");
+    peakUsedBytes = runtime.registerMetric("locator_resident_bytes");
     peakUsedBytes.set(0);
   }
 
@@ -50,10 +48,6 @@ final class SegmentPool {
     return usedBufferCount >= maxBufferCount;
   }
 
-  /** Returns the part of the memory cap that has never been resident. */
-  long getUnusedBytes() {
-    return Math.max(0, memoryCapBytes - peakUsedBytes.get());
-  }
 
   ByteBuffer takeBuffer() {
     if (freeBuffers.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A {@link RequestIndex} whose every result is compared with a map. */
@@ -38,7 +39,7 @@ final class CheckedIndex {
 
   static LookupBatch fillBatch(LookupBatch batch, List<DayKey> keys) {
     batch.clear();
-    keys.forEach(key -> batch.add(key.day(), key.high(), key.low()));
+    keys.forEach(key -> batch.getKeys(key.day()).addKey(key.high(), key.low(), 0));
     return batch;
   }
 
@@ -76,25 +77,27 @@ final class CheckedIndex {
   void applyBatch(List<DayKey> keys) throws IOException {
     fillBatch(batch, keys);
     host.waitUntil(() -> index.resolve(batch));
-    for (int i = 0; i < keys.size(); i++) {
-      Lookup lookup = batch.get(i);
+    for (DayKey key : keys) {
       // Gaps of up to 2^40 vary the length of the entries in run files.
-      lastSequence += 1L << Math.min(40, 4 * Integer.numberOfTrailingZeros(keys.get(i).low()));
-      Long expected = model.putIfAbsent(keys.get(i), lastSequence);
-      assertEquals(expected != null, index.find(lookup));
-      if (expected == null) {
-        index.insert(lookup, lastSequence, ~lastSequence, computeTags(keys.get(i)));
+      lastSequence += 1L << Math.min(40, 4 * Integer.numberOfTrailingZeros(key.low()));
+      // An alias has the sequence number of an older request.
+      long sequence = key.high() % 8 == 0 ? 1 + lastSequence / 2 : lastSequence;
+      Long expected = model.putIfAbsent(key, sequence);
+      FoundEntry entry = index.findEntry(key.day(), key.high(), key.low());
+      assertEquals(expected, entry == null ? null : entry.getSequence());
+      if (entry == null) {
+        index.insertEntry(key.day(), key.high(), key.low(), sequence, ~sequence, computeTags(key));
       } else {
-        assertEquals(expected, lookup.getSequence());
-        assertEquals(~expected, lookup.getFingerprint());
-        assertEquals(computeTags(keys.get(i)), lookup.getTags());
+        assertEquals(~entry.getSequence(), entry.getFingerprint());
+        assertEquals(computeTags(key), entry.getTags());
       }
     }
   }
 
+  /** The table 0 is permanent. */
   void dropDaysBefore(int day) {
-    index.dropDaysBefore(day);
-    model.keySet().removeIf(key -> key.day() < day);
+    IntStream.range(1, day).forEach(index::dropTable);
+    model.keySet().removeIf(key -> key.day() > 0 && key.day() < day);
   }
 
   /** Half of the keys have none. */

@@ -21,30 +21,30 @@ class RecentEntriesTest {
   @ParameterizedTest
   @ValueSource(longs = {0, (1 << 24) - 64, (1L << 32) - 64})
   void everyCachedEntryIsFoundAndNoOther(long firstPosition) {
+    while (table.hasRemaining()) {
+      table.putLong(random.nextLong());
+    }
+    table.clear();
     fillAndCheck(firstPosition, 100);
     fillAndCheck(firstPosition, ENTRY_COUNT);
   }
 
   private void fillAndCheck(long firstPosition, int entryCount) {
     EntryRing ring = new EntryRing(memory, LAYOUT.getRingCapacity());
-    RecentEntries recent = new RecentEntries(LAYOUT, table, ring, firstPosition);
+    RecentEntries recent =
+        new RecentEntries(
+            LAYOUT, new RecentEntries.Buckets(table, (int) firstPosition), ring, firstPosition);
     long[] keys = random.longs(entryCount).map(key -> key & KEY_MASK).toArray();
     for (int i = 0; i < entryCount; i++) {
-      IndexEntry.write(recent.add(keys[i]), createBatch(keys[i]).get(0), i + 1L, 0, 0);
+      IndexEntry.write(recent.add(keys[i]), keys[i], 0, i + 1L, 0, 0);
 
       int index = Math.clamp(i - random.nextLong(-10, 250), 0, entryCount - 1);
-      boolean isCached = index <= i && i - index < recent.getCachedCount();
-      LookupBatch batch = createBatch(keys[index]);
-      int missingCount = new RecentSearch().search(recent, recent.getCachedCount(), batch, 0, 1);
+      boolean isCached = index <= i && i - index < LAYOUT.getCachedEntryCount();
+      long entry = recent.findCachedEntry(keys[index], 0);
 
-      assertEquals(isCached ? 0 : 1, missingCount);
-      assertEquals(isCached ? index + 1 : 0, batch.get(0).getSequence());
+      assertEquals(
+          isCached ? index + 1 : 0,
+          entry == RecentEntries.ABSENT ? 0 : IndexEntry.getSequence(entry));
     }
-  }
-
-  private static LookupBatch createBatch(long keyHigh) {
-    LookupBatch batch = new LookupBatch();
-    batch.add(1, keyHigh, 0);
-    return batch;
   }
 }

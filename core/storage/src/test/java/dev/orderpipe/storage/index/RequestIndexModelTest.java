@@ -73,7 +73,12 @@ class RequestIndexModelTest {
     List<DayKey> knownKeys = checked.listKeys();
     List<DayKey> batch = new ArrayList<>();
     for (int i = random.nextInt(1, 80); i > 0; i--) {
-      int keyDay = random.nextInt(10) == 0 ? Math.max(1, day - 1) : day;
+      int keyDay =
+          switch (random.nextInt(10)) {
+            case 0 -> Math.max(1, day - 1);
+            case 1 -> 0;
+            default -> day;
+          };
       DayKey key = new DayKey(keyDay, random.nextLong(), random.nextInt());
       DayKey known = knownKeys.isEmpty() ? key : knownKeys.get(random.nextInt(knownKeys.size()));
       batch.add(

@@ -17,18 +17,24 @@ record IndexContext(
     LookupResolver unstampedResolver) {
 
   static IndexContext createForDays(StoreRuntime runtime, StorageSettings settings) {
-    long memoryCapBytes = settings.indexMemoryCapBytes() - settings.getArchiveMemoryCapBytes();
+    long memoryCapBytes = settings.indexMemoryCapBytes() - getArchiveMemoryCapBytes(settings);
     return create(runtime, new IndexLayout(settings.runBits()), memoryCapBytes, "");
   }
 
   static IndexContext createForArchive(StoreRuntime runtime, StorageSettings settings) {
     IndexLayout layout =
-        new IndexLayout(settings.getArchiveRunBits(), StorageSettings.MAX_PENDING_ARCHIVE_FLUSHES);
-    return create(runtime, layout, settings.getArchiveMemoryCapBytes(), "archive_");
+        new IndexLayout(Math.max(4, settings.runBits() - 3), /* maxPendingFlushes= */ 9);
+    return create(runtime, layout, getArchiveMemoryCapBytes(settings), "archive_");
   }
 
   LookupResolver getResolver(ReadPool.Purpose purpose) {
     return purpose == ReadPool.Purpose.STAMPED ? stampedResolver : unstampedResolver;
+  }
+
+  /** Returns from a sixteenth to a quarter of the index's memory, and 16 MiB if that is between. */
+  private static long getArchiveMemoryCapBytes(StorageSettings settings) {
+    long capBytes = settings.indexMemoryCapBytes();
+    return Math.clamp(16 << 20, capBytes / 16, capBytes / 4);
   }
 
   private static IndexContext create(

@@ -1,0 +1,243 @@
+package dev.orderpipe.stages.order;
+
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which dates have a table in the request index. All days are epoch days.
+ *
+ * <p>A date is unused, then kept from its first recorded request on, and finally dropped. It never
+ * returns to an earlier state, so no key is executed twice whatever the clocks do. Dates are
+ * dropped only when the calendar changes, or when a date from {@code currentDay} on opens. See
+ * journal/request-identity-by-date.md.
+ */
+final class KeptDates {
+  /** Reached only after several clock errors, each of which leaves future dates kept. */
+  static final int MAX_COUNT = 8;
+
+  /** A date is kept until so many later ones, up to {@code currentDay}, have had requests. */
+  private static final int LATEST_COUNT = 2;
+
+  /** The decisions since a date this far in the future was opened would fill the disk. */
+  private static final int MAX_DECISION_LEAD_DAYS = 14;
+
+  private static final class KeptDate {
+    final int day;
+    final long firstSequence;
+    boolean mayHaveOpenOrders;
+
+    KeptDate(int day, long firstSequence) {
+      this.day = day;
+      this.firstSequence = firstSequence;
+    }
+  }
+
+  private final IntConsumer dropListener;
+
+  /** The latest date first. */
+  private final List<KeptDate> dates = new ArrayList<>();
+
+  private final BitSet droppedDays = new BitSet();
+
+  // The fields of the last TradingDayChanged record.
+  private int currentDay;
+  private int latestDay;
+  private int retainedDay;
+
+  /** The latest dropped date that may still have an open order, or 0. */
+  private int droppedOrderDay;
+
+  /** The reply stage may forget the decisions of dated requests before it. It never decreases. */
+  private long firstKeptSequence;
+
+  private long stateHash;
+
+  /** A cache: this kept date has {@code mayHaveOpenOrders}. Is 0 after each change. */
+  private int lastOrderDay;
+
+  KeptDates(IntConsumer dropListener) {
+    this.dropListener = dropListener;
+    updateStateHash();
+  }
+
+  int getCurrentDay() {
+    return currentDay;
+  }
+
+  long getFirstKeptSequence() {
+    return firstKeptSequence;
+  }
+
+  int getCount() {
+    return dates.size();
+  }
+
+  /** Index 0 is the latest kept date. */
+  int getDay(int index) {
+    return dates.get(index).day;
+  }
+
+  boolean isKept(int day) {
+    return day == lastOrderDay ? day != TradingDays.NONE : findDate(day) != null;
+  }
+
+  /** Returns the latest kept date before {@code day}, or 0. */
+  int findPreviousDay(int day) {
+    int index = countDatesAfter(day - 1);
+    return index < dates.size() ? getDay(index) : TradingDays.NONE;
+  }
+
+  boolean mayHaveOpenOrderOfDroppedDate() {
+    return droppedOrderDay != TradingDays.NONE;
+  }
+
+  /** Returns {@code OK} if {@code day} is kept or can open, and otherwise the answer. */
+  Reason checkDay(int day) {
+    if (isKept(day)) {
+      return Reason.OK;
+    } else if (droppedDays.get(day)) {
+      return Reason.DAY_EXPIRED;
+    } else if (day > latestDay) {
+      return Reason.DAY_NOT_STARTED;
+    }
+    // A past date evicts nothing, so it gets at most one table beyond the usual ones.
+    return day >= currentDay || (dates.size() <= LATEST_COUNT && !isObsolete(day))
+        ? Reason.OK
+        : Reason.DAY_EXPIRED;
+  }
+
+  /**
+   * Notes a recorded request, whose {@code day} has passed {@link #checkDay}.
+   *
+   * @param isForwardedOrder whether the risk stage may open an order for it
+   */
+  void recordRequest(int day, long sequence, boolean isForwardedOrder) {
+    if (day == lastOrderDay) {
+      return;
+    }
+    KeptDate date = findDate(day);
+    if (date == null) {
+      date = openDate(day, sequence);
+    }
+    if (isForwardedOrder && !date.mayHaveOpenOrders) {
+      date.mayHaveOpenOrders = true;
+      updateStateHash();
+    }
+    lastOrderDay = date.mayHaveOpenOrders ? day : lastOrderDay;
+  }
+
+  /** Applies the {@code TradingDayChanged} record at {@code sequence}. */
+  void setCalendar(int currentDay, int latestDay, int retainedDay, long sequence) {
+    this.currentDay = currentDay;
+    this.latestDay = latestDay;
+    this.retainedDay = retainedDay;
+    dropObsoleteDates();
+    long firstSequence = sequence;
+    for (KeptDate date : dates) {
+      if (date.day <= latestDay + MAX_DECISION_LEAD_DAYS) {
+        firstSequence = Math.min(firstSequence, date.firstSequence);
+      }
+    }
+    firstKeptSequence = Math.max(firstKeptSequence, firstSequence);
+    updateStateHash();
+  }
+
+  /** Applies an {@code EndOfDay}, which only orders of a date after the current one can survive. */
+  void expireOrders() {
+    for (KeptDate date : dates) {
+      date.mayHaveOpenOrders &= date.day > currentDay;
+    }
+    droppedOrderDay = droppedOrderDay > currentDay ? droppedOrderDay : TradingDays.NONE;
+    updateStateHash();
+  }
+
+  long getStateHash() {
+    return stateHash;
+  }
+
+  /** Returns the whole state, in at most 1,054 words. */
+  long[] encodeState() {
+    long[] droppedWords = droppedDays.toLongArray();
+    LongBuffer words = LongBuffer.allocate(6 + 3 * dates.size() + droppedWords.length);
+    words.put(currentDay).put(latestDay).put(retainedDay).put(droppedOrderDay);
+    words.put(firstKeptSequence).put(dates.size());
+    for (KeptDate date : dates) {
+      words.put(date.day).put(date.firstSequence).put(date.mayHaveOpenOrders ? 1 : 0);
+    }
+    return words.put(droppedWords).array();
+  }
+
+  /** Reads the result of {@link #encodeState} from all remaining {@code words}. */
+  void decodeState(LongBuffer words) {
+    currentDay = (int) words.get();
+    latestDay = (int) words.get();
+    retainedDay = (int) words.get();
+    droppedOrderDay = (int) words.get();
+    firstKeptSequence = words.get();
+    for (long count = words.get(); count > 0; count--) {
+      dates.add(new KeptDate((int) words.get(), words.get()));
+      dates.getLast().mayHaveOpenOrders = words.get() != 0;
+    }
+    droppedDays.or(BitSet.valueOf(words));
+    updateStateHash();
+  }
+
+  private KeptDate openDate(int day, long sequence) {
+    Invariants.check(checkDay(day) == Reason.OK, "only an unused date opens", day, currentDay);
+    if (dates.size() == MAX_COUNT) {
+      boolean isLatestFarthest = getDay(0) - currentDay > currentDay - getDay(MAX_COUNT - 1);
+      dropDate(isLatestFarthest ? dates.removeFirst() : dates.removeLast());
+    }
+    KeptDate date = new KeptDate(day, sequence);
+    dates.add(countDatesAfter(day), date);
+    if (day >= currentDay) {
+      dropObsoleteDates();
+    }
+    updateStateHash();
+    return date;
+  }
+
+  private void dropObsoleteDates() {
+    while (!dates.isEmpty() && isObsolete(dates.getLast().day)) {
+      dropDate(dates.removeLast());
+    }
+  }
+
+  private boolean isObsolete(int day) {
+    return day < retainedDay && countDatesAfter(day) - countDatesAfter(currentDay) >= LATEST_COUNT;
+  }
+
+  private void dropDate(KeptDate date) {
+    droppedDays.set(date.day);
+    if (date.mayHaveOpenOrders) {
+      droppedOrderDay = Math.max(droppedOrderDay, date.day);
+    }
+    dropListener.accept(date.day);
+  }
+
+  private int countDatesAfter(int day) {
+    int count = 0;
+    while (count < dates.size() && getDay(count) > day) {
+      count++;
+    }
+    return count;
+  }
+
+  private @Nullable KeptDate findDate(int day) {
+    int index = countDatesAfter(day);
+    return index < dates.size() && getDay(index) == day ? dates.get(index) : null;
+  }
+
+  private void updateStateHash() {
+    lastOrderDay = TradingDays.NONE;
+    stateHash = BatchDigest.HASHER.hashStream().putLongs(encodeState()).getAsLong();
+  }
+}

@@ -63,6 +63,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Partition {{ $labels.partition }} holds over 80% of max_open_orders
+      - alert: OrderpipeUndatedIdsNearLimit
+        expr: >-
+          orderpipe_order_undated_ids > 0.8 * orderpipe_order_undated_id_capacity
+          or (orderpipe_order_undated_ids_full_seconds >= 0 and orderpipe_order_undated_ids_full_seconds < 7 * 86400)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Partition {{ $labels.partition }} has used 80% of its undated IDs, or will use all within a week, so clients should send trading_day
+      - alert: OrderpipeUndatedIdsFullSoon
+        expr: >-
+          orderpipe_order_undated_ids >= orderpipe_order_undated_id_capacity
+          or (orderpipe_order_undated_ids_full_seconds >= 0 and orderpipe_order_undated_ids_full_seconds < 2 * 3600)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Within two hours, partition {{ $labels.partition }} answers requests without trading_day with day_required
+      - alert: OrderpipeRiskTableNearLimit
+        expr: >-
+          orderpipe_risk_accounts > 0.8 * orderpipe_risk_max_accounts
+          or orderpipe_risk_controls > 0.8 * orderpipe_risk_max_controls
+          or orderpipe_risk_client_kill_switches > 0.8 * orderpipe_risk_max_client_kill_switches
+          or orderpipe_risk_fill_totals > 0.8 * orderpipe_risk_max_fill_totals
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Partition {{ $labels.partition }} has used over 80% of a limit, which `orderpipe status` names
       - alert: OrderpipeCheckpointsFailing
         expr: increase(orderpipe_replica_failed_checkpoints_total[15m]) > 0
         labels: {severity: warning}

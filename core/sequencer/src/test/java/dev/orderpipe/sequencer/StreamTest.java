@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.sequencer.FakeChain.Stamp;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,8 @@ class StreamTest {
 
     cluster.restartMember(follower);
     cluster.waitUntil(() -> getStatus(leader).ejections().isEmpty());
+    // The readmission must reach the replica before the loss, or the request waits for its repair.
+    cluster.simulation.runFor(Duration.ofMillis(5));
     cluster.simulation.getNetwork().setLinkLoss(leader.toString(), "order-1", 1);
     cluster.simulation.getNetwork().setLinkLoss(leader.getPeer(1).toString(), "order-1", 1);
     gateway.sendRequests(REQUEST_COUNT, 1);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.orderpipe.node.status.AuditCoverage;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.LimitUsage;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.PartitionStatus;
@@ -74,6 +75,14 @@ public final class StatusJson {
     json.writeStringField("trading_date", Objects.toString(partition.getTradingDate(), null));
     AuditCoverage audit = partition.audit();
     json.writeStringField("audit_start", audit == null ? null : audit.start().toString());
+    json.writeObjectFieldStart("limits");
+    for (LimitUsage usage : partition.limits()) {
+      json.writeObjectFieldStart(usage.limit().getKey());
+      json.writeNumberField("used", usage.used());
+      json.writeNumberField("max", usage.max());
+      json.writeEndObject();
+    }
+    json.writeEndObject();
     json.writeArrayFieldStart("warnings");
     for (String warning : partition.warnings()) {
       json.writeString(warning);

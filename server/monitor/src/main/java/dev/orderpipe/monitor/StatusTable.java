@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.orderpipe.node.status.AuditCoverage;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.LimitUsage;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
@@ -24,6 +25,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Prints a cluster's status as text: a summary, and then the nodes, unhealthy ones first. */
 public final class StatusTable {
@@ -80,9 +82,30 @@ public final class StatusTable {
         .max(Instant::compareTo)
         .ifPresent(
             start -> output.println("The audit record covers the period since " + start + "."));
+    printLimits(status, output);
     output.printf(
         "Trading day %s. Queried at %s.%n%n",
         status.describeTradingDays(), time.truncatedTo(ChronoUnit.MILLIS));
+  }
+
+  /** Prints each of the two limits that traffic fills, for the partition that is nearest to it. */
+  private static void printLimits(ClusterStatus status, PrintWriter output) {
+    String text =
+        Stream.of(LimitUsage.Limit.UNDATED_IDS, LimitUsage.Limit.OPEN_ORDERS)
+            .flatMap(
+                limit ->
+                    status.partitions().stream()
+                        .flatMap(partition -> partition.limits().stream())
+                        .filter(usage -> usage.limit() == limit)
+                        .max(Comparator.comparingDouble(LimitUsage::getPercent))
+                        .stream())
+            .map(LimitUsage::describeUsage)
+            .collect(joining("; "));
+    if (!text.isEmpty()) {
+      output.printf(
+          "In use%s: %s.%n",
+          status.partitions().size() > 1 ? " in the fullest partition" : "", text);
+    }
   }
 
   private static List<NodeSummary> selectNodes(ClusterStatus status, boolean listAll) {

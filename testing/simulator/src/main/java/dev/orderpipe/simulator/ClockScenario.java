@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.CheckFailure;
@@ -15,18 +16,18 @@ import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * P13. One sequencer's clock at a time jumps by up to a year, while leaders fail. The day must stay
- * as it is, and close exactly once when all clocks pass the scheduled time.
+ * P13. One sequencer's clock at a time jumps by up to a year, while leaders fail, and nothing may
+ * change. Then two clocks jump a week ahead and return, no two agree across a boundary, and all
+ * reach the date that the jump has used. The load continues throughout.
  */
 final class ClockScenario implements Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(ClockScenario.class);
@@ -34,6 +35,11 @@ final class ClockScenario implements Scenario {
   /** Eight hours after the start of every simulation. */
   private static final EndOfDaySchedule SCHEDULE =
       new EndOfDaySchedule(LocalTime.of(17, 0), ZoneOffset.UTC);
+
+  private static final Duration WEEK = Duration.ofDays(7);
+
+  /** Exceeds the time after which the leader stops waiting for two clocks that agree. */
+  private static final Duration REACTION_TIME = Duration.ofSeconds(7);
 
   private static final int JUMP_COUNT = 3;
   private static final int MAX_ERROR_HOURS = 365 * 24;
@@ -71,9 +77,23 @@ final class ClockScenario implements Scenario {
       simulation.runFor(Duration.ofMillis(random.nextInt(500, 5000)));
       members.forEach(SimulatedNode::startIfDown);
     }
-    expectDay(cluster, Duration.ZERO, 1);
-    expectDay(cluster, Duration.ofHours(9), 2);
-    expectDay(cluster, Duration.ZERO, 2);
+    setClocks(members, Duration.ZERO);
+    expectCalendar(cluster, /* currentDays= */ 0, /* latestDays= */ 0, /* endOfDayCount= */ 0);
+
+    setClocks(members.subList(1, members.size()), WEEK);
+    expectCalendar(cluster, /* currentDays= */ 7, /* latestDays= */ 7, /* endOfDayCount= */ 1);
+    setClocks(members, Duration.ZERO);
+    expectCalendar(cluster, /* currentDays= */ 0, /* latestDays= */ 0, /* endOfDayCount= */ 1);
+
+    for (int slot = 0; slot < members.size(); slot++) {
+      setClocks(List.of(members.get(slot)), Duration.ofHours(9 + slot));
+    }
+    expectCalendar(cluster, /* currentDays= */ 0, /* latestDays= */ 1, /* endOfDayCount= */ 1);
+    setClocks(members, Duration.ofHours(9));
+    expectCalendar(cluster, /* currentDays= */ 1, /* latestDays= */ 1, /* endOfDayCount= */ 2);
+
+    setClocks(members, WEEK);
+    expectCalendar(cluster, /* currentDays= */ 7, /* latestDays= */ 7, /* endOfDayCount= */ 3);
   }
 
   private static void skewClock(SimulatedNode member, RandomGenerator random) {
@@ -86,24 +106,22 @@ final class ClockScenario implements Scenario {
     members.forEach(member -> member.getProcess().setClockSkew(offset, /* rate= */ 1));
   }
 
-  /** Sets all clocks, and checks that {@code expectedDay} is open and began within this run. */
-  private static void expectDay(SimulatedCluster cluster, Duration clockOffset, int expectedDay) {
-    setClocks(cluster.getGroup(0, Role.SEQUENCER), clockOffset);
-    cluster.getSimulation().runFor(Duration.ofSeconds(4));
-    Instant now =
-        Instant.EPOCH
-            .plus(cluster.getProber().getProcess().getClock().getEpochMicros(), ChronoUnit.MICROS)
-            .plus(clockOffset);
+  /** The days count from the date on which the simulation starts. */
+  private static void expectCalendar(
+      SimulatedCluster cluster, int currentDays, int latestDays, int endOfDayCount) {
+    cluster.getSimulation().runFor(REACTION_TIME);
+    long trueMicros = cluster.getProber().getProcess().getClock().getEpochMicros();
+    int firstDay = (int) TimeUnit.MICROSECONDS.toDays(trueMicros);
+    int currentDay = TradingDays.fromEpochDay(firstDay + currentDays);
+    int latestDay = TradingDays.fromEpochDay(firstDay + latestDays);
     TradingCalendar calendar = requireNonNull(cluster.getProber().getCalendar(0));
-    if (calendar.currentDay() != expectedDay
-        || !calendar.isStartConfirmed()
-        || calendar.currentDayStart().isAfter(now)
-        || calendar
-            .currentDayStart()
-            .isBefore(now.minusNanos(cluster.getSimulation().getNowNs()))) {
+    if (calendar.getCurrentDay() != currentDay
+        || calendar.getLatestDay() != latestDay
+        || calendar.getEndOfDayCount() != endOfDayCount) {
       throw new CheckFailure(
           ClockScenario.class,
-          "expected day %d at %s, but the calendar is %s".formatted(expectedDay, now, calendar));
+          "expected currentDay %d, latestDay %d and endOfDayCount %d, but the calendar is %s"
+              .formatted(currentDay, latestDay, endOfDayCount, calendar));
     }
   }
 }

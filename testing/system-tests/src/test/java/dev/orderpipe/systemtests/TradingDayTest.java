@@ -32,32 +32,26 @@ class TradingDayTest {
   }
 
   @Test
-  void closesEachDayOnceAndAlignsThePartitions() throws Exception {
-    closeDayInFirstPartition(1);
-    fixture.runCommand("end-of-day").assertExitCode(0);
-    assertThat(fixture.runCommand("end-of-day").assertExitCode(0).output())
-        .contains("day 2 stays open");
-    assertThat(listOpenDays()).containsExactly(2, 2);
-
-    closeDayInFirstPartition(2);
-    assertThat(fixture.runCommand("end-of-day").assertExitCode(1).errorOutput())
-        .contains("partition 1 is on day 2", "--trading-day 2");
-    fixture.runCommand("end-of-day", "--trading-day=4").assertExitCode(2);
-    fixture.runCommand("end-of-day", "--trading-day=2").assertExitCode(0);
-    assertThat(listOpenDays()).containsExactly(3, 3);
-  }
-
-  private void closeDayInFirstPartition(int day) throws IOException {
+  void expiresOrdersOnceAndCompletesAnInterruptedCall() throws Exception {
     try (GatewayClient client = connectOperator()) {
-      Request request =
-          new Request().setEndOfDay(1, "test", "test").setTradingDay(day).setPartition(0);
+      Request request = new Request().setEndOfDay(1, "test", "test").setPartition(0);
       assertThat(client.submit(request).join().getReason()).isEqualTo(Reason.OK);
     }
+
+    assertThat(fixture.runCommand("end-of-day").assertExitCode(0).output())
+        .contains("Partition 1: The open orders have expired");
+    assertThat(fixture.runCommand("end-of-day").assertExitCode(0).output())
+        .contains("newer ones stay open");
+    assertThat(listEndOfDayCounts()).containsExactly(1, 1);
+
+    fixture.runCommand("end-of-day", "--force").assertExitCode(0);
+    assertThat(listEndOfDayCounts()).containsExactly(2, 2);
   }
 
-  private List<Integer> listOpenDays() throws IOException {
+  private List<Integer> listEndOfDayCounts() throws IOException {
     try (GatewayClient client = connectOperator()) {
-      return List.of(client.getTradingDay(0), client.getTradingDay(1));
+      return List.of(
+          client.getCalendar(0).getEndOfDayCount(), client.getCalendar(1).getEndOfDayCount());
     }
   }
 

@@ -24,7 +24,13 @@ record BoundaryPlanner(@Nullable EndOfDaySchedule schedule) {
     if (table.findDay(epochSeconds) != BoundaryTable.NO_DAY) {
       return null;
     }
-    int day = (int) (epochSeconds / SECONDS_PER_DAY) - EARLIER_DAY_COUNT;
+    // In every zone, the day two before the UTC date has ended. The search stops at a logged day,
+    // because an earlier gap may be a range that a full table has lost.
+    int utcDay = (int) (epochSeconds / SECONDS_PER_DAY);
+    int day = utcDay - 2;
+    while (day > utcDay - EARLIER_DAY_COUNT && table.findRange(day) == null) {
+      day--;
+    }
     while (table.findRange(day) != null) {
       day++;
     }

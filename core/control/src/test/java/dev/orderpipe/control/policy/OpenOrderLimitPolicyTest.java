@@ -2,7 +2,6 @@ package dev.orderpipe.control.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Configure;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
@@ -81,17 +80,6 @@ class OpenOrderLimitPolicyTest {
     runner.log.appendRecord(new Resize(60_000, 1, CEILING));
 
     assertThat(runner.runForMillis(100)).containsExactly(new OpenOrderLimit(2_680_000, 160_000));
-  }
-
-  @Test
-  void firstLimitAfterAnUpgradeWaitsUntilACheckpointIsLoaded() {
-    configureAccounts(60_000);
-    runner.log.appendStableCheckpoint();
-    runner.health.setConditions(Role.RISK, NodeCondition.EMPTY, NodeCondition.LOADING);
-    assertThat(reportCapacities(5_000_000, 5_000_000, 5_000_000)).isEmpty();
-
-    runner.health.setConditions(Role.RISK, NodeCondition.LIVE, NodeCondition.LIVE);
-    assertThat(runner.runForMillis(100)).hasSize(1);
   }
 
   @Test

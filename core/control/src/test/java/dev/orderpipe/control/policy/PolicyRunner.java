@@ -22,6 +22,10 @@ final class PolicyRunner {
     this.policy = policy;
   }
 
+  long getNowNs() {
+    return nowNs;
+  }
+
   /** Replaces the policy, as a new leader does. */
   void startView(Policy newPolicy) {
     policy = newPolicy;

@@ -77,6 +77,25 @@ class SequencerStateTest {
   }
 
   @Test
+  void builderWritesTheSnapshotOfTheSameLog() {
+    RECORDS.subList(0, 8).forEach(log::appendRecord);
+    log.appendRequest(7);
+
+    byte[] snapshot =
+        new SequencerSnapshotBuilder(/* lastSequence= */ 9, /* epoch= */ 2)
+            .setNewestCheckpoint(2, -2, /* recordCount= */ 6)
+            .setStableCheckpoints(state.getStableCheckpoint(), StableCheckpoint.INITIAL)
+            .setSettings(/* testCluster= */ false, state.getSettings(), state.getOpenOrderLimit())
+            .setMember(RISK_1, EjectionCause.LAG, /* ejectionCount= */ 1, /* readmittedMicros= */ 0)
+            .setSession(7, state.getSessions().getSession(7), /* nextRequestNumber= */ 1)
+            .setSession(8, state.getSessions().getSession(8), /* nextRequestNumber= */ 0)
+            .setSession(Sessions.SEQUENCER, Session.UNUSED, /* nextRequestNumber= */ 8)
+            .buildSnapshot();
+
+    assertThat(snapshot).isEqualTo(state.createSnapshot());
+  }
+
+  @Test
   void refusesSnapshotOfUnknownVersion() {
     byte[] snapshot = state.createSnapshot();
     snapshot[3] = 9;

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.replica.ReplicaService;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,8 @@ final class PartitionReports {
       Comparator.comparingLong(NodeStatus::view)
           .thenComparing(NodeStatus::leader)
           .thenComparingLong(NodeStatus::appliedSequence);
+
+  private static final Duration UNDATED_IDS_WARNING_PERIOD = Duration.ofDays(1);
 
   private final List<NodeConfig> nodes;
   private final Map<NodeConfig, NodeReport> reports;
@@ -98,6 +101,7 @@ final class PartitionReports {
         cause,
         assessment.tradingDay(),
         findAuditCoverage().orElse(null),
+        listLimits(),
         listWarnings(state));
   }
 
@@ -113,19 +117,19 @@ final class PartitionReports {
       return ServiceState.UNKNOWN;
     } else if (assessment.lowDisk()) {
       return ServiceState.LOW_DISK;
-    } else if (getRiskMetric(SummaryMetrics.FIRM_KILL_SWITCH) != 0) {
+    } else if (getMetric(Role.RISK, SummaryMetrics.FIRM_KILL_SWITCH) != 0) {
       return ServiceState.HALTED;
     }
-    long maxOpenOrders = getRiskMetric(SummaryMetrics.MAX_OPEN_ORDERS);
-    return maxOpenOrders > 0 && getRiskMetric(SummaryMetrics.OPEN_ORDERS) >= maxOpenOrders
+    long maxOpenOrders = getMetric(Role.RISK, SummaryMetrics.MAX_OPEN_ORDERS);
+    return maxOpenOrders > 0 && getMetric(Role.RISK, SummaryMetrics.OPEN_ORDERS) >= maxOpenOrders
         ? ServiceState.ORDER_LIMIT
         : ServiceState.ACCEPTING;
   }
 
   private List<String> listWarnings(ServiceState state) {
     List<String> warnings = new ArrayList<>();
-    long firmSwitchCount = getRiskMetric(SummaryMetrics.FIRM_KILL_SWITCH);
-    long otherSwitchCount = getRiskMetric(SummaryMetrics.KILL_SWITCHES) - firmSwitchCount;
+    long firmSwitchCount = getMetric(Role.RISK, SummaryMetrics.FIRM_KILL_SWITCH);
+    long otherSwitchCount = getMetric(Role.RISK, SummaryMetrics.KILL_SWITCHES) - firmSwitchCount;
     if (firmSwitchCount > 0 && state != ServiceState.HALTED) {
       warnings.add("the firm's kill switch is engaged");
     }
@@ -139,7 +143,28 @@ final class PartitionReports {
       warnings.add(assessment.warning());
     }
     findAuditCoverage().map(AuditCoverage::warnings).ifPresent(warnings::addAll);
+    listLimits().stream()
+        .filter(LimitUsage::isNearLimit)
+        .forEach(usage -> warnings.add("near a limit: " + usage.describeUsage()));
+    long fullSeconds = getMetric(Role.ORDER, SummaryMetrics.UNDATED_IDS_FULL_SECONDS);
+    if (fullSeconds > 0 && fullSeconds < UNDATED_IDS_WARNING_PERIOD.toSeconds()) {
+      warnings.add(
+          "at this rate the undated IDs reach their limit in %d min, and requests then need a trading_day"
+              .formatted(Math.ceilDiv(fullSeconds, 60)));
+    }
     return warnings;
+  }
+
+  private List<LimitUsage> listLimits() {
+    List<LimitUsage> usages = new ArrayList<>();
+    for (LimitUsage.Limit limit : LimitUsage.Limit.values()) {
+      Role stage = limit == LimitUsage.Limit.UNDATED_IDS ? Role.ORDER : Role.RISK;
+      long max = getMetric(stage, limit.getMaxMetric());
+      if (max > 0) {
+        usages.add(new LimitUsage(limit, getMetric(stage, limit.getUsedMetric()), max));
+      }
+    }
+    return usages;
   }
 
   private Optional<AuditCoverage> findAuditCoverage() {
@@ -182,7 +207,7 @@ final class PartitionReports {
     return fileCount <= maxCount
         ? Optional.empty()
         : Optional.of(
-            "%s has %d snapshot files, above its limit of %d: close trading days, or raise its limit of open files"
+            "%s has %d snapshot files, above its limit of %d: raise its limit of open files"
                 .formatted(node.name(), fileCount, maxCount));
   }
 
@@ -204,9 +229,9 @@ final class PartitionReports {
             joining(", ", "answers came from ", "; if the others are down, requests are refused"));
   }
 
-  /** Returns the value of the risk replica that has applied the most. */
-  private long getRiskMetric(String name) {
-    return streamAnswering(Role.RISK)
+  /** Returns the value of the replica that has applied the most. */
+  private long getMetric(Role stage, String name) {
+    return streamAnswering(stage)
         .max(Comparator.comparingLong(node -> getStatus(node).appliedSequence()))
         .map(node -> getReport(node).getMetric(name))
         .orElse(0L);

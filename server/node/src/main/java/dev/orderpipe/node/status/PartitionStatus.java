@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cause the details of {@code state}; may be empty
  * @param tradingDay the current date as yyyymmdd, or 0 if no sequencer reported it
+ * @param limits those that a replica reported
  * @param warnings conditions that affect only some requests, or only their latency
  */
 public record PartitionStatus(
@@ -18,6 +19,7 @@ public record PartitionStatus(
     String cause,
     int tradingDay,
     @Nullable AuditCoverage audit,
+    List<LimitUsage> limits,
     List<String> warnings) {
   /** Returns the predicate of a sentence, with the cause. */
   public String describeState() {

@@ -3,7 +3,9 @@ package dev.orderpipe.node.status;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.protocol.config.TuningConfig;
 import dev.orderpipe.replica.ReplicaService;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The gauges that a status report includes even if no metrics were requested. */
 public final class SummaryMetrics {
@@ -11,6 +13,7 @@ public final class SummaryMetrics {
   public static final String KILL_SWITCHES = "risk_kill_switches";
   public static final String OPEN_ORDERS = "risk_open_orders";
   public static final String MAX_OPEN_ORDERS = "risk_max_open_orders";
+  public static final String UNDATED_IDS_FULL_SECONDS = "order_undated_ids_full_seconds";
   public static final String WARMING_UP = "node_warming_up";
   public static final String MAX_GATEWAYS = "node_max_gateways";
   public static final String FREE_DISK_BYTES = "disk_free_bytes";
@@ -22,26 +25,29 @@ public final class SummaryMetrics {
   public static final String AUDIT_AT_LIMIT = "audit_at_limit";
 
   static final List<String> NAMES =
-      List.of(
-          WARMING_UP,
-          MAX_GATEWAYS,
-          FIRM_KILL_SWITCH,
-          KILL_SWITCHES,
-          OPEN_ORDERS,
-          MAX_OPEN_ORDERS,
-          FREE_DISK_BYTES,
-          DiskSpaceMonitor.SNAPSHOT_FILES_METRIC,
-          DiskSpaceMonitor.MAX_SNAPSHOT_FILES_METRIC,
-          ReplicaService.UNVERIFIED_METRIC,
-          ReplicaService.OUTDATED_METRIC,
-          AUDIT_START_SECONDS,
-          AUDIT_COMPLETE,
-          AUDIT_REQUIRED_BYTES,
-          AUDIT_MAX_BYTES,
-          AUDIT_ARCHIVE_FAILING,
-          AUDIT_AT_LIMIT,
-          getProfileMetric(TuningConfig.ProfileName.DEDICATED),
-          getProfileMetric(TuningConfig.ProfileName.SHARED));
+      Stream.concat(
+              Arrays.stream(LimitUsage.Limit.values())
+                  .flatMap(limit -> Stream.of(limit.getUsedMetric(), limit.getMaxMetric())),
+              Stream.of(
+                  WARMING_UP,
+                  MAX_GATEWAYS,
+                  FIRM_KILL_SWITCH,
+                  KILL_SWITCHES,
+                  UNDATED_IDS_FULL_SECONDS,
+                  FREE_DISK_BYTES,
+                  DiskSpaceMonitor.SNAPSHOT_FILES_METRIC,
+                  DiskSpaceMonitor.MAX_SNAPSHOT_FILES_METRIC,
+                  ReplicaService.UNVERIFIED_METRIC,
+                  ReplicaService.OUTDATED_METRIC,
+                  AUDIT_START_SECONDS,
+                  AUDIT_COMPLETE,
+                  AUDIT_REQUIRED_BYTES,
+                  AUDIT_MAX_BYTES,
+                  AUDIT_ARCHIVE_FAILING,
+                  AUDIT_AT_LIMIT,
+                  getProfileMetric(TuningConfig.ProfileName.DEDICATED),
+                  getProfileMetric(TuningConfig.ProfileName.SHARED)))
+          .toList();
 
   private SummaryMetrics() {}
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to an order status query.
  *
  * @param sequence the sequence number of the order's decision
+ * @param orderDay the trading day with which the order was sent, or 0
  * @param decision the reason of that decision
  * @param symbol null unless the order is open
  * @param side null unless the order is open
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record OrderState(
     OrderStatus status,
     long sequence,
+    int orderDay,
     Reason decision,
     @Nullable String symbol,
     @Nullable Side side,

@@ -43,7 +43,7 @@ final class ReplyDetails {
       }
       case ORDER_STATE -> {
         order.wrap(buffer, offset, length, VERSION);
-        result.setOrderState(decodeOrderState());
+        result.setOrderState(decodeOrderState(result.getTradingDay()));
       }
       case CONTROL_STATE -> {
         control.wrap(buffer, offset, ControlStateDecoder.BLOCK_LENGTH, VERSION);
@@ -53,10 +53,11 @@ final class ReplyDetails {
     }
   }
 
-  private OrderState decodeOrderState() {
+  private OrderState decodeOrderState(int orderDay) {
     return new OrderState(
         OrderStatus.fromCode(order.status()),
         order.sequence(),
+        orderDay,
         Objects.requireNonNull(Reason.fromCode(order.decision())),
         order.symbol() == 0 ? null : FieldRules.decodeSymbol(order.symbol()),
         order.side() == Side.NULL_VAL ? null : order.side(),

@@ -96,6 +96,19 @@ public final class Request {
     return finishRequest(RecordType.CANCEL, account);
   }
 
+  /**
+   * Keeps a cancel from matching an order that is dated after {@code orderDay}; call it after
+   * setting the content.
+   */
+  public Request setOrderDay(int orderDay) {
+    if (type != RecordType.CANCEL) {
+      throw new IllegalStateException("the request is not a cancel");
+    }
+    recordLength =
+        encoder.setOrderEpochDay(orderDayArgument.convertDay(orderDay)).getRecordLength();
+    return this;
+  }
+
   /** Makes this a cancel of all open orders of {@code account}. */
   public Request setMassCancel(long account, CharSequence id) {
     return setIdentity(RecordType.MASS_CANCEL, account, id);

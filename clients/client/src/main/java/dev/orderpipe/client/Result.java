@@ -100,6 +100,11 @@ public final class Result {
     return filledValue;
   }
 
+  /** Returns the trading day with which the order that this attempt cancelled was sent. */
+  public int getOrderDay() {
+    return tradingDay;
+  }
+
   /** Returns what an accepted order status query found; otherwise null. */
   public @Nullable OrderState getOrderState() {
     return orderState;

@@ -80,9 +80,7 @@ public final class GatewayServer {
               clients,
               new RequestQuota(dispatcher),
               diskExecutor,
-              (output, clientClock) ->
-                  new OrderApplication(
-                      dispatcher, frontEnds.fieldPolicy, clock, output, clientClock));
+              new OrderApplication(dispatcher, frontEnds.fieldPolicy));
       sessions.reloadClients();
       var _ =
           diskExecutor.scheduleWithFixedDelay(

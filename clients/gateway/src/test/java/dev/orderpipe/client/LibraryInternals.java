@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 
 /** Lets a fake pipeline read requests, as the library does. */
 public final class LibraryInternals {
@@ -15,10 +16,13 @@ public final class LibraryInternals {
     return request.getTradingDay();
   }
 
-  /** The account is the first field of a record, after the trading day if it has one. */
   public static long getAccount(Request request) {
-    int dayBytes = getType(request) == RecordType.ACCOUNT_QUERY ? 0 : Integer.BYTES;
-    return request.getRecord().getLong(BatchLayout.RECORD_HEADER_BYTES + dayBytes);
+    if (getType(request) == RecordType.ACCOUNT_QUERY) {
+      return request.getRecord().getLong(BatchLayout.RECORD_HEADER_BYTES);
+    }
+    RequestReader reader = new RequestReader();
+    reader.wrap(request.getRecord(), 0);
+    return reader.getAccount();
   }
 
   public static RecordType getType(Request request) {

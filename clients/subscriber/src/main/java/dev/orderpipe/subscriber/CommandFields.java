@@ -1,6 +1,7 @@
 package dev.orderpipe.subscriber;
 
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.KillScope;
@@ -22,7 +23,7 @@ final class CommandFields {
             .wrap(
                 record.getBuffer(), record.getBodyOffset(), EndOfDayDecoder.BLOCK_LENGTH, VERSION);
     putOrigin(command.operator(), command.cause(), event);
-    event.tradingDay = command.tradingDay();
+    event.tradingDay = TradingDays.fromEpochDay(command.tradingDay());
   }
 
   static void putKillSwitch(BatchReader record, FeedEvent event) {

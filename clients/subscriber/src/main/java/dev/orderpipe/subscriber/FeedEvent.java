@@ -87,12 +87,17 @@ public final class FeedEvent {
     return type == EventType.END_OF_DAY && isEffective();
   }
 
+  /** Returns whether this event expires the earlier {@code order}, if that is still open. */
+  public boolean expiresOrder(FeedEvent order) {
+    return type == EventType.END_OF_DAY && isEffective() && order.tradingDay <= tradingDay;
+  }
+
   /** Returns 0 for an operator, and for a scheduled end of day. */
   public int getGatewayId() {
     return gatewayId;
   }
 
-  /** Returns the day that the request names, which belongs to its identity. */
+  /** Returns the date that the request names as yyyymmdd, or 0. It is part of its key. */
   public int getTradingDay() {
     return tradingDay;
   }
@@ -136,7 +141,7 @@ public final class FeedEvent {
     return orderId;
   }
 
-  /** Returns the trading day of the order that a fill names, or 0 for the day of the fill. */
+  /** Returns the date of the order that a fill or a cancel names, or 0 if it names none. */
   public int getOrderDay() {
     return orderDay;
   }

@@ -1,14 +1,18 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.protocol.TradingDays;
 import java.util.ArrayDeque;
 
-/** The trading day at each log entry that is not recorded yet: one element per day among those. */
+/**
+ * The current trading day at each log entry that is not recorded yet: one element per change. A day
+ * is a date as yyyymmdd, or for an entry of a release before 0.4.0 a number from 1.
+ */
 final class TradingDayIndex {
   /** {@code tradingDay} is open after the entry at {@code index}. */
   private record DayStart(long index, int tradingDay) {}
 
   private final ArrayDeque<DayStart> laterStarts = new ArrayDeque<>();
-  private DayStart oldestStart = new DayStart(0, 1);
+  private DayStart oldestStart = new DayStart(0, TradingDays.NONE);
 
   /** Forgets all entries through {@code index}, which a snapshot has replaced. */
   void restartAfter(long index, int tradingDay) {

@@ -22,6 +22,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.config.RefillConfig;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.transport.LossProbes;
@@ -189,7 +190,8 @@ public final class SequencerService implements NodeService, LogListener {
     } else {
       heartbeat.markBusy();
     }
-    auditRecord.onEntry(index, committed.getCalendar().getDays().currentDay());
+    auditRecord.onEntry(
+        index, TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()));
     if (index == (committed.isTestCluster() ? 2 : 1)) {
       warnIfSettingsDiffer();
     }
@@ -199,7 +201,8 @@ public final class SequencerService implements NodeService, LogListener {
   public void restoreSnapshot(long index, long digest, byte[] state) {
     commits.restoreSnapshot(index, digest, state);
 
-    auditRecord.onSnapshot(index, committed.getCalendar().getDays().currentDay());
+    auditRecord.onSnapshot(
+        index, TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()));
     warnIfSettingsDiffer();
   }
 

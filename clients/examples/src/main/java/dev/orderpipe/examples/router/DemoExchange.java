@@ -5,6 +5,7 @@ import dev.orderpipe.subscriber.FeedEvent;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -13,9 +14,11 @@ import java.util.function.Predicate;
 public final class DemoExchange implements Exchange {
   private final List<FeedEvent> restingOrders = new ArrayList<>();
   private final List<Execution> executions = new ArrayList<>();
+  private final IntSupplier currentDay;
   private final PrintStream output;
 
-  public DemoExchange(PrintStream output) {
+  public DemoExchange(IntSupplier currentDay, PrintStream output) {
+    this.currentDay = currentDay;
     this.output = output;
   }
 
@@ -25,9 +28,10 @@ public final class DemoExchange implements Exchange {
       executions.add(
           new Execution(
               "EXEC-" + order.getSequence(),
-              order.getTradingDay(),
+              currentDay.getAsInt(),
               order.getAccount(),
               order.getId(),
+              order.getTradingDay(),
               openQuantity,
               order.getPrice()));
       printAction("filled", order);
@@ -51,8 +55,8 @@ public final class DemoExchange implements Exchange {
   }
 
   @Override
-  public void cancelAllOrders(FeedEvent endOfDay) {
-    removeOrders("expired", _ -> true);
+  public void cancelExpiredOrders(FeedEvent endOfDay) {
+    removeOrders("expired", endOfDay::expiresOrder);
   }
 
   @Override

@@ -12,11 +12,17 @@ public interface Exchange {
   /**
    * A trade of the order ({@code orderDay}, {@code account}, {@code orderId}).
    *
-   * @param id becomes the fill's request ID, so no other trade of the account has it. It has at
-   *     most 60 characters, and no {@code ~}.
+   * @param id the exchange's ID of the trade, which is unique within the account and {@code
+   *     tradingDay}. A repeated execution has the same values.
    */
   record Execution(
-      String id, int orderDay, long account, String orderId, long quantity, long price) {}
+      String id,
+      int tradingDay,
+      long account,
+      String orderId,
+      int orderDay,
+      long quantity,
+      long price) {}
 
   /** Sends the {@code openQuantity} of {@code order} that has not been filled yet. */
   void sendOrder(FeedEvent order, long openQuantity);
@@ -27,8 +33,8 @@ public interface Exchange {
   /** Cancels all orders of the account of {@code massCancel}. */
   void cancelAccountOrders(FeedEvent massCancel);
 
-  /** Cancels all orders, which have expired with the trading day. */
-  void cancelAllOrders(FeedEvent endOfDay);
+  /** Cancels the orders for which {@link FeedEvent#expiresOrder} is true. */
+  void cancelExpiredOrders(FeedEvent endOfDay);
 
   /**
    * Returns the trades since the last call. A restarted router must get those of its predecessor's

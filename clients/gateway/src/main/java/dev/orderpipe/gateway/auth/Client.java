@@ -8,16 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/**
- * One version of a client's file.
- *
- * @param reusesIds whether a FIX request without a resend flag is new although an earlier day has
- *     an equal one
- */
-public record Client(String name, String passwordHash, Permissions permissions, boolean reusesIds) {
+/** One version of a client's file. */
+public record Client(String name, String passwordHash, Permissions permissions) {
   private static final String PASSWORD_HASH = "password_sha256";
   private static final String ACCOUNTS = "accounts";
+
+  /** Has no effect. Release 0.3.0 wrote it. */
   private static final String REUSES_IDS = "reuses_ids";
+
   private static final List<String> FIELD_NAMES =
       Stream.concat(
               Stream.of(PASSWORD_HASH, ACCOUNTS, REUSES_IDS),
@@ -37,8 +35,7 @@ public record Client(String name, String passwordHash, Permissions permissions, 
     return new Client(
         name,
         fields.getString(PASSWORD_HASH),
-        new Permissions(accounts, privileges),
-        fields.hasField(REUSES_IDS) && fields.getBoolean(REUSES_IDS));
+        new Permissions(accounts, privileges));
   }
 
   String formatJson() {
@@ -49,9 +46,6 @@ public record Client(String name, String passwordHash, Permissions permissions, 
             .put(ACCOUNTS, permissions.accounts().toString());
     for (Privilege privilege : Privilege.values()) {
       object.put(privilege.getFieldName(), permissions.privileges().contains(privilege));
-    }
-    if (reusesIds) {
-      object.put(REUSES_IDS, true);
     }
     return object.toPrettyString();
   }

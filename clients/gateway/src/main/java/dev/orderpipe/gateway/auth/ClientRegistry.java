@@ -81,17 +81,13 @@ public final class ClientRegistry {
     return !Files.exists(getFile(name));
   }
 
-  public String addClient(String name, Permissions permissions) throws IOException {
-    return addClient(name, permissions, /* reusesIds= */ false);
-  }
-
   /** Creates a client's file, and returns its password. Fails if the client exists. */
-  public String addClient(String name, Permissions permissions, boolean reusesIds)
+  public String addClient(String name, Permissions permissions)
       throws IOException {
     checkName(name);
     String password = Passwords.generatePassword();
     String json =
-        new Client(name, Passwords.hashPassword(password), permissions, reusesIds).formatJson();
+        new Client(name, Passwords.hashPassword(password), permissions).formatJson();
     Directories.createDurably(directory);
     Files.writeString(
         getFile(name), json + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);

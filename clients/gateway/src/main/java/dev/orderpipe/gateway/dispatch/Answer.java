@@ -15,19 +15,13 @@ public sealed interface Answer {
 
   /**
    * The outcome is refused or unknown. Neither excludes that another attempt was executed.
-   *
-   * @param tradingDay as in {@link Result#getTradingDay}, or 0 if the request was refused at once
    */
-  record Undecided(Reason reason, int tradingDay) implements Answer {
-    public Undecided(Reason reason) {
-      this(reason, 0);
-    }
-  }
+  record Undecided(Reason reason) implements Answer {}
 
   static Answer fromResult(Result result) {
     return result.getOutcome().isDecision()
         ? new Decided(result)
-        : new Undecided(result.getReason(), result.getTradingDay());
+        : new Undecided(result.getReason());
   }
 
   Reason reason();

@@ -29,7 +29,6 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
 
   private final Environment environment;
   private final Gateway gateway;
-  private final DayObserver dayObserver;
   private final long clusterId;
   private long nextTag;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
@@ -39,14 +38,12 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
       throws IOException {
     this.environment = environment;
     clusterId = access.config().clusterId();
-    // Each front end reports a change of day in the terms of its protocol.
     gateway =
         new Gateway(
             environment,
             access,
             settings,
             (tag, result) -> listenersByTag.remove(tag).onResult(result));
-    dayObserver = new DayObserver(gateway.getPartitionCount(), gateway::getTradingDay);
   }
 
   /** See {@link Gateway#finishConnect}. */
@@ -120,26 +117,10 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
-  public long getCalendarSequence(int partition) {
-    return gateway.getCalendarSequence(partition);
-  }
-
-  @Override
-  public long getCalendarAgeMillis(int partition) {
-    return TimeUnit.NANOSECONDS.toMillis(gateway.getCalendarAgeNs(partition));
-  }
-
-  @Override
-  public long getMinDayAgeMillis(int partition) {
-    return dayObserver.getMinAgeMillis(partition, environment.getClock().getMonotonicNs());
-  }
-
-  @Override
   public int doWork(long nowNs) {
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
       submitCall(call);
     }
-    dayObserver.pollDays(nowNs);
     int workCount = gateway.doWork(nowNs);
     refusalReason = gateway.findRefusalReason();
     return workCount;

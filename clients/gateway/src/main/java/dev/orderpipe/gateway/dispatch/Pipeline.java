@@ -28,13 +28,4 @@ public interface Pipeline {
 
   /** Returns the latest known calendar, or null before {@code partition} has responded. */
   @Nullable TradingCalendar getCalendar(int partition);
-
-  /** Returns the sequence number through which {@link #getCalendar} is known to be current. */
-  long getCalendarSequence(int partition);
-
-  /** Returns a lower bound on the age of the result of {@link #getCalendar}. */
-  long getCalendarAgeMillis(int partition);
-
-  /** Returns a lower bound on the age of the latest known trading day of {@code partition}. */
-  long getMinDayAgeMillis(int partition);
 }

@@ -70,7 +70,7 @@ record ApiRequest(
   /** Parses the only parameter of a search. */
   int parseTradingDay() {
     if (!hasParameters()) {
-      return Request.CURRENT_TRADING_DAY;
+      return Request.UNDATED;
     }
     String query = uri.getQuery();
     if (!query.startsWith(DAY_PARAMETER) || query.contains("&")) {

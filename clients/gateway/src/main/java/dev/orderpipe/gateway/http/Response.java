@@ -32,8 +32,6 @@ record Response(int status, String contentType, String body, Map<String, String>
 
   static Response fromAnswer(Answer answer) {
     return switch (answer) {
-      case Answer.Undecided(Reason reason, int day) when reason == Reason.AMBIGUOUS_DAY ->
-          fromAmbiguousDay(day);
       case Answer.Decided(Result result) ->
           new Response(
               HTTP_OK,
@@ -42,41 +40,12 @@ record Response(int status, String contentType, String body, Map<String, String>
                   .put("sequence", result.getSequence())
                   .put("duplicate", result.isDuplicate())
                   .put("trading_day", result.getTradingDay()));
-      case Answer.Undecided(Reason reason, int _) ->
+      case Answer.Undecided(Reason reason) ->
           new Response(selectUndecidedStatus(reason), describeReason(reason));
     };
   }
 
-  /** Without a decision, the response to a POST names the day that a retry must have. */
-  static Response fromSubmission(Answer answer, boolean isDated) {
-    if (!(answer instanceof Answer.Undecided(Reason reason, int day))
-        || day == 0
-        || reason == Reason.AMBIGUOUS_DAY) {
-      return fromAnswer(answer);
-    }
-    ObjectNode body = describeReason(reason).put("trading_day", day);
-    if (reason == Reason.DAY_EXPIRED && !isDated) {
-      body.put(
-          "error",
-          "this attempt executed nothing, but an equal request may have been accepted on trading day %s, whose decisions are no longer kept. To execute a new one, use another id or set trading_day to the current day"
-              .formatted(Math.abs(day)));
-    }
-    return new Response(selectUndecidedStatus(reason), body);
-  }
-
-  static Response fromMissedClose(Reason reason, int day) {
-    String error =
-        "trading day %s closed without executing this request, but an undated attempt may still be executed. For a decision, set trading_day to %s"
-            .formatted(day, -(day + 1));
-    return new Response(
-        HTTP_CONFLICT,
-        createObject()
-            .put("reason", reason.toString())
-            .put("trading_day", day)
-            .put("error", error));
-  }
-
-  static Response fromAccountState(long account, Result state) {
+  static Response fromAccountState(long account, Result state, int currentDay) {
     return new Response(
         HTTP_OK,
         createObject()
@@ -85,16 +54,16 @@ record Response(int status, String contentType, String body, Map<String, String>
             .put("exposure", Money.format(state.getExposure()))
             .put("filled_exposure", Money.format(state.getFilledExposure()))
             .put("open_orders", state.getOpenOrderCount())
-            .put("trading_day", state.getTradingDay()));
+            .put("trading_day", currentDay));
   }
 
-  static Response fromOrderState(OrderState order, int tradingDay) {
+  static Response fromOrderState(OrderState order) {
     ObjectNode body =
         createObject()
             .put("status", order.status().name().toLowerCase(Locale.ROOT))
             .put("reason", order.decision().toString())
             .put("sequence", order.sequence())
-            .put("trading_day", tradingDay);
+            .put("trading_day", order.orderDay());
     if (order.hasFillTotals()) {
       body.put("filled_quantity", order.filledQuantity())
           .put("filled_value", Money.format(order.filledValue()));
@@ -124,19 +93,6 @@ record Response(int status, String contentType, String body, Map<String, String>
       return HTTP_UNAVAILABLE;
     }
     return reason == Reason.DAY_EXPIRED ? HTTP_GONE : HTTP_GATEWAY_TIMEOUT;
-  }
-
-  /** It has no outcome, which a client would take for that of its earlier attempt. */
-  private static Response fromAmbiguousDay(int previousDay) {
-    String error =
-        "trading day %s has a request with this ID and these values. Set trading_day to %s for its decision, or to %s to execute this one today"
-            .formatted(previousDay, previousDay, previousDay + 1);
-    return new Response(
-        HTTP_CONFLICT,
-        createObject()
-            .put("reason", Reason.AMBIGUOUS_DAY.toString())
-            .put("trading_day", previousDay)
-            .put("error", error));
   }
 
   private static ObjectNode describeReason(Reason reason) {

@@ -53,7 +53,7 @@ enum Submission {
     return JsonFields.parse(json, names);
   }
 
-  /** Returns the undated request that {@code body} describes. */
+  /** Returns the request that {@code body} describes. */
   Request createRequest(JsonFields body, Client client) {
     long account = client.permissions().checkAccount(body.getPositiveLong("account"));
     String id = body.getString("id");
@@ -83,8 +83,8 @@ enum Submission {
                       body.getString("order_id"),
                       body.getPositiveLong("quantity"),
                       body.getPositiveMoney("price"),
-                      body.hasField("order_day") ? body.getPositiveInt("order_day") : 0);
+                      body.getTradingDay("order_day"));
         };
-    return request.setClient(client.name());
+    return request.setClient(client.name()).setTradingDay(body.getTradingDay(TRADING_DAY));
   }
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.input;
 
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Locale;
 
@@ -10,15 +11,22 @@ public final class FieldParser {
   private FieldParser() {}
 
   public static long parsePositiveLong(String name, CharSequence text) {
-    return parsePositive(name, text, Long.MAX_VALUE);
+    long value = parseIntegerOrZero(text);
+    if (value < 1) {
+      throw new IllegalArgumentException(
+          name + " must be an integer from 1 to " + Long.MAX_VALUE + ", but is '" + text + "'");
+    }
+    return value;
   }
 
-  public static int parsePositiveInt(String name, String text) {
-    return (int) parsePositive(name, text, Integer.MAX_VALUE);
-  }
-
+  /** Parses a date as yyyymmdd, or the 0 with which a result describes an undated request. */
   public static int parseTradingDay(String name, String text) {
-    return parsePositiveInt(name, text);
+    long day = parseIntegerOrZero(text);
+    if (!TradingDays.isDate(day) && !text.equals("0")) {
+      throw new IllegalArgumentException(
+          name + " must be " + TradingDays.RULE + ", or 0, but is '" + text + "'");
+    }
+    return (int) day;
   }
 
   public static long parsePositiveMoney(String name, CharSequence text) {
@@ -41,15 +49,6 @@ public final class FieldParser {
       default ->
           throw new IllegalArgumentException("side must be buy or sell, but is '" + text + "'");
     };
-  }
-
-  private static long parsePositive(String name, CharSequence text, long max) {
-    long value = parseIntegerOrZero(text);
-    if (value < 1 || value > max) {
-      throw new IllegalArgumentException(
-          name + " must be an integer from 1 to " + max + ", but is '" + text + "'");
-    }
-    return value;
   }
 
   /** FIX quantities are decimal numbers, so "10.0" is an integer. */

@@ -72,12 +72,9 @@ public final class JsonFields {
     return getField(name, JsonNode::isBoolean, "true or false").asBoolean();
   }
 
-  public int getPositiveInt(String name) {
-    return FieldParser.parsePositiveInt(name, getNumberText(name));
-  }
-
+  /** Returns 0 for an absent field. */
   public int getTradingDay(String name) {
-    return FieldParser.parseTradingDay(name, getNumberText(name));
+    return hasField(name) ? FieldParser.parseTradingDay(name, getNumberText(name)) : 0;
   }
 
   public long getPositiveLong(String name) {

@@ -3,10 +3,9 @@ info:
   title: orderpipe gateway
   version: "1"
   description: >-
-    Each POST gets one durable decision. Its identity is trading day, account and id, and it takes
-    no query parameters.
-    After status 503 or 504, or a lost connection, send the same body again through any
-    gateway, with the trading_day of the first response if it had one.
+    Each POST gets one durable decision, and takes no query parameters. Its key is its account, id
+    and trading_day, as sent. After status 503 or 504, or a lost connection, send the same body
+    again through any gateway.
 servers:
   - url: /
 security:
@@ -120,8 +119,8 @@ paths:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - name: trading_day
           in: query
-          description: By default the current day, and then the previous one
-          schema: {type: integer, format: int32, not: {enum: [0]}}
+          description: Without it, the undated requests and the two kept dates are searched
+          schema: {$ref: "#/components/schemas/TradingDay"}
       responses: *decisionResponses
   /v1/accounts/{account}/orders/{id}:
     get:
@@ -162,8 +161,8 @@ components:
               reason: {type: string, example: low_disk, description: Why orders are refused}
     Undecided:
       description: >-
-        No decision. 503: this attempt was refused. 504: the outcome is unknown. 410: it is unknown,
-        and the trading day's decisions are no longer kept.
+        No decision. 503: this attempt was refused. 504: the outcome is unknown, or the trading day
+        has not started. 410: it is unknown, and the trading day's decisions are no longer kept.
       content:
         application/json:
           schema:
@@ -172,18 +171,11 @@ components:
             properties:
               outcome: {type: string, enum: [refused, unknown]}
               reason: {type: string, example: unavailable}
-              trading_day:
-                description: >-
-                  After a POST, the day for its retry, which is negative if it was assumed. With 410
-                  the expired day.
-                type: integer
-                format: int32
-              error: {type: string, description: With 410 how to execute an undated request as a new one}
     Error:
       description: >-
         This attempt executed nothing, which says nothing about other attempts.
         400: invalid field. 401: wrong credentials. 403: not permitted.
-        404: not found. 405: wrong method. 409: set trading_day as the error says.
+        404: not found. 405: wrong method.
         413: body over 8,192 bytes. 415: wrong Content-Type.
       content:
         application/json:
@@ -192,8 +184,6 @@ components:
             required: [error]
             properties:
               error: {type: string}
-              reason: {type: string, enum: [ambiguous_day, day_closed, id_conflict], description: Only with 409}
-              trading_day: {type: integer, format: int32, description: With 409 the closed day}
   schemas:
     Account: {type: integer, format: int64, minimum: 1, example: 17}
     Id: {type: string, pattern: "^[ -~]{1,64}$", example: A-1}
@@ -204,12 +194,12 @@ components:
       example: "412.50"
     TradingDay:
       description: >-
-        A request without it belongs to the current day. If only the previous day has the same
-        account, id and values, it executes nothing and gets status 409, or 410 for an earlier day.
-        A negative day from a response counts as none while that day is open, and then as that day.
+        A date as yyyymmdd. The cluster keeps the two latest that had requests. Without a date, or
+        with 0, the id can never be used again.
       type: integer
       format: int32
-      not: {enum: [0]}
+      minimum: 0
+      example: 20270110
     Order:
       type: object
       additionalProperties: false
@@ -217,7 +207,7 @@ components:
       properties:
         account: {$ref: "#/components/schemas/Account"}
         id: {$ref: "#/components/schemas/Id"}
-        symbol: {type: string, pattern: "^[A-Z0-9.]{1,8}$", example: BRK.B}
+        symbol: {type: string, pattern: "^[ -~]{1,24}$", example: BRK.B}
         side: {type: string, enum: [buy, sell]}
         quantity: {type: integer, format: int64, minimum: 1}
         price: {$ref: "#/components/schemas/Money"}
@@ -249,11 +239,9 @@ components:
         order_id: {$ref: "#/components/schemas/Id"}
         order_day:
           description: >-
-            The order's trading day, by default that of the fill. Set it in every fill,
-            because a fill whose order is ambiguous releases no exposure.
-          type: integer
-          format: int32
-          minimum: 1
+            The trading_day with which the order was sent. Without it, a fill of a dated order gets
+            order_day_required.
+          allOf: [{$ref: "#/components/schemas/TradingDay"}]
         quantity: {type: integer, format: int64, minimum: 1}
         price: {$ref: "#/components/schemas/Money"}
         trading_day: {$ref: "#/components/schemas/TradingDay"}
@@ -276,18 +264,18 @@ components:
         partition: {type: integer, format: int32}
         sequence: {type: integer, format: int64, description: The position in the partition's order}
         duplicate: {type: boolean, description: Whether an earlier attempt got this decision}
-        trading_day: {type: integer, format: int32}
+        trading_day: {type: integer, format: int32, description: "That of the request, or 0"}
     OrderState:
       description: >-
         Symbol, side, price and open_quantity are kept only while the order is open. The fill totals
-        are absent if they are not stored, as for the previous day.
+        of a closed order are absent once they are no longer stored.
       type: object
       required: [status, reason, sequence, trading_day]
       properties:
         status: {type: string, enum: [open, partially_filled, filled, cancelled, rejected, closed]}
         reason: {type: string, description: That of the order's decision}
         sequence: {type: integer, format: int64}
-        trading_day: {type: integer, format: int32}
+        trading_day: {type: integer, format: int32, description: "That of the order, or 0"}
         filled_quantity: {type: integer, format: int64}
         filled_value: {$ref: "#/components/schemas/Money"}
         symbol: {type: string}
@@ -303,4 +291,4 @@ components:
         exposure: {$ref: "#/components/schemas/Money"}
         filled_exposure: {$ref: "#/components/schemas/Money"}
         open_orders: {type: integer, format: int64}
-        trading_day: {type: integer, format: int32}
+        trading_day: {type: integer, format: int32, description: The date for new requests}

@@ -5,6 +5,7 @@ import static dev.orderpipe.gateway.FieldList.encodeRecord;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.FieldList;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.Side;
 import java.util.List;
 import java.util.Optional;
@@ -14,19 +15,56 @@ import java.util.stream.Stream;
 record ExpectedFixRequest(char type, FieldList body) {
   /** Returns the record that the message describes, or empty if it is invalid or not permitted. */
   Optional<String> encodeContent() {
-    return encodeRecord(() -> readContent().setClient("desk-a"));
+    return encodeRecord(
+        () ->
+            type == 'H'
+                ? readContent().setTradingDay(getOrderDay())
+                : readContent()
+                    .setClient("desk-a")
+                    .setTradingDay(getTradingDay())
+                    .setPossibleResend(
+                        body.listValues("97").contains("Y")
+                            || body.listValues("43").contains("Y")));
   }
 
   /** Returns the content, and the queries that its report may need. */
   List<String> listPermittedRecords() {
-    String orderIdTag = type == 'F' ? "41" : "11";
     return Stream.of(
             encodeContent(),
-            encodeRecord(() -> new Request().setDecisionQuery(getAccount(), body.getText("11"))),
             encodeRecord(
-                () -> new Request().setOrderStatusQuery(getAccount(), body.getText(orderIdTag))))
+                () ->
+                    new Request()
+                        .setDecisionQuery(getAccount(), body.getText("11"))
+                        .setTradingDay(getTradingDay())),
+            encodeRecord(this::createStatusQuery),
+            encodeRecord(
+                () ->
+                    createStatusQuery()
+                        .setTradingDay(type == 'D' ? getTradingDay() : getOrderDay())))
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  private Request createStatusQuery() {
+    return new Request().setOrderStatusQuery(getAccount(), body.getText(type == 'F' ? "41" : "11"));
+  }
+
+  /** A leap second at the end of a date belongs to the next one. */
+  private int getTradingDay() {
+    String time = body.getText("60");
+    int date = Integer.parseInt(time.split("-", -1)[0]);
+    return time.contains("-23:59:60")
+        ? TradingDays.fromEpochDay(TradingDays.toEpochDay(date) + 1)
+        : date;
+  }
+
+  private int getOrderDay() {
+    List<String> orderIds = body.listValues("37");
+    if (orderIds.isEmpty() || orderIds.getFirst().equals("NONE")) {
+      return Request.UNDATED;
+    }
+    int day = Integer.parseInt(orderIds.getFirst().split("-", -1)[0]);
+    return TradingDays.isDate(day) ? day : Request.UNDATED;
   }
 
   private Request readContent() {
@@ -35,7 +73,8 @@ record ExpectedFixRequest(char type, FieldList body) {
       case 'D' -> readOrder(id);
       case 'F' ->
           new Request()
-              .setCancel(getAccount(), id, body.getText("41"), body.getText("55"), getSide());
+              .setCancel(getAccount(), id, body.getText("41"), body.getText("55"), getSide())
+              .setOrderDay(getOrderDay());
       case 'q' -> {
         checkCondition(
             body.getText("530").equals("7") && body.listValues("55").isEmpty(), "all orders");

@@ -12,7 +12,6 @@ import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -30,47 +29,40 @@ final class FakePipeline implements Pipeline {
 
   final Queue<Call> calls = new ArrayDeque<>();
 
-  TradingCalendar calendar;
-  Duration minDayAge = Duration.ofHours(1);
-  long calendarSequence = Long.MAX_VALUE;
-  Duration calendarAge = Duration.ZERO;
+  TradingCalendar calendar = TradingCalendar.createUtc(FixFixture.TODAY, FixFixture.TODAY);
   Reason refusal;
   int partitionCount = 1;
 
   /** A partition to which the test submits nothing, or -1. */
   int unavailablePartition = -1;
 
-  /**
-   * Answers the oldest submission, which must be dated on {@code expectedDay}: 0 if undated,
-   * negative if assumed.
-   */
-  void answerCall(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
+  /** Answers the oldest submission, which must have {@code expectedDay}, or 0 if undated. */
+  void answerCall(int expectedDay, Reason reason, boolean isDuplicate) {
     Call call = calls.remove();
     assertThat(call.tradingDay).as("the submitted day").isEqualTo(expectedDay);
-    call.listener.onResult(Result.create(reason, 0, resultDay, 7, isDuplicate));
+    call.listener.onResult(Result.create(reason, 0, expectedDay, 7, isDuplicate));
+  }
+
+  /** Accepts the oldest submission, which must be of the current day. */
+  void acceptCall() {
+    answerCall(FixFixture.TODAY, Reason.OK, /* isDuplicate= */ false);
   }
 
   /** Like {@link #answerCall}, for a submission that must be a query. */
-  void answerQuery(int expectedDay, Reason reason, int resultDay, boolean isDuplicate) {
+  void answerQuery(int expectedDay, Reason reason, boolean isDuplicate) {
     assertThat(calls.element().isQuery()).as("whether the submission is a query").isTrue();
-    answerCall(expectedDay, reason, resultDay, isDuplicate);
+    answerCall(expectedDay, reason, isDuplicate);
   }
 
-  /** Answers with a conflict on the open day 2, for an ID that day 1 lacks. */
-  void answerConflict() {
-    answerCall(-2, Reason.ID_CONFLICT, 2, false);
-    answerQuery(3, Reason.MALFORMED, 3, false);
-    answerQuery(1, Reason.NOT_FOUND, 1, false);
-  }
-
-  /** Answers the oldest submission with an order of day 2 that has no stored fields. */
+  /** Answers the oldest submission with an order of the current day that has no stored fields. */
   void answerStatusQuery(OrderStatus status, Reason decision) {
-    answerStatusQuery(new OrderState(status, 5, decision, null, null, 0, 0, 0, 0));
+    answerStatusQuery(
+        new OrderState(status, 5, FixFixture.TODAY, decision, null, null, 0, 0, 0, 0));
   }
 
   void answerStatusQuery(OrderState order) {
     assertThat(calls.element().isStatusQuery()).as("whether it is a status query").isTrue();
-    Result result = Result.create(Reason.OK, 0, 2, 8, false);
+    Result result = Result.create(Reason.OK, 0, calls.element().tradingDay, 8, false);
     LibraryInternals.setOrderState(result, order);
     calls.remove().listener.onResult(result);
   }
@@ -113,20 +105,5 @@ final class FakePipeline implements Pipeline {
   @Override
   public TradingCalendar getCalendar(int partition) {
     return calendar;
-  }
-
-  @Override
-  public long getCalendarSequence(int partition) {
-    return calendarSequence;
-  }
-
-  @Override
-  public long getCalendarAgeMillis(int partition) {
-    return calendarAge.toMillis();
-  }
-
-  @Override
-  public long getMinDayAgeMillis(int partition) {
-    return minDayAge.toMillis();
   }
 }

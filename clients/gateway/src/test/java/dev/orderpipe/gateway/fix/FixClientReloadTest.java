@@ -3,7 +3,6 @@ package dev.orderpipe.gateway.fix;
 import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +27,7 @@ class FixClientReloadTest {
     connection.sendMessage('D', 2, ORDER);
     fixture.advanceTime(Duration.ofSeconds(6), connection);
     connection.sendMessage('D', 3, ORDER.replace("11=A", "11=B"));
-    fixture.pipeline.answerCall(-2, Reason.OK, 2, false);
+    fixture.pipeline.acceptCall();
     connection.checkTimers();
 
     connection.expectMessage("11=A", "150=0");
@@ -55,7 +54,7 @@ class FixClientReloadTest {
 
   private void assertOrderIsAccepted() {
     connection.sendMessage('D', 2, ORDER);
-    fixture.pipeline.answerCall(-2, Reason.OK, 2, false);
+    fixture.pipeline.acceptCall();
     connection.expectMessage("150=0");
   }
 }

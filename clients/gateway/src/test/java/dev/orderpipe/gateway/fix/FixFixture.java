@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix;
 
-import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
@@ -10,22 +9,22 @@ import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.io.Clock;
-import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
  * The FIX front end without sockets, on a manual clock. Client desk-a may use accounts 1 and 2, and
- * desk-b account 3. Trading day 2 began an hour before {@link #START}.
+ * desk-b account 3. Trading days end at midnight UTC.
  */
 final class FixFixture implements Clock {
   static final Instant START = Instant.parse("2027-01-08T12:00:00Z");
+  static final int TODAY = 20270108;
+  static final int YESTERDAY = 20270107;
   static final String NOW = "20270108-12:00:00.000";
   static final String ORDER = "1=1|11=A|55=IBM|54=1|38=10|40=2|44=2.5|60=" + NOW;
 
@@ -51,28 +50,20 @@ final class FixFixture implements Clock {
             clients,
             new RequestQuota(pipeline),
             Runnable::run,
-            (output, clientClock) ->
-                new OrderApplication(pipeline, policy, this, output, clientClock));
-    setDayAge(Duration.ofHours(1));
+            new OrderApplication(pipeline, policy));
   }
 
   /** Accepts the submitted requests, and returns their number. */
   int acceptRequests() {
     int count = 0;
     for (; !pipeline.calls.isEmpty(); count++) {
-      pipeline.answerCall(-2, Reason.OK, 2, false);
+      pipeline.acceptCall();
     }
     return count;
   }
 
   void reloadClients() {
     context.reloadClients();
-  }
-
-  void setDayAge(Duration age) {
-    pipeline.calendar =
-        new TradingCalendar(
-            2, START.minus(age), START.minus(Duration.ofDays(1)), LocalDate.of(2027, 1, 8), START);
   }
 
   TestConnection openConnection() {

@@ -21,7 +21,7 @@ public final class FixFuzzer {
       List.of(
           "D" + FixFixture.ORDER,
           "D97=Y|15=EUR|231=1.0|354=3|355=a|b|" + FixFixture.ORDER.replace("-12", "-10"),
-          "F1=1|11=C|41=A|37=2-1-A|55=IBM|54=1|60=" + NOW,
+          "F1=1|11=C|41=A|37=20270108-1-A|55=IBM|54=1|60=" + NOW,
           "q1=2|11=M|530=7|60=" + NOW,
           "H1=2|11=A|55=IBM|54=2",
           "0",
@@ -83,7 +83,6 @@ public final class FixFuzzer {
       fixture.pipeline.answerCall(
           call.tradingDay(),
           mutator.selectElement(List.of(Reason.values())),
-          1 + mutator.selectIndex(2),
           mutator.selectIndex(2) == 1);
     }
   }

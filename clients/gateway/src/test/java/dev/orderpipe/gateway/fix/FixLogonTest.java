@@ -4,7 +4,6 @@ import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.gateway.net.Endpoint;
-import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +84,7 @@ class FixLogonTest {
     second.sendFields(fixture.formatLogon());
     first.protocol.onDisconnect("closed");
     second.checkTimers();
-    fixture.pipeline.answerCall(-2, Reason.OK, 2, false);
+    fixture.pipeline.acceptCall();
     second.expectMessage("35=A", "34=1");
     second.expectNoMessage();
   }

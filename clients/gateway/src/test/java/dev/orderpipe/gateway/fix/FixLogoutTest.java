@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.gateway.net.TcpServer;
-import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -102,21 +101,18 @@ class FixLogoutTest {
   }
 
   @Test
-  void aHalfCloseLosesNoReportOfAnOrderThatWaitsForAHeartbeat() throws IOException {
-    fixture.setDayAge(Duration.ofSeconds(10));
+  void aHalfCloseLosesNoReportOfAnUnansweredOrder() throws IOException {
     sendMessage('D', FixFixture.ORDER);
     sendMessage('5', "");
     client.shutdownOutput();
-    pollUntil(() -> protocol != null && protocol.isAuthenticated() && !protocol.isReading());
-    fixture.setDayAge(Duration.ofHours(1));
-    pollUntil(protocol::isFinished);
+    pollUntil(() -> protocol != null && protocol.isFinished());
 
-    assertThat(readToEnd()).containsSubsequence("\00135=1\001", "\001150=0\001", "\00135=5\001");
+    assertThat(readToEnd()).containsSubsequence("\001150=0\001", "\00135=5\001");
   }
 
   private void acceptOrders() {
     while (!fixture.pipeline.calls.isEmpty()) {
-      fixture.pipeline.answerCall(-2, Reason.OK, 2, false);
+      fixture.pipeline.acceptCall();
       acceptedCount++;
     }
   }

@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.fix;
 
 import static dev.orderpipe.gateway.fix.FixFixture.NOW;
 import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
+import static dev.orderpipe.gateway.fix.FixFixture.TODAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.OrderState;
@@ -44,7 +45,7 @@ class FixOrderStatusTest {
     resendAcceptedOrder();
     pipeline.answerStatusQuery(
         new OrderState(
-            status, 7, Reason.OK, "IBM", Side.BUY, 25_000, openQuantity, filledQuantity, 0));
+            status, 7, TODAY, Reason.OK, "IBM", Side.BUY, 25_000, openQuantity, filledQuantity, 0));
     connection.expectMessage(
         type,
         ordStatus,
@@ -58,22 +59,22 @@ class FixOrderStatusTest {
   @Test
   void aResentOrderIsPendingWhileItsStateIsUnknown() {
     resendAcceptedOrder();
-    pipeline.answerQuery(2, Reason.TIMEOUT, 2, false);
+    pipeline.answerQuery(TODAY, Reason.TIMEOUT, false);
     connection.expectMessage("150=A", "58=unknown: timeout");
   }
 
   @Test
   void anOrderIdNamesTheAccount() {
-    connection.sendMessage('F', 2, CANCEL_WITHOUT_ACCOUNT + "|37=2-1-A");
+    connection.sendMessage('F', 2, CANCEL_WITHOUT_ACCOUNT + "|37=20270108-1-A");
     assertThat(pipeline.calls.element().account()).isEqualTo(1);
-    pipeline.answerCall(2, Reason.OK, 2, false);
-    connection.expectMessage("150=4", "37=2-1-A");
+    pipeline.acceptCall();
+    connection.expectMessage("150=4", "37=20270108-1-A");
 
-    connection.sendMessage('H', 3, "37=2-1-A|11=A|55=IBM|54=1");
+    connection.sendMessage('H', 3, "37=20270108-1-A|11=A|55=IBM|54=1");
     pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
     connection.expectMessage("150=I", "39=4");
 
-    connection.sendMessage('F', 4, CANCEL_WITHOUT_ACCOUNT + "|37=2-3-A");
+    connection.sendMessage('F', 4, CANCEL_WITHOUT_ACCOUNT + "|37=20270108-3-A");
     connection.expectMessage("35=j", "380=6");
   }
 
@@ -90,7 +91,7 @@ class FixOrderStatusTest {
   @CsvSource({"FILLED, 39=2, 102=0", "CANCELLED, 39=4, 102=0", "REJECTED, 39=8, 102=1"})
   void aCancelOfAClosedOrderIsTooLate(OrderStatus status, String ordStatus, String reason) {
     connection.sendMessage('F', 2, "1=1|" + CANCEL_WITHOUT_ACCOUNT);
-    pipeline.answerCall(-2, Reason.UNKNOWN_ORDER, 2, false);
+    pipeline.answerCall(TODAY, Reason.UNKNOWN_ORDER, false);
     pipeline.answerStatusQuery(status, Reason.OK);
     connection.expectMessage("35=9", ordStatus, reason);
   }
@@ -99,16 +100,15 @@ class FixOrderStatusTest {
   @ValueSource(strings = {"50,51", "5.0E-4", "+x", ".", "-", "1.2.3"})
   void aRejectionOmitsAMalformedNumber(String number) {
     connection.sendMessage('D', 2, ORDER.replace("44=2.5", "44=" + number));
-    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
     assertThat(connection.expectMessage("150=8", "38=10")).doesNotContain("|44=");
     connection.sendMessage('D', 3, ORDER.replace("38=10", "38=" + number));
-    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
     assertThat(connection.expectMessage("150=8", "44=2.5")).doesNotContain("|38=");
   }
 
   private void resendAcceptedOrder() {
     connection.sendMessage('D', 2, "97=Y|" + ORDER);
-    pipeline.answerCall(-2, Reason.OK, 2, true);
-    pipeline.answerCall(0, Reason.OK, 2, true);
+    pipeline.answerCall(TODAY, Reason.OK, true);
   }
 }

@@ -33,13 +33,13 @@ public final class FixRequestFuzzer {
           "D" + FixFixture.ORDER,
           "D1=2|11=B|55=X|54=2|38=7|40=2|44=0.0125|59=0|231=1|97=Y|60=20270108-10:00:00",
           "F1=2|11=C|41=B|55=X|54=2|60=" + NOW,
-          "F37=2-2-B|11=G|41=B|55=X|54=2|60=" + NOW,
+          "F37=20270108-2-B|11=G|41=B|55=X|54=2|60=" + NOW,
           "q1=1|11=D|530=7|60=" + NOW,
           "H1=1|11=E|55=X|54=1",
           "G1=1|11=F|41=A");
 
   private static final String EXTRA_FIELDS =
-      "1=3|49=desk-b|115=desk-b|43=Y|97=Y|37=1-2-B|55=Y|59=3|99=2|231=100|15=USD|58=a|554=a|925=a";
+      "1=3|49=desk-b|115=desk-b|43=Y|97=Y|37=20270107-2-B|55=Y|59=3|99=2|231=100|15=USD|58=a|554=a|925=a";
   private static final int MAX_BATCH_SIZE = 4;
 
   private static FixRequestFuzzer instance;
@@ -121,7 +121,8 @@ public final class FixRequestFuzzer {
                 .skip(earlierCallCount)
                 .map(FakePipeline.Call::recordText))
         .as("the submissions for %s", request)
-        .hasSizeLessThanOrEqualTo(1)
+        .hasSizeLessThanOrEqualTo(2)
+        .doesNotHaveDuplicates()
         .isSubsetOf(request.listPermittedRecords());
   }
 
@@ -142,8 +143,8 @@ public final class FixRequestFuzzer {
         acceptedRecords.add(call.recordText());
       }
       selectRefusal();
-      int day = 2 - mutator.selectIndex(2);
-      call.listener().onResult(Result.create(reason, 0, day, 7, mutator.selectIndex(4) == 3));
+      call.listener()
+          .onResult(Result.create(reason, 0, call.tradingDay(), 7, mutator.selectIndex(4) == 3));
     }
   }
 

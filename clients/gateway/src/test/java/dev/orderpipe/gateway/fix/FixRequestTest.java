@@ -1,7 +1,9 @@
 package dev.orderpipe.gateway.fix;
 
+import static dev.orderpipe.client.Request.UNDATED;
 import static dev.orderpipe.gateway.fix.FixFixture.NOW;
 import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
+import static dev.orderpipe.gateway.fix.FixFixture.TODAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.OrderStatus;
@@ -16,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FixRequestTest {
   private static final String CANCEL = "1=1|11=C|41=A|55=IBM|54=1|38=10|60=" + NOW;
@@ -47,9 +48,9 @@ class FixRequestTest {
   void acceptsNeutralAndInformationalFields(String fields) {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER + "|" + fields);
-    pipeline.answerCall(-2, Reason.OK, 2, false);
+    pipeline.acceptCall();
     connection.expectMessage(
-        "150=0", "39=0", "37=2-1-A", "17=0-7-00000000000000ab", "151=10", "44=2.5");
+        "150=0", "39=0", "37=20270108-1-A", "17=0-7-00000000000000ab", "151=10", "44=2.5");
   }
 
   @ParameterizedTest
@@ -65,30 +66,22 @@ class FixRequestTest {
   void rejectsAnyOtherFieldByName(String field, String expectedText) {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER + "|" + field);
-    pipeline.answerQuery(0, Reason.NOT_FOUND, 2, false);
-    pipeline.answerQuery(2, Reason.NOT_FOUND, 2, false);
+    pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
+    pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
     connection.expectMessage("150=8", "39=8", "103=11", "58=unsupported " + expectedText);
     connection.sendMessage('F', 3, CANCEL + "|" + field);
-    pipeline.answerQuery(0, Reason.NOT_FOUND, 2, false);
-    pipeline.answerQuery(0, Reason.TIMEOUT, 2, false);
+    pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
+    pipeline.answerQuery(UNDATED, Reason.TIMEOUT, false);
     connection.expectMessage("35=9", "39=A", "58=unsupported " + expectedText);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2-1-B", "2-2-A", "x-1-A", "0-1-A", "A"})
+  @ValueSource(strings = {"2-1-B", "2-2-A", "x-1-A", "A"})
   void rejectsACancelWhoseOrderIdNamesAnotherOrder(String orderId) {
     pipeline.refusal = Reason.UNAVAILABLE;
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, CANCEL + "|37=" + orderId);
     assertThat(connection.expectMessage("35=9")).contains("OrderID(37)");
-  }
-
-  @Test
-  void datesACancelByItsOrderId() {
-    TestConnection connection = fixture.logOn();
-    connection.sendMessage('F', 2, CANCEL + "|37=1-1-A");
-    connection.sendMessage('F', 3, CANCEL + "|37=2-1-A");
-    assertThat(pipeline.calls).map(FakePipeline.Call::tradingDay).containsExactly(1, 2);
   }
 
   @ParameterizedTest
@@ -97,7 +90,7 @@ class FixRequestTest {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('q', 2, MASS_CANCEL.replace("530=7", scope));
     if (scope.startsWith("530=7")) {
-      pipeline.answerQuery(0, Reason.NOT_FOUND, 2, false);
+      pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
     }
     connection.expectMessage("35=r", "531=0", "532=0");
     assertThat(pipeline.calls).isEmpty();
@@ -119,7 +112,7 @@ class FixRequestTest {
   void namesTheUnknownFillTotalsBesideAReason() {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER);
-    pipeline.answerConflict();
+    pipeline.answerCall(TODAY, Reason.ID_CONFLICT, false);
     pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
     connection.expectMessage("150=8", "58=id_conflict; not stored: CumQty(14) AvgPx(6)");
 
@@ -138,25 +131,13 @@ class FixRequestTest {
         .contains("58=status: " + expectedName + "; not stored:", "CumQty(14)");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a Canceled report must have CumQty(14), but the cluster has not stored it",
-      withExceptions = AssertionError.class)
-  void aRepeatedCancelStatesNoQuantityThatIsNotStored() {
-    TestConnection connection = fixture.logOn();
-    connection.sendMessage('F', 2, "97=Y|" + CANCEL.replace("-12:00", "-10:00"));
-    pipeline.answerCall(1, Reason.OK, 1, true);
-    pipeline.answerStatusQuery(OrderStatus.CLOSED, Reason.OK);
-    assertThat(connection.expectMessage("150=4")).doesNotContain("not stored");
-  }
-
   @ParameterizedTest
   @CsvSource({"97=Y|, OK, true", "97=Y|, NOT_FOUND, false", "'', OK, true"})
   void aFieldThatAnotherGatewayMayIgnoreDoesNotRejectAResend(
       String resendFlag, Reason queryResult, boolean isIdInUse) {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, resendFlag + ORDER + "|7002=x");
-    pipeline.answerQuery(0, queryResult, 2, isIdInUse);
+    pipeline.answerQuery(TODAY, queryResult, isIdInUse);
     assertThat(connection.expectMessage("35=j", "380=0", "379=A"))
         .contains("tag 7002", "no decision");
     assertThat(pipeline.calls).isEmpty();
@@ -185,7 +166,7 @@ class FixRequestTest {
     connection.sendMessage('D', 2, ORDER);
     connection.sendMessage('5', 3, "");
     connection.sendMessage('D', 4, ORDER.replace("11=A", "11=B"));
-    pipeline.answerCall(-2, Reason.OK, 2, false);
+    pipeline.acceptCall();
     connection.checkTimers();
     connection.expectMessage("150=0", "11=A");
     connection.expectLogout("logged out");
@@ -196,8 +177,7 @@ class FixRequestTest {
   void aRepeatedCancelDoesNotConfirmItsSymbol() {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, "97=Y|" + CANCEL);
-    pipeline.answerCall(-2, Reason.OK, 2, true);
-    pipeline.answerCall(0, Reason.OK, 2, true);
+    pipeline.answerCall(TODAY, Reason.OK, true);
     pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
     connection.expectMessage("150=4", "55=[N/A]", "54=7");
   }
@@ -206,18 +186,17 @@ class FixRequestTest {
   @ValueSource(booleans = {false, true})
   void aTransmittedCancelIsNotRefusedWithItsStatusQuery(boolean isQueryQueued) {
     TestConnection connection = fixture.logOn();
-    connection.sendMessage('F', 2, "97=Y|" + CANCEL);
-    pipeline.answerCall(-2, Reason.OK, 2, true);
+    connection.sendMessage('F', 2, CANCEL);
     pipeline.refusal = isQueryQueued ? null : Reason.UNAVAILABLE;
-    pipeline.answerCall(0, Reason.OK, 2, true);
+    pipeline.answerCall(TODAY, Reason.OK, true);
     if (isQueryQueued) {
-      pipeline.answerQuery(2, Reason.UNAVAILABLE, 2, false);
+      pipeline.answerQuery(UNDATED, Reason.UNAVAILABLE, false);
     }
     connection.expectMessage("150=6", "58=unknown: unavailable");
 
     pipeline.refusal = null;
     connection.sendMessage('D', 3, ORDER);
-    pipeline.answerCall(-2, Reason.UNAVAILABLE, 2, false);
+    pipeline.answerCall(TODAY, Reason.UNAVAILABLE, false);
     connection.expectMessage("150=A", "58=refused: unavailable");
   }
 
@@ -244,7 +223,7 @@ class FixRequestTest {
     TestConnection connection = fillPartition();
     assertThat(connection.protocol.isReading()).isFalse();
     fixture.advanceTime(Duration.ofSeconds(100), connection);
-    pipeline.answerCall(-2, Reason.OK, 2, false);
+    pipeline.acceptCall();
     assertThat(connection.protocol.isReading()).isTrue();
   }
 
@@ -255,7 +234,7 @@ class FixRequestTest {
     pipeline.refusal = Reason.UNAVAILABLE;
     connection.sendMessage('D', 3, ORDER.replace("11=A", "11=B"));
     connection.expectMessage("11=B", "150=A", "58=refused: unavailable");
-    pipeline.answerCall(-2, Reason.OK, 2, false);
+    pipeline.acceptCall();
     connection.expectMessage("11=A", "150=0");
     connection.expectNoMessage();
   }
@@ -266,26 +245,6 @@ class FixRequestTest {
     pipeline.refusal = Reason.UNAVAILABLE;
     connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 2, ORDER);
     connection.expectMessage("150=A", "58=refused: unavailable");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRefusalForOverloadKeepsItsOrderUntilAnOutage(boolean hasOutage) {
-    TestConnection connection = fixture.logOn();
-    connection.sendMessage('D', 2, ORDER);
-    pipeline.refusal = Reason.OVERLOADED;
-    connection.sendMessage('D', 3, ORDER.replace("11=A", "11=B"));
-    connection.checkTimers();
-    connection.expectNoMessage();
-
-    if (hasOutage) {
-      pipeline.refusal = Reason.UNAVAILABLE;
-      connection.checkTimers();
-    } else {
-      pipeline.answerCall(-2, Reason.OK, 2, false);
-      connection.expectMessage("11=A", "150=0");
-    }
-    connection.expectMessage("11=B", "58=refused: overloaded");
   }
 
   @ParameterizedTest
@@ -320,7 +279,7 @@ class FixRequestTest {
 
     if (fillsGap) {
       connection.sendMessage('4', 2, "43=Y|123=Y|36=3");
-      pipeline.answerCall(-2, Reason.OK, 2, false);
+      pipeline.acceptCall();
       connection.expectMessage("11=A", "150=0");
     }
     fixture.advanceTime(Duration.ofSeconds(fillsGap ? 1 : 10), connection);

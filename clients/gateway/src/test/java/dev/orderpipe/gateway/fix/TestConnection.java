@@ -82,12 +82,6 @@ final class TestConnection implements Protocol.Peer, ByteStream {
     return message;
   }
 
-  /** Answers {@code testRequest} with a Heartbeat. */
-  void sendHeartbeat(String testRequest, int number, String sendingTime) {
-    String id = testRequest.replaceAll(".*\\|(112=[^|]*).*", "$1");
-    sendFields(addHeader('0', number, id).replace(FixFixture.NOW, sendingTime));
-  }
-
   void expectNoMessage() {
     assertThat(pollMessage(/* checksDictionary= */ true)).isNull();
   }

@@ -13,12 +13,11 @@ record ExpectedHttpRequest(boolean isPost, String resource, FieldList fields) {
     return FieldList.encodeRecord(
         () -> {
           long account = fields.getPermittedAccount("account");
-          return isPost ? readSubmission(account).setClient("desk-a") : readQuery(account);
+          Request request =
+              isPost ? readSubmission(account).setClient("desk-a") : readQuery(account);
+          return request.setTradingDay(
+              Math.toIntExact(fields.getLongOrDefault("trading_day", Request.UNDATED)));
         });
-  }
-
-  long getTradingDay() {
-    return fields.getLongOrDefault("trading_day", Request.CURRENT_TRADING_DAY);
   }
 
   private Request readQuery(long account) {

@@ -28,7 +28,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 
-/** One HTTP connection without a socket, on a manual clock. The current trading day is 5. */
+/** One HTTP connection without a socket, on a manual clock. The current trading day is 20270108. */
 final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, Clock {
   static final String DEPOSIT = "{\"account\":1,\"id\":\"D\",\"amount\":1}";
 
@@ -94,12 +94,14 @@ final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, 
     submittedDays.add(LibraryInternals.getTradingDay(request));
     return Objects.requireNonNullElse(
         answers.poll(),
-        Answer.fromResult(Result.create(Reason.OK, 0, 5, 7, /* duplicate= */ false)));
+        Answer.fromResult(
+            Result.create(
+                Reason.OK, 0, LibraryInternals.getTradingDay(request), 7, /* duplicate= */ false)));
   }
 
   @Override
   public int getTradingDay(long account) {
-    return 5;
+    return 20270108;
   }
 
   @Override

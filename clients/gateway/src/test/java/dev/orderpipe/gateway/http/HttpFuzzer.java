@@ -40,13 +40,13 @@ public final class HttpFuzzer implements BlockingPipeline {
   private static final List<String> TEMPLATES =
       List.of(
           "orders ,'symbol':'X','side':'buy','quantity':1e1,'price':'2.5'",
-          "cancels ,'order_id':'B','trading_day':2",
+          "cancels ,'order_id':'B','trading_day':20270108",
           "mass-cancels ",
           "deposits ,'amount':1.5",
           "withdrawals ,'amount':1",
-          "fills ,'order_id':'B','quantity':1,'price':1,'order_day':1",
+          "fills ,'order_id':'B','quantity':1,'price':1,'order_day':20270107",
           "accounts/1",
-          "accounts/2/requests/A?trading_day=1",
+          "accounts/2/requests/A?trading_day=20270107",
           "accounts/2/orders/a%2Fb");
 
   private static HttpFuzzer instance;

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.CapturedLog;
@@ -44,17 +43,17 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
   private static final List<String> TEMPLATES =
       List.of(
           "POST orders account=1|id=A|symbol=X|side=buy|quantity=10|price=2.5",
-          "POST cancels account=2|id=B|order_id=A|trading_day=2",
+          "POST cancels account=2|id=B|order_id=A|trading_day=20270108",
           "POST mass-cancels account=1|id=C",
           "POST deposits account=2|id=D|amount=1.5",
           "POST withdrawals account=1|id=E|amount=1",
           "POST settlements account=1|id=F|amount=0.0125",
-          "POST fills account=1|id=G|order_id=A|quantity=3|price=4|order_day=1",
+          "POST fills account=1|id=G|order_id=A|quantity=3|price=4|order_day=20270107",
           "GET accounts account=1",
-          "GET requests account=2|id=A|trading_day=1",
+          "GET requests account=2|id=A|trading_day=20270107",
           "GET orders account=1|id=A");
 
-  private static final String EXTRA_FIELDS = "account=3|trading_day=1|client=desk-b";
+  private static final String EXTRA_FIELDS = "account=3|trading_day=20270107|client=desk-b";
   private static final Pattern JSON_NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
 
@@ -117,11 +116,7 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
     assertThat(FieldList.encodeRecord(() -> request))
         .as("the submission for %s", expected)
         .isEqualTo(expected.encodeContent());
-    if (reasons.isEmpty() || expected.getTradingDay() != Request.CURRENT_TRADING_DAY) {
-      assertThat((long) LibraryInternals.getTradingDay(request))
-          .isEqualTo(expected.getTradingDay());
-    }
-    assertThat(reasons).as("the answers before a further attempt").isSubsetOf(Reason.DAY_CLOSED);
+    assertThat(reasons).as("the earlier submissions").isEmpty();
     reasons.add(
         mutator.selectIndex(2) == 0 ? Reason.OK : mutator.selectElement(List.of(Reason.values())));
     return Answer.fromResult(Result.create(reasons.getLast(), 0, 2, 7, /* duplicate= */ false));

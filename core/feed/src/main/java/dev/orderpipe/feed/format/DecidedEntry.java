@@ -33,7 +33,7 @@ public final class DecidedEntry {
     return header.digest();
   }
 
-  /** Returns the trading day that was open before this entry. */
+  /** Returns the date that was current before this entry, or a legacy entry's day number. */
   public int getTradingDay() {
     return header.tradingDay();
   }

@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Discards a record's files from before the previous trading day, and publishes what the rest
- * covers. A file stays until its archive copy, if it needs one, has succeeded. Blocking.
+ * covers. The previous day is the latest earlier one in which a file starts, so idle dates do not
+ * count. A file stays until its archive copy, if it needs one, has succeeded. Blocking.
  */
 public final class RecordRetention {
   private static final Logger LOG = LoggerFactory.getLogger(RecordRetention.class);
@@ -62,7 +63,7 @@ public final class RecordRetention {
   /** Returns the gaps in the current and the previous day, newest first. */
   public List<RecordStore.Gap> listRequiredGaps(int tradingDay) {
     List<RecordStore.Gap> gaps = store.listGaps();
-    gaps.removeIf(gap -> isExpired(gap, tradingDay));
+    gaps.removeAll(listEarlierGaps(tradingDay));
     gaps.replaceAll(
         gap ->
             gap.firstSequence() == 1 && gap.lastSequence() > discardedSequence
@@ -74,8 +75,7 @@ public final class RecordRetention {
   /** Returns the gaps to fill: the required ones, and then those of earlier days. */
   public List<RecordStore.Gap> listFillableGaps(int tradingDay) {
     List<RecordStore.Gap> gaps = listRequiredGaps(tradingDay);
-    store.listGaps().stream()
-        .filter(gap -> isExpired(gap, tradingDay))
+    listEarlierGaps(tradingDay).stream()
         .filter(gap -> gap.firstSequence() > 1 || hasRoomForEarlierDays())
         .forEach(gaps::add);
     return gaps;
@@ -83,9 +83,7 @@ public final class RecordRetention {
 
   /** Returns the gaps of earlier days, unless the record is about to discard those anyway. */
   public List<RecordStore.Gap> listRetainedEarlierGaps(int tradingDay) {
-    return hasRoomForEarlierDays()
-        ? store.listGaps().stream().filter(gap -> isExpired(gap, tradingDay)).toList()
-        : List.of();
+    return hasRoomForEarlierDays() ? listEarlierGaps(tradingDay) : List.of();
   }
 
   public void publishCoverage(int tradingDay) {
@@ -107,7 +105,8 @@ public final class RecordRetention {
         .set(TimeUnit.MICROSECONDS.toSeconds(first.startMicros()));
 
     int required = files.size() - 1;
-    while (required > 0 && !precedesRequiredDays(files.get(required), tradingDay)) {
+    int previousDay = findPreviousDay(files, tradingDay);
+    while (required > 0 && files.get(required).tradingDay() >= previousDay) {
       required--;
     }
     publishRequiredBytes(sumLengths(files.subList(required, files.size())));
@@ -115,7 +114,7 @@ public final class RecordRetention {
 
   private boolean canDiscardOldestFile(List<RecordFile> files, int tradingDay) {
     return files.size() >= 2
-        && precedesRequiredDays(files.get(1), tradingDay)
+        && files.get(1).tradingDay() < findPreviousDay(files, tradingDay)
         && sumLengths(files) > getRetainedBytes();
   }
 
@@ -130,9 +129,14 @@ public final class RecordRetention {
     return Math.min(limits.retentionBytes(), limits.maxBytes() - 2 * limits.getFileBytes());
   }
 
-  private boolean isExpired(RecordStore.Gap gap, int tradingDay) {
+  private List<RecordStore.Gap> listEarlierGaps(int tradingDay) {
+    int previousDay = findPreviousDay(store.listFiles(), tradingDay);
+    return store.listGaps().stream().filter(gap -> endsBeforeDay(gap, previousDay)).toList();
+  }
+
+  private boolean endsBeforeDay(RecordStore.Gap gap, int day) {
     RecordFile next = store.findFile(gap.lastSequence() + 1);
-    return next != null && precedesRequiredDays(next, tradingDay);
+    return next != null && next.tradingDay() < day;
   }
 
   private void publishRequiredBytes(long requiredBytes) {
@@ -147,9 +151,13 @@ public final class RecordRetention {
     }
   }
 
-  /** Returns whether {@code file} starts before the day that precedes {@code tradingDay}. */
-  private static boolean precedesRequiredDays(RecordFile file, int tradingDay) {
-    return file.tradingDay() < tradingDay - 1;
+  /** Returns 0 if no file starts before {@code tradingDay}. */
+  private static int findPreviousDay(List<RecordFile> files, int tradingDay) {
+    return files.stream()
+        .mapToInt(RecordFile::tradingDay)
+        .filter(day -> day < tradingDay)
+        .max()
+        .orElse(0);
   }
 
   private static long sumLengths(List<RecordFile> files) {

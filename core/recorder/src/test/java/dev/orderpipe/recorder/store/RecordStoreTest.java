@@ -103,6 +103,21 @@ public class RecordStoreTest {
   }
 
   @Test
+  void idleDatesDoNotDisplaceThePreviousDay() throws IOException {
+    RecordStore store = createFourDays();
+    RecordAppender appender = new RecordAppender(store, 1);
+    appendEntries(appender, 81, 100, 20261231);
+    appendEntries(appender, 101, 120, 20270104);
+    RecordRetention retention = new RecordRetention(store, new RecordLimits(0, UNLIMITED), metrics);
+
+    while (retention.discardOldestFile(20270104)) {
+      assertThat(retention.listRequiredGaps(20270104)).isEmpty();
+    }
+
+    assertThat(store.listGaps()).containsExactly(new RecordStore.Gap(1, 79));
+  }
+
+  @Test
   void keepsRequiredDaysThatExceedTheLimit() throws IOException {
     RecordStore store = createFourDays();
     long maxBytes = 30 * store.listFiles().getFirst().length();
@@ -141,7 +156,9 @@ public class RecordStoreTest {
   @Test
   void refillsEarlierDaysWhileTheyFitTheRetention() throws IOException {
     RecordStore store = RecordStore.open(disk, UNLIMITED);
-    appendEntries(new RecordAppender(store, UNLIMITED), 21, 40, /* tradingDay= */ 2);
+    RecordAppender appender = new RecordAppender(store, 1);
+    appendEntries(appender, 21, 40, /* tradingDay= */ 2);
+    appendEntries(appender, 41, 42, /* tradingDay= */ 3);
 
     RecordRetention retention = applyRetention(store, new RecordLimits(UNLIMITED, UNLIMITED));
     assertThat(retention.listRequiredGaps(4)).isEmpty();

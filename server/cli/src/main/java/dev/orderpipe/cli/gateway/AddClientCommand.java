@@ -52,13 +52,6 @@ public final class AddClientCommand implements Callable<Integer> {
   @Option(names = "--allow-settlements", description = "Permit settlements on those accounts.")
   private boolean allowSettlements;
 
-  @Option(
-      names = "--reuses-ids",
-      description =
-          "Execute a FIX request that equals one of an earlier day, unless it has a resend flag or"
-              + " that day's TransactTime.")
-  private boolean reusesIds;
-
   @Override
   public Integer call() throws IOException {
     Path path = Cluster.open(directory.getDirectory()).directory().path();
@@ -69,7 +62,7 @@ public final class AddClientCommand implements Callable<Integer> {
               Stream.of(Privilege.values()).filter(this::isAllowed).collect(Collectors.toSet()));
       spec.commandLine()
           .getOut()
-          .println(new ClientRegistry(path).addClient(name, permissions, reusesIds));
+          .println(new ClientRegistry(path).addClient(name, permissions));
       return 0;
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);

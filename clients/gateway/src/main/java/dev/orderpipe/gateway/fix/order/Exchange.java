@@ -1,84 +1,238 @@
 package dev.orderpipe.gateway.fix.order;
 
+import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
+import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import java.time.Instant;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One request from its arrival to its report. A session reuses its instances. */
+/**
+ * One request from its arrival to its report. Reusable.
+ *
+ * <p>Its trading day depends only on TransactTime(60) and on boundaries that never change, so every
+ * gateway computes the same key for a resend. Only {@link #start} can execute the request.
+ */
 final class Exchange {
   final FixRequest request = new FixRequest();
   final FixAnswer answer = new FixAnswer();
-  final DecisionSearch search;
-  @Nullable PendingRequest pending;
-  int partition;
-  long receivedMillis;
-  boolean isSearchComplete;
 
-  Exchange(
-      Pipeline pipeline,
-      Consumer<Exchange> searchListener,
-      Consumer<Exchange> unblockListener,
-      BooleanSupplier isSessionClosed) {
-    search =
-        new DecisionSearch(
-            pipeline,
-            request,
-            answer,
-            () -> searchListener.accept(this),
-            () -> unblockListener.accept(this),
-            isSessionClosed);
+  private final Pipeline.Listener decisionListener = this::onDecision;
+  private final Pipeline.Listener statusListener = this::onStatus;
+  private final Pipeline pipeline;
+
+  /** Shared by all exchanges, so it is set before each submission. */
+  private final Request query;
+
+  private final Consumer<Exchange> completionListener;
+  private @Nullable PendingRequest pending;
+  private @Nullable SessionOutput output;
+
+  /** The submissions that have no result yet. */
+  private int outstandingCount;
+
+  /** The reason of the last status query's result, or null before it. */
+  private @Nullable Reason statusReason;
+
+  private @Nullable OrderState status;
+  private int statusDay;
+
+  Exchange(Pipeline pipeline, Request query, Consumer<Exchange> completionListener) {
+    this.pipeline = pipeline;
+    this.query = query;
+    this.completionListener = completionListener;
+  }
+
+  void reset(PendingRequest pending, SessionOutput output) {
+    this.pending = pending;
+    this.output = output;
+    statusReason = null;
+    answer.reset();
+  }
+
+  /** Keeps an idle exchange from retaining a closed session's buffers. */
+  void clearSession() {
+    pending = null;
+    output = null;
   }
 
   PendingRequest getPending() {
     return Objects.requireNonNull(pending);
   }
 
-  /** Returns whether the report states the status of an order that the decision does not imply. */
-  boolean needsOrderStatus() {
-    if (request.account == 0 || !answer.isRejected() || answer.isOrderExpired) {
+  SessionOutput getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  /** {@code content} is set if the request {@link FixRequest#hasContent}. */
+  void start(Request content, @Nullable TradingCalendar calendar) {
+    request.tradingDay = calendar == null ? 0 : calendar.findDayOfSecond(request.transactSeconds);
+    answer.orderDay = request.orderDay == 0 ? request.tradingDay : request.orderDay;
+    if (!request.hasContent || request.type == RequestType.STATUS_QUERY) {
+      continueAfterResults();
+    } else if (calendar == null) {
+      finishUndecided(Reason.UNAVAILABLE);
+    } else if (request.tradingDay == 0) {
+      boolean isAhead = calendar.isAfterCurrentDay(Instant.ofEpochSecond(request.transactSeconds));
+      finishUndecided(isAhead ? Reason.DAY_NOT_STARTED : Reason.DAY_EXPIRED);
+    } else if (answer.error != null) {
+      queryDecision(this::onLookupAfterError);
+    } else if (request.isResendWithoutAccount()) {
+      queryDecision(this::onLookupWithoutAccount);
+    } else {
+      submitContent(content);
+    }
+  }
+
+  void finishUndecided(Reason cause) {
+    answer.setUndecided(cause);
+    completionListener.accept(this);
+  }
+
+  private void submitContent(Request content) {
+    content.setTradingDay(request.tradingDay).setPossibleResend(request.isMarkedAsResend);
+    if (trySubmit(content, decisionListener)
+        && request.isMarkedAsResend
+        && request.type != RequestType.MASS_CANCEL) {
+      // A repeated decision needs the order's state. Querying it now keeps the reports in order.
+      submitStatusQuery();
+    }
+  }
+
+  private void queryDecision(Pipeline.Listener listener) {
+    query.setDecisionQuery(request.account, request.id).setTradingDay(request.tradingDay);
+    trySubmit(query, listener);
+  }
+
+  /** Finishes the exchange after a refusal. */
+  private boolean trySubmit(Request submission, Pipeline.Listener listener) {
+    Reason refusal = pipeline.submitRequest(submission, listener);
+    if (refusal != null) {
+      finishUndecided(refusal);
       return false;
     }
-    boolean mayNameAnotherOrder =
-        switch (request.type) {
-          case ORDER -> answer.error != null || answer.reason == Reason.ID_CONFLICT;
-          case CANCEL -> true;
-          case MASS_CANCEL, STATUS_QUERY -> false;
-        };
-    return mayNameAnotherOrder && FieldRules.isValidId(request.getOrderClOrdId());
+    outstandingCount++;
+    return true;
   }
 
-  Request createStatusQuery(@Nullable TradingCalendar calendar) {
-    int day = request.orderDay;
-    // An order collides only with an ID of its own day.
-    if (request.type == RequestType.ORDER && calendar != null) {
-      day = answer.error == null ? answer.tradingDay : calendar.currentDay();
+  private void onDecision(Result result) {
+    outstandingCount--;
+    answer.wasTransmitted = result.getOutcome() != Outcome.REFUSED;
+    answer.setResult(result);
+    if (request.type == RequestType.CANCEL && answer.isAccepted() && !answer.isDuplicate) {
+      answer.orderDay = result.getOrderDay();
     }
-    return new Request()
-        .setOrderStatusQuery(request.account, request.getOrderClOrdId())
-        .setTradingDay(day);
+    continueAfterResults();
   }
 
-  void applyStatus(Result result) {
-    if (result.getOutcome().isDecision()) {
-      answer.setOrder(result.getOrderState());
-      answer.tradingDay = result.getTradingDay();
+  /** Another gateway may ignore the unsupported field, and so may have accepted an attempt. */
+  private void onLookupAfterError(Result result) {
+    outstandingCount--;
+    if (!result.getOutcome().isDecision()) {
+      answer.setUndecided(result.getReason());
+    } else if (result.isDuplicate() || request.isMarkedAsResend) {
+      answer.setInconclusive();
+    }
+    continueAfterResults();
+  }
+
+  /** The first attempt may have applied to the client's former account. */
+  private void onLookupWithoutAccount(Result result) {
+    outstandingCount--;
+    if (!result.getOutcome().isDecision()) {
+      finishUndecided(result.getReason());
+    } else if (result.isDuplicate()) {
+      submitContent(query.setMassCancel(request.account, request.id).setClient(request.clientName));
     } else {
-      applyStatusFailure(result.getReason());
+      answer.error =
+          new IllegalArgumentException(
+              "a resend without Account(1) is not executed; add it, or send a new request");
+      answer.setInconclusive();
+      completionListener.accept(this);
     }
   }
 
-  void applyStatusFailure(Reason cause) {
-    answer.isStatusUnknown = true;
-    if (request.type == RequestType.STATUS_QUERY) {
-      answer.setUndecided(cause);
+  private void onStatus(Result result) {
+    outstandingCount--;
+    statusReason = result.getReason();
+    status = result.getOrderState();
+    continueAfterResults();
+  }
+
+  private void continueAfterResults() {
+    if (outstandingCount > 0) {
+      return;
+    }
+    if (needsOrderStatus()) {
+      if (statusReason == null || statusDay != selectStatusDay()) {
+        submitStatusQuery();
+      }
+      if (outstandingCount > 0) {
+        return;
+      }
+      applyStatus(Objects.requireNonNull(statusReason));
+    }
+    completionListener.accept(this);
+  }
+
+  /** Returns whether the report states an order's status that the decision does not imply. */
+  private boolean needsOrderStatus() {
+    if (request.account == 0 || answer.pendingText != null) {
+      return false;
+    }
+    boolean isImplied =
+        switch (request.type) {
+          case ORDER ->
+              answer.isRejected()
+                  ? answer.error == null && !answer.isDuplicateId()
+                  : !answer.isDuplicate;
+          case CANCEL -> answer.isAccepted() && !answer.isDuplicate;
+          case MASS_CANCEL -> true;
+          case STATUS_QUERY -> answer.error != null;
+        };
+    return !isImplied && FieldRules.isValidId(request.getOrderClOrdId());
+  }
+
+  /** An undated query finds the open order with the ID, or else the latest kept one. */
+  private int selectStatusDay() {
+    if (request.type != RequestType.ORDER) {
+      return request.orderDay;
+    }
+    boolean namesOtherDay =
+        answer.reason == Reason.ID_IN_USE || answer.reason == Reason.POSSIBLE_DUPLICATE;
+    return namesOtherDay ? Request.UNDATED : request.tradingDay;
+  }
+
+  private void submitStatusQuery() {
+    statusDay = selectStatusDay();
+    status = null;
+    query.setOrderStatusQuery(request.account, request.getOrderClOrdId()).setTradingDay(statusDay);
+    statusReason = pipeline.submitRequest(query, statusListener);
+    outstandingCount += statusReason == null ? 1 : 0;
+  }
+
+  private void applyStatus(Reason reason) {
+    boolean isRepeatedAcceptance = answer.isAccepted() && request.type != RequestType.STATUS_QUERY;
+    // An open order answers a query of any age, so an expired date proves that it is closed.
+    boolean isExpired = reason == Reason.DAY_EXPIRED && request.type != RequestType.STATUS_QUERY;
+    if (!reason.outcome().isDecision() && !isExpired) {
+      answer.isStatusUnknown = true;
+      if (!answer.isRejected()) {
+        answer.setUndecided(reason);
+      }
+    } else if (isExpired
+        || (isRepeatedAcceptance && (status == null || status.sequence() > answer.sequence))) {
+      answer.setExpiredOrder();
+    } else if (status != null) {
+      answer.setOrder(status);
     }
   }
 }

@@ -26,7 +26,7 @@ public final class FieldPolicy {
           FIX44Tags.PossResend,
           FIX44Tags.OrigSendingTime);
 
-  /** docs/gateway.md lists these. */
+  /** docs/fix-orders.md lists these. */
   private static final List<Integer> INFORMATIONAL_TAGS =
       List.of(
           FIX44Tags.SenderSubID,
@@ -134,6 +134,7 @@ public final class FieldPolicy {
       case FIX44Tags.OrderQty -> type == RequestType.ORDER || type == RequestType.CANCEL;
       case FIX44Tags.OrigClOrdID -> type == RequestType.CANCEL;
       case FIX44Tags.OrderID -> type.namesOrder();
+      case FIX44Tags.OrdStatusReqID -> type == RequestType.STATUS_QUERY;
       case FIX44Tags.MassCancelRequestType -> type == RequestType.MASS_CANCEL;
       default -> false;
     };

@@ -17,56 +17,48 @@ final class FixAnswer {
   /** Whether {@link #pendingText} explains an {@link #error}, which a resend would get too. */
   boolean isInconclusive;
 
-  /** Whether {@link #pendingText} is a refusal for overload. */
-  boolean isOverloaded;
-
   Reason reason = Reason.OK;
   int partition;
-  int tradingDay;
   long sequence;
   boolean isDuplicate;
 
   /** The order that the request is about, if a status query has found it. */
   @Nullable OrderState order;
 
+  /** The trading day with which that order was sent, for its OrderID(37). */
+  int orderDay;
+
   /** The fill totals of that order or of the cancelled one, or {@link Result#NOT_STORED}. */
   long filledQuantity;
 
   long filledValue;
 
-  /** Whether the status query after a rejection got no answer. */
+  /** Whether the status query got no answer. */
   boolean isStatusUnknown;
 
-  /** Whether the order's day has expired, so that the order is certainly not open. */
+  /** Whether the order is not open, and the cluster no longer keeps its state. */
   boolean isOrderExpired;
 
   /** Whether the request itself has left for the cluster, so that it cannot be called refused. */
   boolean wasTransmitted;
 
   void reset() {
-    wasTransmitted = false;
-    clearResult();
-  }
-
-  private void clearResult() {
-    isInconclusive = false;
-    isOverloaded = false;
-    isOrderExpired = false;
     error = null;
     pendingText = null;
+    isInconclusive = false;
     reason = Reason.OK;
     isDuplicate = false;
     order = null;
     filledQuantity = 0;
     isStatusUnknown = false;
+    isOrderExpired = false;
+    wasTransmitted = false;
   }
 
   void setResult(Result result) {
-    clearResult();
     if (result.getOutcome().isDecision()) {
       reason = result.getReason();
       partition = result.getPartition();
-      tradingDay = result.getTradingDay();
       sequence = result.getSequence();
       isDuplicate = result.isDuplicate();
       filledQuantity = result.getFilledQuantity();
@@ -76,24 +68,23 @@ final class FixAnswer {
     }
   }
 
-  void setOrder(@Nullable OrderState order) {
+  void setOrder(OrderState order) {
     this.order = order;
-    if (order != null) {
-      filledQuantity = order.hasFillTotals() ? order.filledQuantity() : Result.NOT_STORED;
-      filledValue = order.filledValue();
-    }
+    orderDay = order.orderDay();
+    filledQuantity = order.hasFillTotals() ? order.filledQuantity() : Result.NOT_STORED;
+    filledValue = order.filledValue();
+  }
+
+  void setExpiredOrder() {
+    isOrderExpired = true;
+    filledQuantity = Result.NOT_STORED;
   }
 
   /** A refusal is pending too, because an earlier attempt may have been accepted. */
   void setUndecided(Reason cause) {
     pendingText = (wasTransmitted ? Outcome.UNKNOWN : cause.outcome()) + ": " + cause;
-    isOverloaded = cause == Reason.OVERLOADED;
-  }
-
-  void setExpiredOrder() {
-    clearResult();
-    reason = Reason.DAY_CLOSED;
-    isOrderExpired = true;
+    isInconclusive = false;
+    error = null;
   }
 
   /** Withdraws the rejection for {@link #error}, which another attempt need not have had. */
@@ -103,8 +94,19 @@ final class FixAnswer {
         getRejectionText() + ". This is no decision: another attempt may have been accepted";
   }
 
+  boolean isAccepted() {
+    return pendingText == null && !isRejected();
+  }
+
   boolean isRejected() {
     return pendingText == null && (error != null || reason.outcome() == Outcome.REJECTED);
+  }
+
+  /** Returns whether the request was rejected because another one has its ClOrdID. */
+  boolean isDuplicateId() {
+    return reason == Reason.ID_CONFLICT
+        || reason == Reason.ID_IN_USE
+        || reason == Reason.POSSIBLE_DUPLICATE;
   }
 
   String getRejectionText() {

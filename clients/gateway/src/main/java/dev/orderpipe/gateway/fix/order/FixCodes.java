@@ -6,7 +6,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRejectRe
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import dev.orderpipe.gateway.auth.PermissionException;
-import dev.orderpipe.protocol.OrderStatus;
 
 /** Maps the pipeline's reasons and statuses to FIX codes. Text(58) has the exact reason. */
 final class FixCodes {
@@ -40,7 +39,7 @@ final class FixCodes {
       case INSUFFICIENT_FUNDS, OVERFLOW, QUANTITY_LIMIT, VALUE_LIMIT, TOO_MANY_OPEN_ORDERS ->
           OrdRejReasonValues.OrderExceedsLimit;
       case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
-      case ID_CONFLICT -> OrdRejReasonValues.DuplicateOrder;
+      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE -> OrdRejReasonValues.DuplicateOrder;
       case DAY_CLOSED -> OrdRejReasonValues.TooLateToEnter;
       default -> OrdRejReasonValues.Other;
     };
@@ -49,11 +48,12 @@ final class FixCodes {
   static int getCancelRejectReason(FixAnswer answer) {
     return switch (answer.reason) {
       case UNKNOWN_ORDER ->
-          answer.order == null || answer.order.status() == OrderStatus.REJECTED
-              ? CxlRejReasonValues.UnknownOrder
-              : CxlRejReasonValues.TooLateToCancel;
-      case ID_CONFLICT -> CxlRejReasonValues.DuplicateClOrdID;
-      case DAY_CLOSED -> CxlRejReasonValues.TooLateToCancel;
+          switch (getOrderStatus(answer)) {
+            case OrdStatusValues.Filled, OrdStatusValues.Canceled, OrdStatusValues.DoneForDay ->
+                CxlRejReasonValues.TooLateToCancel;
+            default -> CxlRejReasonValues.UnknownOrder;
+          };
+      case ID_CONFLICT, POSSIBLE_DUPLICATE -> CxlRejReasonValues.DuplicateClOrdID;
       default -> CxlRejReasonValues.Other;
     };
   }

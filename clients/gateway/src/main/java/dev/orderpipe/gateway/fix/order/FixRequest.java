@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FixRequest {
   static final String NO_ORDER_ID = "NONE";
 
+  private static final int MAX_ORDINARY_CHARACTERS = 512;
   private static final String FIX_SIDES = "123456789ABCDEFG";
   private static final String FIX_MASS_CANCEL_TYPES = "1234567";
 
@@ -27,48 +28,30 @@ final class FixRequest {
   final StringBuilder symbol = new StringBuilder();
   final StringBuilder quantity = new StringBuilder();
   final StringBuilder price = new StringBuilder();
+  final StringBuilder statusRequestId = new StringBuilder();
 
-  final Request content = new Request();
   RequestType type = RequestType.ORDER;
   long sequenceNumber;
   char side;
   char massCancelType;
   boolean isMarkedAsResend;
-  long transactMillis;
-  long sendingMillis;
 
-  /** An upper bound on the time from the request's creation to the start of its search. */
-  long maxAgeMillis;
+  /** TransactTime(60) in seconds since the epoch, or 0 for a status request. */
+  long transactSeconds;
 
-  /** A lower bound on the age of the current trading day at the start of the search. */
-  long minDayAgeMillis;
-
-  /** A lower bound on the age of the calendar at the start of the search. */
-  long calendarAgeMillis;
-
-  /** The sequence number through which the calendar is current at the start of the search. */
-  long calendarSequence;
-
-  /** See {@link SendDayTracker#pollSendDay}. It is 0 unless the client {@link #reusesIds}. */
-  int earliestSendDay;
-
-  /** The start of the search, on the gateway's clock. */
-  long searchMillis;
-
-  /** See {@link DecisionSearch#prefetchPreviousDay}. */
-  @Nullable ClosedDayLookup prefetchedLookup;
+  /** The date that contains {@link #transactSeconds}, or 0 if the calendar has none. */
+  int tradingDay;
 
   /** An account that the client may use, or else 0. */
   long account;
 
+  String clientName = "";
+
   /** The trading day in OrderID(37), or 0 if there is none. */
   int orderDay;
 
-  /** Whether {@link #content} is set, which it can be despite an unsupported field. */
+  /** Whether {@link #parseContent} has set the content, as it can despite an unsupported field. */
   boolean hasContent;
-
-  /** See {@link Client#reusesIds}. */
-  boolean reusesIds;
 
   /** Throws {@link FieldException} if {@code message} violates FIX itself. */
   void copyFields(RequestType type, InboundMessage message) {
@@ -76,15 +59,12 @@ final class FixRequest {
     account = 0;
     orderDay = 0;
     hasContent = false;
-    prefetchedLookup = null;
     sequenceNumber = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     isMarkedAsResend =
         message.getFlag(FIX44Tags.PossResend) || message.getFlag(FIX44Tags.PossDupFlag);
-    sendingMillis = message.getEpochMillis(FIX44Tags.SendingTime);
-    transactMillis =
-        type == RequestType.STATUS_QUERY
-            ? sendingMillis
-            : message.getEpochMillis(FIX44Tags.TransactTime);
+    boolean isQuery = type == RequestType.STATUS_QUERY;
+    transactSeconds = isQuery ? 0 : message.getEpochMillis(FIX44Tags.TransactTime) / 1000;
+    copyText(isQuery ? message.findValue(FIX44Tags.OrdStatusReqID) : null, statusRequestId);
     copyText(message.getValue(FIX44Tags.ClOrdID), id);
     copyText(message.findValue(FIX44Tags.Account), accountText);
     copyText(
@@ -104,16 +84,16 @@ final class FixRequest {
   }
 
   /**
-   * Sets {@link #account} and {@link #content}, after {@link #copyFields}.
+   * Sets {@link #account} and {@code content}, after {@link #copyFields}.
    *
    * @throws IllegalArgumentException if a field is missing, malformed or unsupported
    * @throws PermissionException if {@code client} may not use the account
    */
-  void parseContent(InboundMessage message, Client client, FieldPolicy policy) {
+  void parseContent(InboundMessage message, Client client, FieldPolicy policy, Request content) {
     account = parseAccount(message, client.permissions());
-    reusesIds = client.reusesIds();
+    clientName = client.name();
     try {
-      parseValues(message, client);
+      parseValues(message, content);
     } catch (IllegalArgumentException e) {
       // An unsupported field explains more, such as the OrdType of an order without a price.
       policy.checkFields(type, message);
@@ -127,13 +107,9 @@ final class FixRequest {
     return isMarkedAsResend && accountText.isEmpty() && type == RequestType.MASS_CANCEL;
   }
 
-  /** Returns whether this request is new if it was created today, whatever earlier days have. */
-  boolean mayReuseId() {
-    return reusesIds && !isMarkedAsResend;
-  }
-
-  boolean needsDecision() {
-    return hasContent && type != RequestType.STATUS_QUERY;
+  /** Returns false once long values have grown the buffers, which never shrink. */
+  boolean hasOrdinaryLength() {
+    return accountText.capacity() + id.capacity() + originalId.capacity() + symbol.capacity() + quantity.capacity() + price.capacity() + statusRequestId.capacity() <= MAX_ORDINARY_CHARACTERS;
   }
 
   /** Returns the ClOrdID of the order that this request is about. */
@@ -141,7 +117,7 @@ final class FixRequest {
     return type == RequestType.CANCEL ? originalId : id;
   }
 
-  private void parseValues(InboundMessage message, Client client) {
+  private void parseValues(InboundMessage message, Request content) {
     orderDay = parseOrderDay(message.findValue(FIX44Tags.OrderID));
     Request parsed =
         switch (type) {
@@ -153,11 +129,11 @@ final class FixRequest {
                   parseSide(),
                   parseLong(FIX44Tags.OrderQty, quantity),
                   FieldParser.parsePositiveMoney(checkPresent(FIX44Tags.Price, price), price));
-          case CANCEL -> content.setCancel(account, id, originalId, symbol, parseSide());
-          case MASS_CANCEL -> parseMassCancel();
+          case CANCEL -> content.setCancel(account, id, originalId, symbol, parseSide()).setOrderDay(orderDay);
+          case MASS_CANCEL -> parseMassCancel(content);
           case STATUS_QUERY -> content.setOrderStatusQuery(account, id);
         };
-    parsed.setClient(client.name());
+    parsed.setClient(clientName);
     hasContent = true;
   }
 
@@ -173,7 +149,7 @@ final class FixRequest {
     return permissions.checkAccount(parseLong(FIX44Tags.Account, accountText));
   }
 
-  private Request parseMassCancel() {
+  private Request parseMassCancel(Request content) {
     if (massCancelType != MassCancelRequestTypeValues.CancelAllOrders) {
       throw new UnsupportedFieldException(
           FIX44Tags.MassCancelRequestType, String.valueOf(massCancelType), "7 (all orders)");

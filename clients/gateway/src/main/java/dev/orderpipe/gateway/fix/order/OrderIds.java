@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.fix.order;
 
 import dev.orderpipe.gateway.input.FieldParser;
+import dev.orderpipe.protocol.TradingDays;
 
 /** OrderID(37) has the form {@code DAY-ACCOUNT-CLORDID}, so it is equal on every gateway. */
 final class OrderIds {
@@ -18,7 +19,7 @@ final class OrderIds {
         orderId.toString().substring(start, findSeparator(orderId, start)));
   }
 
-  /** Returns the day of {@code orderId}, which must name {@code account} and {@code clOrdId}. */
+  /** Returns the date in {@code orderId}, or 0 for an undated order. It must name {@code account} and {@code clOrdId}. */
   static int parseDay(CharSequence orderId, long account, CharSequence clOrdId) {
     int dayEnd = findSeparator(orderId, 0);
     int accountEnd = findSeparator(orderId, dayEnd + 1);
@@ -29,9 +30,8 @@ final class OrderIds {
     try {
       if (matches && Long.parseLong(orderId, dayEnd + 1, accountEnd, 10) == account) {
         int day = Integer.parseInt(orderId, 0, dayEnd, 10);
-        if (day >= 1) {
-          return day;
-        }
+        // Releases before 0.4.0 counted the days from 1.
+        return TradingDays.isDate(day) ? day : TradingDays.NONE;
       }
     } catch (NumberFormatException _) {
       // Reported below.

@@ -24,7 +24,6 @@ final class ReportBuilder {
   private static final String NO_SYMBOL = "[N/A]";
 
   private final StringBuilder scratchText = new StringBuilder();
-  private final SessionOutput output;
 
   /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
   private final StringBuilder placeholderNames = new StringBuilder();
@@ -32,20 +31,21 @@ final class ReportBuilder {
   /** A restored cluster reuses sequence numbers, but has a new ID. */
   private final String execIdSuffix;
 
+  private @Nullable SessionOutput output;
   private @Nullable PendingRequest pending;
   private @Nullable FIXMessage message;
 
-  ReportBuilder(SessionOutput output, long clusterId) {
-    this.output = output;
+  ReportBuilder(long clusterId) {
     execIdSuffix = "-%016x".formatted(clusterId);
   }
 
-  void setRequest(PendingRequest pending) {
+  void setRequest(PendingRequest pending, SessionOutput output) {
+    this.output = output;
     this.pending = pending;
   }
 
   void beginReport(char type, boolean isRepeated) {
-    message = output.beginReport(type, Objects.requireNonNull(pending));
+    message = Objects.requireNonNull(output).beginReport(type, Objects.requireNonNull(pending));
     placeholderNames.setLength(0);
     if (isRepeated) {
       addField(FIX44Tags.PossResend).setBoolean(true);
@@ -67,6 +67,7 @@ final class ReportBuilder {
     addText(FIX44Tags.Account, request.accountText);
     addText(FIX44Tags.ClOrdID, request.id);
     addText(FIX44Tags.OrigClOrdID, request.originalId);
+    addText(FIX44Tags.OrdStatusReqID, request.statusRequestId);
   }
 
   void addOrderId(FixRequest request, FixAnswer answer, boolean orderExists) {
@@ -75,7 +76,7 @@ final class ReportBuilder {
         FIX44Tags.OrderID,
         orderExists
             ? OrderIds.appendOrderId(
-                scratchText, answer.tradingDay, request.account, request.getOrderClOrdId())
+                scratchText, answer.orderDay, request.account, request.getOrderClOrdId())
             : FixRequest.NO_ORDER_ID);
   }
 

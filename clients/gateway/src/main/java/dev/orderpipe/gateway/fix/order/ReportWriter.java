@@ -20,16 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the one message that answers a request. */
 final class ReportWriter {
-  private final SessionOutput output;
   private final ReportBuilder report;
 
-  ReportWriter(SessionOutput output, long clusterId) {
-    this.output = output;
-    report = new ReportBuilder(output, clusterId);
+  ReportWriter(long clusterId) {
+    report = new ReportBuilder(clusterId);
   }
 
-  void sendUnsupportedType(InboundMessage message, PendingRequest pending) {
-    report.setRequest(pending);
+  void sendUnsupportedType(InboundMessage message, PendingRequest pending, SessionOutput output) {
+    report.setRequest(pending, output);
     buildBusinessReject(
         message.getUnsignedLong(FIX44Tags.MsgSeqNum),
         message.getTypeText(),
@@ -38,8 +36,8 @@ final class ReportWriter {
     output.sendMessage();
   }
 
-  void sendReport(FixRequest request, FixAnswer answer, PendingRequest pending) {
-    report.setRequest(pending);
+  void sendReport(FixRequest request, FixAnswer answer, PendingRequest pending, SessionOutput output) {
+    report.setRequest(pending, output);
     if (answer.pendingText != null) {
       buildPendingReport(request, answer);
       report.addExplanation(answer.pendingText);
@@ -57,7 +55,7 @@ final class ReportWriter {
   }
 
   private void buildAcceptance(FixRequest request, FixAnswer answer) {
-    if (isSuperseded(request, answer.order)) {
+    if (isSuperseded(request, answer)) {
       buildCurrentStateReport(request, answer);
       return;
     }
@@ -70,13 +68,13 @@ final class ReportWriter {
   }
 
   /** Returns whether the original report of a repeated acceptance has another OrdStatus. */
-  private static boolean isSuperseded(FixRequest request, @Nullable OrderState order) {
-    return order != null
-        && switch (request.type) {
-          case ORDER -> order.status() != OrderStatus.OPEN;
-          case CANCEL -> order.status() == OrderStatus.FILLED;
-          case MASS_CANCEL, STATUS_QUERY -> false;
-        };
+  private static boolean isSuperseded(FixRequest request, FixAnswer answer) {
+    OrderStatus status = answer.order == null ? null : answer.order.status();
+    return switch (request.type) {
+      case ORDER -> answer.isOrderExpired || (status != null && status != OrderStatus.OPEN);
+      case CANCEL -> status == OrderStatus.FILLED;
+      case MASS_CANCEL, STATUS_QUERY -> false;
+    };
   }
 
   private void buildCurrentStateReport(FixRequest request, FixAnswer answer) {
@@ -184,7 +182,7 @@ final class ReportWriter {
   private void beginOrderReport(char type, FixRequest request, FixAnswer answer) {
     report.beginReport(type, answer.isDuplicate);
     report.addRequestIds(request);
-    report.addOrderId(request, answer, answer.order != null);
+    report.addOrderId(request, answer, answer.order != null || answer.isOrderExpired);
   }
 
   private void buildMassCancelReport(FixRequest request, FixAnswer answer) {

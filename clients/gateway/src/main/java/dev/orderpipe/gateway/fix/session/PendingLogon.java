@@ -22,7 +22,6 @@ final class PendingLogon {
 
   private final SessionContext context;
   private final SessionOutput output;
-  private final ClientClock clientClock;
   private final long heartbeatSeconds;
   private final boolean requestsReset;
   private final CompletableFuture<Optional<Client>> authentication;
@@ -49,8 +48,7 @@ final class PendingLogon {
         "1 in a Logon; set ResetSeqNumFlag(141)=Y");
     checkField(logon.getUnsignedLong(FIX44Tags.EncryptMethod) == 0, FIX44Tags.EncryptMethod, "0");
     checkField(logon.findValue(FIX44Tags.NewPassword) == null, FIX44Tags.NewPassword, "absent");
-    clientClock = new ClientClock(context, output);
-    clientClock.recordSendingTime(context.checkSendingTime(logon));
+    context.checkSendingTime(logon);
     heartbeatSeconds = logon.getUnsignedLong(FIX44Tags.HeartBtInt);
     // Without heartbeats, a dead connection would lock its client out.
     checkField(
@@ -83,7 +81,7 @@ final class PendingLogon {
     }
     output.registerSession();
     output.sendLogon(heartbeatSeconds, requestsReset);
-    return new Session(context, output, client, clientClock, heartbeatSeconds);
+    return new Session(context, output, client, heartbeatSeconds);
   }
 
   /** A host that has closed or lost the old connection answers the Heartbeat with a TCP reset. */

@@ -27,8 +27,6 @@ final class Session {
   private final GapQueue gapQueue = new GapQueue();
   private final SessionContext context;
   private final SessionOutput output;
-  private final ClientClock clientClock;
-  private final Application application;
   private final PendingRequests requests;
   private final HeartbeatTimer heartbeats;
   private final long heartbeatSeconds;
@@ -41,7 +39,6 @@ final class Session {
   private long logoutNumber = NO_LOGOUT;
   private long logoutDeadlineNs;
   private boolean isLoggingOut;
-  private boolean hasInputEnded;
   private boolean wasPaused;
   private boolean hasReachedQuota;
   private long nextLimitReportNs = Long.MIN_VALUE;
@@ -50,32 +47,27 @@ final class Session {
       SessionContext context,
       SessionOutput output,
       Client client,
-      ClientClock clientClock,
       long heartbeatSeconds) {
     this.context = context;
     this.output = output;
     this.client = client;
     this.heartbeatSeconds = heartbeatSeconds;
-    this.clientClock = clientClock;
-    application = context.applicationFactory.apply(output, clientClock);
     requests = new PendingRequests(context, this::resumeIfPossible);
     lastReloadCheckNs = context.clock.getMonotonicNs();
     heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
   }
 
-  /** After a Logout, only a Heartbeat for which earlier requests wait is of use. */
   boolean isReading() {
-    return isLoggingOut ? !hasInputEnded && clientClock.awaitsHeartbeat() : hasCapacity();
+    return !isLoggingOut && hasCapacity();
   }
 
   /** The end of the input may follow a Logout, and must not close before the last report. */
   boolean tryEndInput() {
     isLoggingOut = logoutNumber != NO_LOGOUT;
-    hasInputEnded = isLoggingOut;
     if (isLoggingOut) {
       confirmLogoutIfAnswered();
     }
-    return hasInputEnded;
+    return isLoggingOut;
   }
 
   private boolean hasCapacity() {
@@ -94,7 +86,6 @@ final class Session {
 
   void checkTimers() {
     long nowNs = context.clock.getMonotonicNs();
-    application.startDeferredRequests();
     if (!hasCapacity()) {
       logoutDeadlineNs = nowNs + LOGOUT_GAP_TIMEOUT_NS;
     }
@@ -112,9 +103,6 @@ final class Session {
     heartbeats.checkDeadlines(nowNs);
     updateClient();
     checkReloadTimeout(nowNs);
-    if (!isLoggingOut) {
-      application.probeAfterClose(client);
-    }
   }
 
   private void resumeIfPossible() {
@@ -165,10 +153,6 @@ final class Session {
   void onMessage(InboundMessage message, ByteBuffer input, int start) {
     heartbeats.recordActivity(context.clock.getMonotonicNs());
     if (isLoggingOut) {
-      if (message.getType() == FIX44MsgTypes.Heartbeat) {
-        checkHeader(message);
-        handleInSequence(message);
-      }
       return;
     }
     long number = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
@@ -222,7 +206,7 @@ final class Session {
   private void checkHeader(InboundMessage message) {
     checkCompId(message, FIX44Tags.SenderCompID, client.name());
     checkCompId(message, FIX44Tags.TargetCompID, SessionContext.GATEWAY_COMP_ID);
-    clientClock.recordSendingTime(context.checkSendingTime(message));
+    context.checkSendingTime(message);
     if (message.getFlag(FIX44Tags.PossDupFlag)
         && message.getType() != FIX44MsgTypes.SequenceReset
         && message.getEpochMillis(FIX44Tags.OrigSendingTime)
@@ -242,11 +226,7 @@ final class Session {
 
   private void handleInSequence(InboundMessage message) {
     switch (message.getType()) {
-      case FIX44MsgTypes.Heartbeat -> {
-        clientClock.onHeartbeat(message);
-        application.startDeferredRequests();
-      }
-      case FIX44MsgTypes.Reject -> {}
+      case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.Reject -> {}
       case FIX44MsgTypes.TestRequest -> output.sendHeartbeat(message.getValue(FIX44Tags.TestReqID));
       case FIX44MsgTypes.ResendRequest -> output.sendGapFill(message);
       case FIX44MsgTypes.SequenceReset -> advanceSequence(message);
@@ -263,7 +243,7 @@ final class Session {
     }
     PendingRequest request = requests.addRequest(message, expectedNumber - 1);
     try {
-      application.onMessage(message, client, request);
+      context.application.onMessage(message, client, request, output);
     } catch (FieldException e) {
       request.finish();
       throw e;

@@ -50,7 +50,7 @@ public final class SessionContext {
 
   final ClientRegistry clients;
   final Executor diskExecutor;
-  final BiFunction<SessionOutput, ClientClock, Application> applicationFactory;
+  final Application application;
 
   private volatile long clientsExpiryNs = Long.MAX_VALUE;
 
@@ -60,12 +60,12 @@ public final class SessionContext {
       ClientRegistry clients,
       RequestQuota quota,
       Executor diskExecutor,
-      BiFunction<SessionOutput, ClientClock, Application> applicationFactory) {
+      Application application) {
     this.clock = clock;
     this.clients = clients;
     this.quota = quota;
     this.diskExecutor = diskExecutor;
-    this.applicationFactory = applicationFactory;
+    this.application = application;
     log = new SessionLog(clock);
     unauthenticatedLog = new SessionLog(clock);
   }
@@ -89,8 +89,7 @@ public final class SessionContext {
     return clock.getEpochMicros() / 1000;
   }
 
-  /** Returns SendingTime(52) in epoch milliseconds. */
-  long checkSendingTime(InboundMessage message) {
+  void checkSendingTime(InboundMessage message) {
     long sendingMillis = message.getEpochMillis(FIX44Tags.SendingTime);
     long skewMillis = sendingMillis - getEpochMillis();
     if (Math.abs(skewMillis) > MAX_CLOCK_SKEW.toMillis()) {
@@ -103,6 +102,5 @@ public final class SessionContext {
               + MAX_CLOCK_SKEW.toSeconds()
               + " s");
     }
-    return sendingMillis;
   }
 }

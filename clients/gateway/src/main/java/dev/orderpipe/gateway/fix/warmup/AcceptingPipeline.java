@@ -5,6 +5,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -21,9 +22,9 @@ final class AcceptingPipeline implements Pipeline {
   private long acceptedCount;
 
   AcceptingPipeline(Instant now) {
-    calendar =
-        new TradingCalendar(
-            1, Instant.EPOCH, Instant.EPOCH, LocalDate.ofInstant(now, ZoneOffset.UTC), now);
+    int today = TradingDays.fromEpochDay((int) LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay());
+    int tomorrow = TradingDays.fromEpochDay(TradingDays.toEpochDay(today) + 1);
+    calendar = TradingCalendar.createUtc(today, tomorrow);
   }
 
   /** Answers the pending requests, and returns the number of all requests so far. */
@@ -31,7 +32,7 @@ final class AcceptingPipeline implements Pipeline {
     while (!listeners.isEmpty()) {
       listeners
           .remove()
-          .onResult(Result.create(Reason.OK, 0, 1, ++acceptedCount, /* duplicate= */ false));
+          .onResult(Result.create(Reason.OK, 0, calendar.getCurrentDay(), ++acceptedCount, /* duplicate= */ false));
     }
     return acceptedCount;
   }
@@ -65,20 +66,5 @@ final class AcceptingPipeline implements Pipeline {
   @Override
   public TradingCalendar getCalendar(int partition) {
     return calendar;
-  }
-
-  @Override
-  public long getCalendarSequence(int partition) {
-    return acceptedCount;
-  }
-
-  @Override
-  public long getCalendarAgeMillis(int partition) {
-    return 0;
-  }
-
-  @Override
-  public long getMinDayAgeMillis(int partition) {
-    return 0;
   }
 }

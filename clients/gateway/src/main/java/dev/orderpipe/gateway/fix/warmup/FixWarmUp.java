@@ -47,8 +47,7 @@ public final class FixWarmUp {
             clients,
             new RequestQuota(pipeline),
             Runnable::run,
-            (output, clientClock) ->
-                new OrderApplication(pipeline, policy, clock, output, clientClock));
+            new OrderApplication(pipeline, policy));
     Endpoint endpoint =
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     try (Selector selector = Selector.open();

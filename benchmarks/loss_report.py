@@ -25,7 +25,7 @@ class Fault:
             self.ejection_seconds.setdefault(node, delay_seconds)
         elif cause:
             self.problems.append(f"{node} ejected for {cause} at {delay_seconds:.2f} s")
-        elif self.is_active and node in self.lossy_nodes:
+        elif self.is_active and node in self.ejection_seconds:
             self.problems.append(f"{node} readmitted at {delay_seconds:.2f} s")
 
     def find_problems(self) -> list[str]:

@@ -53,17 +53,15 @@ final class DatagramVerifier {
     return null;
   }
 
-  /** Records an authentic packet, which arrived in {@code datagramCount} datagrams. */
-  @Nullable Rejection recordDatagram(EnvelopeDecoder envelope, int datagramCount, long nowNs) {
+  /** Records an authentic packet. */
+  @Nullable Rejection recordDatagram(EnvelopeDecoder envelope, long nowNs) {
     InboundStreams streams = getStreams(envelope.source());
     int streamId = getStreamId(envelope);
     InboundStream stream = streams.findStream(envelope.bootId(), streamId);
     if (stream == null) {
       stream = new InboundStream(envelope.bootId(), streamId);
     }
-    return streams.acceptDatagram(stream, envelope.counter(), datagramCount, nowNs)
-        ? null
-        : Rejection.REPLAY;
+    return streams.acceptDatagram(stream, envelope.counter(), nowNs) ? null : Rejection.REPLAY;
   }
 
   /** Returns whether {@link #recordDatagram} would reject the datagram. */

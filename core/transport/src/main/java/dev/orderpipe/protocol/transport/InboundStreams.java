@@ -37,12 +37,13 @@ final class InboundStreams {
   }
 
   /** Records an authentic datagram of a known or new stream. Returns false for a replay. */
-  boolean acceptDatagram(InboundStream stream, long counter, int datagramCount, long nowNs) {
+  boolean acceptDatagram(InboundStream stream, long counter, long nowNs) {
     if (!stream.replayWindow.add(counter)) {
       return false;
     }
-    // A missing packet counts as one lost datagram, so the ratio is that of the network.
-    receivedCount += datagramCount;
+    // Counts packets, not their fragments. With segmentation offload one drop takes all fragments,
+    // so a ratio to the fragments would show 1% loss as 0.1%.
+    receivedCount++;
     lostCount +=
         overflows.subtractOverflows(stream.lossDetector.countLosses(counter, nowNs), nowNs);
     if (streams.indexOf(stream) != 0) {

@@ -65,7 +65,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
         switch (length > 0 ? data[offset] : 0) {
           case SlotDatagram.FORMAT -> slotChannel.acceptDatagram(source, data, offset, length);
           case PacketSplitter.FORMAT -> acceptFragment(data, offset, length);
-          default -> acceptPacket(data, offset, length, /* datagramCount= */ 1);
+          default -> acceptPacket(data, offset, length);
         };
     if (rejection != null) {
       rejections.record(rejection, source);
@@ -79,21 +79,19 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       return rejection;
     }
     PartialPacket packet = assembler.addFragment(clock);
-    return packet.isComplete()
-        ? acceptPacket(packet.getBytes(), 0, packet.getLength(), packet.getFragmentCount())
-        : null;
+    return packet.isComplete() ? acceptPacket(packet.getBytes(), 0, packet.getLength()) : null;
   }
 
-  private @Nullable Rejection acceptPacket(byte[] data, int offset, int length, int datagramCount) {
+  private @Nullable Rejection acceptPacket(byte[] data, int offset, int length) {
     buffer.wrap(data);
     envelope.wrap(buffer, offset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
     Rejection rejection = identity.checkEnvelope(envelope, length);
     return rejection != null
         ? rejection
-        : acceptMessages(offset + length - Authenticator.TAG_BYTES, datagramCount);
+        : acceptMessages(offset + length - Authenticator.TAG_BYTES);
   }
 
-  private @Nullable Rejection acceptMessages(int end, int datagramCount) {
+  private @Nullable Rejection acceptMessages(int end) {
     Rejection rejection = verifier.authenticateDatagram(envelope, end);
     if (rejection == Rejection.FENCED) {
       exchangeSlotTable();
@@ -102,12 +100,12 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       return rejection;
     }
     return Endpoints.isClient(envelope.source())
-        ? acceptClientMessages(end, datagramCount)
-        : deliverPacket(envelope.limit(), end, datagramCount);
+        ? acceptClientMessages(end)
+        : deliverPacket(envelope.limit(), end);
   }
 
   /** Delivers only what comes from an address that the client has proved. */
-  private @Nullable Rejection acceptClientMessages(int end, int datagramCount) {
+  private @Nullable Rejection acceptClientMessages(int end) {
     if (verifier.isReplay(envelope)) {
       return Rejection.REPLAY;
     }
@@ -119,18 +117,18 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       return serial != AddressChallenges.NO_PROOF
               && addresses.acceptProof(
                   envelope.bootId(), envelope.extraGatewayCount(), sourceAddress, serial)
-          ? deliverPacket(start + AddressChallenges.PROOF_HEADER_BYTES, end, datagramCount)
+          ? deliverPacket(start + AddressChallenges.PROOF_HEADER_BYTES, end)
           : Rejection.STALE_PROOF;
     }
     if (addresses.isProven(envelope.bootId(), envelope.extraGatewayCount(), sourceAddress)) {
-      return deliverPacket(start, end, datagramCount);
+      return deliverPacket(start, end);
     }
     challenges.sendChallenge(buffer, envelope, end, sourceAddress);
     return null;
   }
 
-  private @Nullable Rejection deliverPacket(int start, int end, int datagramCount) {
-    Rejection rejection = verifier.recordDatagram(envelope, datagramCount, clock.getMonotonicNs());
+  private @Nullable Rejection deliverPacket(int start, int end) {
+    Rejection rejection = verifier.recordDatagram(envelope, clock.getMonotonicNs());
     if (rejection == null) {
       exchangeSlotTable();
       verifier.getRanges().recordDatagram(envelope, sourceAddress);

@@ -59,8 +59,4 @@ final class PartialPacket {
   int getLength() {
     return length;
   }
-
-  int getFragmentCount() {
-    return Long.bitCount(receivedBits);
-  }
 }

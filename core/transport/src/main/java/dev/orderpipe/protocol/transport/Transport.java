@@ -177,15 +177,15 @@ public final class Transport {
     return identity.bootId();
   }
 
-  /** Returns the total of datagrams accepted from {@code node}. It never decreases. */
+  /** Returns the total of packets accepted from {@code node}. It never decreases. */
   public long getReceivedCount(NodeId node) {
     return verifier.getStreams(Endpoints.ofNode(node)).getReceivedCount();
   }
 
   /**
-   * Returns the total of datagrams lost from {@code node}. It never decreases, lags by 30 to 60 ms
-   * to exclude reordering, and excludes socket overflows, outages of over 32 datagrams, and the
-   * last losses before an idle period.
+   * Returns the total of packets lost from {@code node}. It never decreases, lags by 30 to 60 ms to
+   * exclude reordering, and excludes socket overflows, outages of over 32 packets, and the last
+   * losses before an idle period.
    */
   public long getLostCount(NodeId node) {
     return verifier.getStreams(Endpoints.ofNode(node)).getLostCount();

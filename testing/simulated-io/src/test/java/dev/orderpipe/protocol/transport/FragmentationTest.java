@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.simulatedio.Simulation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,7 +26,7 @@ class FragmentationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1450, 2845, 12_000, 24_900})
-  void splitsPacketIntoEqualDatagramsAndCountsEach(int length) {
+  void splitsPacketIntoEqualDatagramsAndCountsItOnce(int length) {
     String body = createBody(length);
 
     List<byte[]> datagrams = sendBody(body);
@@ -34,7 +35,7 @@ class FragmentationTest {
         .isNotEmpty()
         .allMatch(data -> data.length == 1472);
     assertThat(receiveBodies(datagrams)).containsExactly(body);
-    assertThat(receiver.transport.getReceivedCount(SOURCE)).isEqualTo(datagrams.size());
+    assertThat(receiver.transport.getReceivedCount(SOURCE)).isEqualTo(1);
   }
 
   @Test
@@ -56,6 +57,21 @@ class FragmentationTest {
       assertThat(receiveBodies(sendBody(createBody(5000)).subList(1, 4))).isEmpty();
       assertThat(receiveBodies(sendBody(body))).containsExactly(body);
     }
+  }
+
+  /** A link with segmentation offload drops all fragments of a packet together. */
+  @Test
+  void measuresOnePercentLossOfWholeLargePackets() {
+    for (int i = 0; i < 1000; i++) {
+      List<byte[]> datagrams = sendBody(createBody(20_000));
+      if (i % 100 != 10) {
+        receiveBodies(datagrams);
+      }
+      simulation.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(receiver.transport.getLostCount(SOURCE)).isEqualTo(10);
+    assertThat(receiver.transport.getReceivedCount(SOURCE)).isEqualTo(990);
   }
 
   @Test

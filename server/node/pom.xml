@@ -42,5 +42,9 @@
       <artifactId>orderpipe-simulated-io</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-migration</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -28,14 +28,6 @@
       <validValue name="ACCOUNT">3</validValue>
       <validValue name="CLIENT">4</validValue>
     </enum>
-    <enum name="EjectionCause" encodingType="uint8">
-      <validValue name="NONE">0</validValue>
-      <validValue name="SILENCE">1</validValue>
-      <validValue name="LAG">2</validValue>
-      <validValue name="DIGEST_MISMATCH">3</validValue>
-      <validValue name="INBOUND_LOSS">4</validValue>
-      <validValue name="OUTBOUND_LOSS">5</validValue>
-    </enum>
   </types>
 
   <!-- Starts the replies that a reply replica sends for a run. digest is the stage's
@@ -191,10 +183,10 @@
     <field name="sessionId" id="1" type="uint16"/>
   </sbe:message>
 
-  <!-- cause NONE readmits the node. -->
+  <!-- cause 0 readmits the node. -->
   <sbe:message name="MembershipChanged" id="23">
     <field name="nodeIndex" id="1" type="int8"/>
-    <field name="cause" id="2" type="EjectionCause"/>
+    <field name="cause" id="2" type="uint8"/>
   </sbe:message>
 
   <!-- Every node takes a snapshot after the batch that holds this record. -->

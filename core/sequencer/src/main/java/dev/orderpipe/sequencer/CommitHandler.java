@@ -37,6 +37,7 @@ final class CommitHandler {
   private final Emitter emitter;
   private final ClusterMonitor monitor;
   private final ClientEndpoint clients;
+  private final LogMigration migration;
   private final ControlEventLog events;
 
   /** The end of the log when this member first was active after a start or a restored snapshot. */
@@ -48,12 +49,14 @@ final class CommitHandler {
       Emitter emitter,
       ClusterMonitor monitor,
       ClientEndpoint clients,
+      LogMigration migration,
       Metrics metrics) {
     this.state = state;
     this.log = log;
     this.emitter = emitter;
     this.monitor = monitor;
     this.clients = clients;
+    this.migration = migration;
     events = new ControlEventLog(metrics);
     restartStream(0, 0);
   }
@@ -66,7 +69,8 @@ final class CommitHandler {
     return log.getCommitIndex() >= catchUpIndex && log.getState() != MemberState.RECOVERING;
   }
 
-  void restoreSnapshot(long index, long digest, byte[] snapshot) {
+  void restoreSnapshot(long index, long digest, byte[] storedSnapshot) {
+    byte[] snapshot = migration.convertSnapshot(index, storedSnapshot);
     state.restoreSnapshot(snapshot);
     restorePoints.recordBase(index, snapshot, state.getStableCheckpoint());
     monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
@@ -78,7 +82,7 @@ final class CommitHandler {
 
   /** Returns whether the entry had a control record. */
   boolean applyEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
-    ControlRecord record = state.applyBatch(index, digest, payload, offset, length);
+    ControlRecord record = state.applyBatch(index, digest, payload, offset, length, migration);
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
     restorePoints.recordEntry(state.getLastSequence(), record);
     if (record != null) {
@@ -107,7 +111,8 @@ final class CommitHandler {
       case Checkpoint _ -> {
         byte[] snapshot = state.createSnapshot();
         restorePoints.recordCheckpoint(snapshot);
-        if (index > log.getDurableSnapshotIndex()) {
+        // A snapshot among the legacy entries would lack the migration's own state.
+        if (index > log.getDurableSnapshotIndex() && !state.lacksMigratedCheckpoint()) {
           log.saveSnapshot(snapshot);
         }
       }

@@ -12,6 +12,8 @@ import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.control.policy.TradingDayPolicy;
 import dev.orderpipe.control.policy.UndatedIdLimitPolicy;
 import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.Checkpoint;
+import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.sequencer.session.SessionIntake;
@@ -34,6 +36,7 @@ final class Leader {
   private final Stamper stamper;
   private final SessionIntake intake;
   private final BatchController batching;
+  private final LogMigration migration;
   private boolean reviewPending;
   private boolean awaitingRound;
 
@@ -45,7 +48,9 @@ final class Leader {
       Stamper stamper,
       SessionIntake intake,
       BatchController batching,
-      List<Policy> abdicatingPolicies) {
+      List<Policy> abdicatingPolicies,
+      LogMigration migration) {
+    this.migration = migration;
     this.log = log;
     this.monitor = monitor;
     this.stamper = stamper;
@@ -65,6 +70,7 @@ final class Leader {
             settings.endOfDay(), monitor.getClusterClock(), settings.sharedClock(), nowNs));
     policies.add(new OpenOrderLimitPolicy());
     policies.add(new UndatedIdLimitPolicy());
+    policies.add((state, _, _) -> needsMigratedCheckpoint(state) ? new Checkpoint() : null);
   }
 
   /** Reacts to a new assessment of the monitor. */
@@ -86,7 +92,8 @@ final class Leader {
     intake.getPrefetchGates().advanceGates(nowNs);
     awaitingRound = nowNs < batching.getNextRoundNs() && intake.hasRequests();
     int batchCount = 0;
-    while (log.canAppend() && (stampPolicyRecord() || stampClientInput())) {
+    while (log.canAppend()
+        && (stampMigrationEntry() || stampPolicyRecord() || stampClientInput())) {
       batchCount++;
     }
     if (batchCount > 0) {
@@ -106,6 +113,20 @@ final class Leader {
     return Math.min(
         awaitingRound ? batching.getNextRoundNs() : Long.MAX_VALUE,
         intake.getPrefetchGates().getNextDeadlineNs());
+  }
+
+  /** It waits for the boundaries, so that a close which the downtime has delayed precedes it. */
+  private static boolean needsMigratedCheckpoint(SequencerState state) {
+    return state.lacksMigratedCheckpoint()
+        && !state.getCalendar().getBoundaries().ranges().isEmpty();
+  }
+
+  private boolean stampMigrationEntry() {
+    boolean isDue = stamper.getState().endsWithLegacyEntry();
+    if (isDue) {
+      migration.stampNextEntry(stamper);
+    }
+    return isDue;
   }
 
   private boolean stampPolicyRecord() {

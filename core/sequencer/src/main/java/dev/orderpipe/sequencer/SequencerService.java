@@ -56,6 +56,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final Environment environment;
   private final ReplicatedLog log;
   private final AuditRecord auditRecord;
+  private final LogMigration migration;
   private final ClusterMonitor monitor;
   private final FlowWindow window;
   private final BatchController batching;
@@ -78,11 +79,13 @@ public final class SequencerService implements NodeService, LogListener {
       Transport transport,
       ReplicatedLog log,
       AuditRecord auditRecord,
+      LogMigration migration,
       Disk dataDisk) {
     this.settings = settings;
     this.environment = environment;
     this.log = log;
     this.auditRecord = auditRecord;
+    this.migration = migration;
     Metrics metrics = environment.getMetrics();
     link = new LinkSender(environment, transport, Role.ORDER, settings.link());
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
@@ -94,7 +97,7 @@ public final class SequencerService implements NodeService, LogListener {
             settings.roundIntervals(), settings.getWindowSize(), environment.getClock(), metrics);
     emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
-    commits = new CommitHandler(committed, log, emitter, monitor, clients, metrics);
+    commits = new CommitHandler(committed, log, emitter, monitor, clients, migration, metrics);
     router = new MessageRouter(clients, monitor, batching, link);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
@@ -217,7 +220,9 @@ public final class SequencerService implements NodeService, LogListener {
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
     SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
     List<Policy> policies = List.of(replacer.startLeading(log::abdicate));
-    leader = new Leader(settings, environment, log, monitor, stamper, intake, batching, policies);
+    leader =
+        new Leader(
+            settings, environment, log, monitor, stamper, intake, batching, policies, migration);
   }
 
   private void warnIfSettingsDiffer() {

@@ -119,6 +119,7 @@ final class TestCluster {
             endpoint.transport(),
             log,
             log::getDurableSnapshotIndex,
+            LogMigration.NONE,
             data);
     log.setListener(service);
     endpoint.transport().getBulkTransport().listen(log);

@@ -11,7 +11,7 @@ import java.util.Arrays;
  */
 public final class FileHeader {
   public static final int LENGTH = 3 * Integer.BYTES;
-  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION = 5;
   private static final int OLDEST_READABLE_VERSION = 1;
   private static final int MAGIC = 0x4f505346; // "OPSF"
 

@@ -2,6 +2,7 @@ package dev.orderpipe.node;
 
 import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.migration.sequencer.SequencerMigration;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Principals;
@@ -53,6 +54,7 @@ record ServiceFactory(
             transport,
             log,
             recorder,
+            new SequencerMigration(settings.sequencer().endOfDay()),
             disks.data());
     log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));

@@ -16,7 +16,10 @@ final class RecordFormat {
   static final int VERSION_OFFSET = 12;
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordFormat.class);
-  private static final short VERSION = 1;
+
+  /** Version 1 has the same layout. Its readers must refuse a log whose entries may be newer. */
+  private static final short VERSION = 2;
+
   private static final int MAGIC = 0x474c504f; // "OPLG"
   private static final int MAGIC_OFFSET = 8;
   private static final int TYPE_OFFSET = 14;
@@ -52,9 +55,9 @@ final class RecordFormat {
       return false;
     }
     short version = buffer.getShort(offset + VERSION_OFFSET);
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
-          "the log has format version " + version + ", but this build reads version " + VERSION);
+          "the log has format version " + version + ", but this build reads 1 to " + VERSION);
     }
     return buffer.getShort(offset + TYPE_OFFSET) == type;
   }

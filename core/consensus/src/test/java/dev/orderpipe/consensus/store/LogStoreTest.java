@@ -265,12 +265,12 @@ class LogStoreTest {
   void unknownFormatVersionIsRefused() throws IOException {
     process.crash();
     Buffer content = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
-    content.putShort(RecordFormat.VERSION_OFFSET, (short) 2);
+    content.putShort(RecordFormat.VERSION_OFFSET, (short) 3);
     content.putLong(0, RecordFormat.computeChecksum(content, 0));
     try (DiskFile file = dataDisk.open(BaseFile.FILE_NAME, Disk.Mode.WRITE)) {
       file.write(0, content.byteArray(), 0, content.capacity());
     }
-    assertThatThrownBy(this::openStore).hasMessageContaining("format version 2");
+    assertThatThrownBy(this::openStore).hasMessageContaining("format version 3");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.orderpipe.control.state;
 
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
-import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.EjectionCause;
 import dev.orderpipe.protocol.slot.SlotTable;
@@ -14,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class SequencerSnapshotBuilder {
   private final SequencerState state = new SequencerState();
 
-  public SequencerSnapshotBuilder(long lastSequence, int epoch) {
+  /** {@code index} is the entry of an earlier release that the snapshot follows. */
+  public SequencerSnapshotBuilder(long index, long lastSequence, int epoch) {
+    state.setLastLegacyIndex(index);
     state.setPosition(lastSequence, epoch);
   }
 
@@ -58,17 +59,6 @@ public final class SequencerSnapshotBuilder {
   /** Sets the highest number of a closed operator session whose ID has been reused. */
   public SequencerSnapshotBuilder setOverwrittenOperatorNumber(long sessionNumber) {
     state.getSessions().setOverwrittenOperatorNumber(sessionNumber);
-    return this;
-  }
-
-  /**
-   * Makes the first leader expire the open orders if the schedule has ended {@code epochDay}. The
-   * stages must start with the same day, and sessions then open before the leader's first record.
-   */
-  public SequencerSnapshotBuilder setCurrentDay(int epochDay) {
-    state
-        .getCalendar()
-        .setDays(new TradingDayChanged(epochDay, epochDay, epochDay), state.getLastSequence());
     return this;
   }
 

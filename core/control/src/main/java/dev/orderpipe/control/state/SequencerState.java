@@ -40,6 +40,11 @@ public final class SequencerState {
   private static final int SNAPSHOT_VERSION = 4;
   private static final int MAX_FIXED_FIELD_BYTES = 384;
 
+  /** Returns the effect of the record that a legacy batch is on, or null if it has none. */
+  public interface LegacyDecoder {
+    @Nullable ControlRecord decodeRecord(BatchReader batch);
+  }
+
   private final BatchReader batch = new BatchReader();
   private final RecordValidator validator = new RecordValidator();
   private final SessionTable sessions = new SessionTable();
@@ -52,6 +57,9 @@ public final class SequencerState {
   private SlotTable slotTable = SlotTable.INITIAL;
   private long lastSequence;
 
+  /** The last entry in the format of an earlier release, or 0. */
+  private long lastLegacyIndex;
+
   private int epoch = 1;
   private long checkpointIndex;
   private long checkpointLogDigest;
@@ -62,12 +70,25 @@ public final class SequencerState {
   /** Applies the next batch, and returns its last control record that took effect, if any. */
   public @Nullable ControlRecord applyBatch(
       long index, long digest, Buffer payload, int offset, int length) {
+    return applyBatch(index, digest, payload, offset, length, _ -> null);
+  }
+
+  /** {@code legacyDecoder} reads each record of a batch that an earlier release wrote. */
+  public @Nullable ControlRecord applyBatch(
+      long index,
+      long digest,
+      Buffer payload,
+      int offset,
+      int length,
+      LegacyDecoder legacyDecoder) {
     batch.wrap(payload, offset, length);
     Invariants.check(
         batch.getFirstSequence() == lastSequence + 1,
         "sequence numbers are consecutive",
         batch.getFirstSequence(),
         lastSequence);
+    boolean isLegacy = batch.isLegacy();
+    lastLegacyIndex = isLegacy ? index : lastLegacyIndex;
     ControlRecord applied = null;
     while (batch.next()) {
       long expectedNumber = sessions.takeRequestNumber(batch.getSessionId());
@@ -76,13 +97,10 @@ public final class SequencerState {
           "a session's request numbers are consecutive",
           batch.getSessionId(),
           expectedNumber);
-      if (isControlRecord()) {
-        ControlRecord record = ControlRecordDecoder.decodeRecord(batch);
-        if (!(record instanceof EndOfDay end)
-            || end.number() == calendar.getLastEndOfDay().number() + 1) {
-          applyRecord(record, index, digest);
-          applied = record;
-        }
+      ControlRecord record = isLegacy ? legacyDecoder.decodeRecord(batch) : decodeRecord();
+      if (record != null) {
+        applyRecord(record, index, digest);
+        applied = record;
       }
     }
     if (!(applied instanceof Checkpoint || applied instanceof CheckpointStable)) {
@@ -90,6 +108,17 @@ public final class SequencerState {
     }
     lastSequence = batch.getSequence();
     return applied;
+  }
+
+  /** Returns the current record if it takes effect. */
+  private @Nullable ControlRecord decodeRecord() {
+    if (!isControlRecord()) {
+      return null;
+    }
+    ControlRecord record = ControlRecordDecoder.decodeRecord(batch);
+    return record instanceof EndOfDay end && end.number() != calendar.getLastEndOfDay().number() + 1
+        ? null
+        : record;
   }
 
   private boolean isControlRecord() {
@@ -164,7 +193,7 @@ public final class SequencerState {
                 + Membership.ENCODED_BYTES
                 + SessionTable.MAX_ENCODED_BYTES
                 + SlotTable.MAX_ENCODED_BYTES);
-    output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putInt(epoch);
+    output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putLong(lastLegacyIndex).putInt(epoch);
     output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
     calendar.writeTo(output);
     stable.writeTo(output);
@@ -196,6 +225,7 @@ public final class SequencerState {
               .formatted(version, SNAPSHOT_VERSION));
     }
     lastSequence = input.getLong();
+    lastLegacyIndex = input.getLong();
     epoch = input.getInt();
     checkpointIndex = input.getLong();
     checkpointLogDigest = input.getLong();
@@ -227,6 +257,10 @@ public final class SequencerState {
   void setPosition(long lastSequence, int epoch) {
     this.lastSequence = lastSequence;
     this.epoch = epoch;
+  }
+
+  void setLastLegacyIndex(long index) {
+    lastLegacyIndex = index;
   }
 
   void setNewestCheckpoint(long index, long logDigest, long recordCount) {
@@ -290,9 +324,30 @@ public final class SequencerState {
     return maxUndatedIds;
   }
 
-  /** Returns whether the log holds everything that must precede a session. */
+  /**
+   * Returns whether the log holds everything that must precede a session. After a migration that
+   * includes a stable checkpoint: an earlier one can convert to another state than its predecessor.
+   */
   public boolean acceptsSessions() {
-    return settings != null && calendar.getDays().currentDay() != BoundaryTable.NO_DAY;
+    return settings != null && hasCurrentDay() && followsLegacyEntries(stable.index());
+  }
+
+  /** Returns whether the migration has yet to log the first day after the legacy entries. */
+  public boolean endsWithLegacyEntry() {
+    return lastLegacyIndex != 0 && !hasCurrentDay();
+  }
+
+  /** Returns whether the log has legacy entries, and no checkpoint after them. */
+  public boolean lacksMigratedCheckpoint() {
+    return !followsLegacyEntries(checkpointIndex);
+  }
+
+  private boolean followsLegacyEntries(long index) {
+    return lastLegacyIndex == 0 || index > lastLegacyIndex;
+  }
+
+  private boolean hasCurrentDay() {
+    return calendar.getDays().currentDay() != BoundaryTable.NO_DAY;
   }
 
   public int getEpoch() {

@@ -74,6 +74,9 @@ public enum LegacyRecordType {
     STAGE
   }
 
+  /** The format version of a batch with these records. */
+  public static final int FORMAT_VERSION = 0;
+
   private static final LegacyRecordType[] BY_CODE = new LegacyRecordType[256];
 
   static {

@@ -124,6 +124,10 @@ public final class RequestReader {
     return symbol;
   }
 
+  public TextField getClientField() {
+    return client;
+  }
+
   public String getClient() {
     return client.toString();
   }

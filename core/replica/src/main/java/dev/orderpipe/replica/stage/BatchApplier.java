@@ -60,9 +60,15 @@ public final class BatchApplier {
       return false;
     }
     input.reset();
-    output.beginBatch(input.getFirstSequence(), input.getTimestampMicros());
-    machine.applyBatch(input, output, stateHashes);
-    chainRecordDigests(input);
+    output.beginBatch(
+        input.getFormatVersion(), input.getFirstSequence(), input.getTimestampMicros());
+    if (input.isLegacy()) {
+      atCheckpoint = false;
+      stageDigest = machine.applyLegacyBatch(input, output, stageDigest);
+    } else {
+      machine.applyBatch(input, output, stateHashes);
+      chainRecordDigests(input);
+    }
     index++;
     sequence = input.getSequence();
     inputDigest = batchDigest;

@@ -54,6 +54,15 @@ public interface StateMachine extends Agent, AutoCloseable {
    */
   void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes);
 
+  /**
+   * Like {@link #applyBatch}, for a batch of an earlier release. Returns the digest that this
+   * release computed after its last record, given the one before its first.
+   */
+  default long applyLegacyBatch(BatchReader input, BatchWriter output, long stageDigest)
+      throws IOException {
+    throw new IllegalStateException("sequence " + input.getFirstSequence() + " needs a migration");
+  }
+
   /** Returns the hash of the whole state, in constant time. */
   long getStateHash();
 

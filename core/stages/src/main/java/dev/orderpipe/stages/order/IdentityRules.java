@@ -97,9 +97,6 @@ final class IdentityRules {
 
   /** Always asks the risk stage, which knows an open order of any age. */
   void forwardOrderQuery(BatchPlan plan, int i) {
-    if (forwardMigratedOrder(i)) {
-      return;
-    }
     long keyHigh = plan.keyHighs[i];
     int keyLow = plan.keyLows[i];
     int queryDay = plan.days[i];
@@ -110,6 +107,9 @@ final class IdentityRules {
       absentReason = entry == null ? Reason.NOT_FOUND : Reason.DAY_EXPIRED;
       entryDay = findLatestDay(keyHigh, keyLow);
       entry = entryDay == TradingDays.NONE ? null : index.findEntry(entryDay, keyHigh, keyLow);
+    }
+    if (entry == null && forwardMigratedOrder(i)) {
+      return;
     }
     StageOutputs.appendOrderLookup(
         output.replaceRecord(i),

@@ -209,7 +209,8 @@ public final class StoreRuntime {
     return snapshot;
   }
 
-  private void releaseResources() throws IOException {
+  /** Frees the memory and files at once. Requires that no job was submitted. Blocking. */
+  public void releaseResources() throws IOException {
     memory.free();
     files.closeAllReaders();
   }

@@ -316,4 +316,14 @@ public final class RequestIndex implements AutoCloseable {
     }
     return null;
   }
+
+  /** Releases the memory of all full runs, once they have files. No insert may follow. */
+  public void releaseCaches() {
+    days.forEach(DayIndex::releaseCache);
+  }
+
+  /** Like {@link #close}, on the worker that has just loaded the index. Blocking. */
+  public void discard() throws IOException {
+    context.runtime().releaseResources();
+  }
 }

@@ -49,7 +49,13 @@ final class BatchPlan {
   /** Each plan has its own, because a hasher is not thread-safe. */
   private RequestHasher hasher = new RequestHasher(0, 0);
 
+  private final boolean looksUpOrders;
   private long firstSequence;
+
+  /** With {@code looksUpOrders}, every cancel and fill also finds its order in the current day. */
+  BatchPlan(boolean looksUpOrders) {
+    this.looksUpOrders = looksUpOrders;
+  }
 
   boolean isFor(BatchReader batch) {
     return firstSequence == batch.getFirstSequence();
@@ -101,6 +107,10 @@ final class BatchPlan {
     return records.get((int) (input.getSequence() - firstSequence));
   }
 
+  PlannedRecord getRecord(int recordIndex) {
+    return records.get(recordIndex);
+  }
+
   /** Appends the planned output of {@code record} to {@code target}. */
   void copyOutput(PlannedRecord record, BatchWriter target) {
     target.appendRecords(1, output.getBuffer(), record.outputOffset, record.outputLength);
@@ -139,7 +149,7 @@ final class BatchPlan {
     int day = request.isUndated() ? state.tradingDay() : request.getTradingDay();
     record.lookupIndex = addLookup(day, record.keyHigh, record.keyLow);
     record.orderLookupIndex =
-        state.hasMigratedOrders() && request.getType().hasOrderId()
+        (looksUpOrders || state.hasMigratedOrders()) && request.getType().hasOrderId()
             ? addLookup(day, record.orderKeyHigh, record.orderKeyLow)
             : NO_LOOKUP;
     record.nextDayLookupIndex =

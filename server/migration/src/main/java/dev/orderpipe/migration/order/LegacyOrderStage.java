@@ -6,15 +6,20 @@ import dev.orderpipe.migration.index.RequestIndex;
 import dev.orderpipe.migration.record.LegacyReason;
 import dev.orderpipe.migration.record.LegacyRecordType;
 import dev.orderpipe.migration.record.LegacyRequestReader;
+import dev.orderpipe.migration.record.MigrationDecoder;
+import dev.orderpipe.migration.record.MigrationEncoder;
 import dev.orderpipe.migration.record.OutputRecords;
 import dev.orderpipe.migration.stage.LegacyStage;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +36,8 @@ public final class LegacyOrderStage implements LegacyStage {
   private final LegacyRequestReader request = new LegacyRequestReader();
   private final OrderOutput encoder = new OrderOutput();
   private OrderStageState state;
-  private final BatchPlan plan = new BatchPlan();
+  private @Nullable Upgrade upgrade;
+  private final BatchPlan plan = new BatchPlan(/* looksUpOrders= */ false);
 
   /** Loads {@code snapshot}, or creates the initial state if it is empty. Blocking. */
   public LegacyOrderStage(
@@ -43,6 +49,36 @@ public final class LegacyOrderStage implements LegacyStage {
     state = file.state();
     orderIds = file.orderIds();
     earlierRequests = new EarlierRequests(index, orderIds, RetentionLimits.DEFAULT);
+    upgrade = file.upgrade();
+    if (upgrade != null && getStateHash() != file.stateHash()) {
+      index.discard();
+      throw new CorruptFileException("the legacy index", "it differs from its state hash");
+    }
+  }
+
+  public static boolean isOwnFile(StoredFile file) {
+    return file.name().equals(OrderStageFile.RELEASE_NAME);
+  }
+
+  /** Returns the secret key of the index, as in the {@code Configure} record. */
+  public long[] getHashKey() {
+    return new long[] {state.hasher().getKeyHigh(), state.hasher().getKeyLow()};
+  }
+
+  /** Requires that the {@code Migration} record has been applied, as do the next two methods. */
+  public Upgrade getUpgrade() {
+    return Objects.requireNonNull(upgrade);
+  }
+
+  public RetrySearch createSearch() {
+    return new RetrySearch(index, earlierRequests, () -> state);
+  }
+
+  /** Ages the days as a close did, so that they are kept as long as the release would keep them. */
+  public void closeDay(long sequence) {
+    state = state.withNextDay(sequence);
+    dropSurplusDays();
+    orderIds.closeDay();
   }
 
   @Override
@@ -63,6 +99,8 @@ public final class LegacyOrderStage implements LegacyStage {
       OutputRecords.appendDecision(output, record.validationResult);
     } else if (record.type == LegacyRecordType.END_OF_DAY) {
       applyEndOfDay(input, output);
+    } else if (record.type == LegacyRecordType.MIGRATION) {
+      applyMigration(input, output);
     } else if (!record.type.hasRequestId()) {
       applyControlRecord(input);
       plan.copyOutput(record, output);
@@ -76,10 +114,11 @@ public final class LegacyOrderStage implements LegacyStage {
     return index.getStateHash() + state.getStateHash() + orderIds.getStateHash();
   }
 
+  /** Saves the state after the {@code Migration} record. The files are durable and pinned once. */
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
     OrderIdRanges savedOrderIds = new OrderIdRanges();
     orderIds.copyTo(savedOrderIds);
-    OrderStageFile file = new OrderStageFile(state, savedOrderIds);
+    OrderStageFile file = new OrderStageFile(state, savedOrderIds, upgrade, getStateHash());
     index.writeSnapshot(() -> file.write(store), onSuccess, onFailure);
   }
 
@@ -280,6 +319,31 @@ public final class LegacyOrderStage implements LegacyStage {
     if (hadFirstRules && state.keepsEarlierDays() && index.getEntryCount(state.tradingDay()) > 0) {
       state = state.withRetainedDays(state.retainedDays().withLastPermanentDay(state.tradingDay()));
     }
+  }
+
+  /**
+   * Ends the inserts. The risk stage knows no key of an order that release 0.1.0 stored, so while
+   * it may hold one, both stages name all open orders by their sequence numbers.
+   */
+  private void applyMigration(BatchReader input, BatchWriter output) {
+    applyControlRecord(input);
+    MigrationDecoder record =
+        new MigrationDecoder()
+            .wrap(
+                input.getBuffer(),
+                input.getBodyOffset(),
+                MigrationDecoder.BLOCK_LENGTH,
+                MigrationDecoder.SCHEMA_VERSION);
+    upgrade =
+        new Upgrade(
+            input.getSequence(), state.tradingDay(), record.lastDay(), record.lastAssumedDay());
+    index.releaseCaches();
+    new MigrationEncoder()
+        .wrap(output.getBuffer(), output.getBodyOffset())
+        .lastDay(record.lastDay())
+        .lastAssumedDay(record.lastAssumedDay())
+        .keysOrdersBySequence(Flags.encode(state.hasMigratedOrders()));
+    OutputRecords.endRecord(output, LegacyRecordType.MIGRATION);
   }
 
   private void applyEndOfDay(BatchReader input, BatchWriter output) {

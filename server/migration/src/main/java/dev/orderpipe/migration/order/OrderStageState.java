@@ -65,19 +65,24 @@ record OrderStageState(
     if (LegacyRecordType.of(input) == LegacyRecordType.SESSION_OPENED) {
       return withRulesVersion(RulesVersion.readVersion(input));
     }
-    if (LegacyRecordType.of(input) == LegacyRecordType.DAY_PLANNED) {
+    if (LegacyRecordType.of(input) == LegacyRecordType.DAY_PLANNED
+        || LegacyRecordType.of(input) == LegacyRecordType.MIGRATION) {
       return withRulesVersion(RulesVersion.OF_DAY_PLANNED);
     }
     if (LegacyRecordType.of(input) == LegacyRecordType.END_OF_DAY
         && checkEndOfDay(input) == LegacyReason.OK) {
-      RetainedDays days =
-          keepsEarlierDays()
-              ? retainedDays.withPreviousDay(new ClosedDay(tradingDay, input.getSequence()))
-              : retainedDays;
-      return new OrderStageState(
-          tradingDay + 1, input.getSequence(), hasher, rulesVersion, days, archivesAllTypes);
+      return withNextDay(input.getSequence());
     }
     return this;
+  }
+
+  OrderStageState withNextDay(long closeSequence) {
+    RetainedDays days =
+        keepsEarlierDays()
+            ? retainedDays.withPreviousDay(new ClosedDay(tradingDay, closeSequence))
+            : retainedDays;
+    return new OrderStageState(
+        tradingDay + 1, closeSequence, hasher, rulesVersion, days, archivesAllTypes);
   }
 
   OrderStageState withRetainedDays(RetainedDays days) {

@@ -23,5 +23,9 @@
       <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-feed</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-migration-records</artifactId>
+    </dependency>
   </dependencies>
 </project>

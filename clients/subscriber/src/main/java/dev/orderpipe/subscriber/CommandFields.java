@@ -36,8 +36,7 @@ final class CommandFields {
                 VERSION);
     putOrigin(command.operator(), command.cause(), event);
     event.client = KillSwitchClient.getName(record);
-    putSetting(
-        command.scope(), command.target(), command.engaged() == 0 ? "released" : "engaged", event);
+    putSwitchSetting(command.scope(), command.target(), command.engaged() != 0, event);
   }
 
   static void putOrderLimit(BatchReader record, FeedEvent event) {
@@ -49,11 +48,7 @@ final class CommandFields {
                 OrderLimitDecoder.BLOCK_LENGTH,
                 VERSION);
     putOrigin(command.operator(), command.cause(), event);
-    putSetting(
-        command.account() == 0 ? KillScope.FIRM : KillScope.ACCOUNT,
-        command.account(),
-        "max_quantity=" + command.maxQuantity() + " max_value=" + Money.format(command.maxValue()),
-        event);
+    putLimitSetting(command.account(), command.maxQuantity(), command.maxValue(), event);
   }
 
   static void putResize(BatchReader record, FeedEvent event) {
@@ -61,15 +56,32 @@ final class CommandFields {
         new ResizeDecoder()
             .wrap(record.getBuffer(), record.getBodyOffset(), ResizeDecoder.BLOCK_LENGTH, VERSION);
     putOrigin(command.operator(), command.cause(), event);
-    event.setting =
-        "accounts=%s gateways=%s max_open_orders=%s"
-            .formatted(command.accountCount(), command.gatewayCount(), command.maxOpenOrders());
+    putSizeSetting(command.accountCount(), command.gatewayCount(), command.maxOpenOrders(), event);
   }
 
-  private static void putOrigin(String operator, String cause, FeedEvent event) {
+  static void putOrigin(String operator, String cause, FeedEvent event) {
 
     event.operator = operator;
     event.cause = cause;
+  }
+
+  static void putSwitchSetting(KillScope scope, long target, boolean isEngaged, FeedEvent event) {
+    putSetting(scope, target, isEngaged ? "engaged" : "released", event);
+  }
+
+  static void putLimitSetting(long account, long maxQuantity, long maxValue, FeedEvent event) {
+    putSetting(
+        account == 0 ? KillScope.FIRM : KillScope.ACCOUNT,
+        account,
+        "max_quantity=" + maxQuantity + " max_value=" + Money.format(maxValue),
+        event);
+  }
+
+  static void putSizeSetting(
+      long accountCount, int gatewayCount, long maxOpenOrders, FeedEvent event) {
+    event.setting =
+        "accounts=%s gateways=%s max_open_orders=%s"
+            .formatted(accountCount, gatewayCount, maxOpenOrders);
   }
 
   private static void putSetting(KillScope scope, long target, String setting, FeedEvent event) {

@@ -2,10 +2,8 @@ package dev.orderpipe.subscriber;
 
 import dev.orderpipe.feed.exchange.FeedReader;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.ScratchAccounts;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
 import java.util.Objects;
@@ -15,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventDecoder {
   private final RecordValidator validator = new RecordValidator();
   private final RequestReader request = new RequestReader();
+  private final LegacyEvents legacy = new LegacyEvents();
   private final long clusterId;
   private final int partition;
 
@@ -29,13 +28,10 @@ public final class EventDecoder {
     return decodeEvent(record, reasonCode, originalSequence, FeedReader.UNKNOWN_DIGEST);
   }
 
-  /** Returns null for queries, the cluster's own records and warm-up traffic. */
+  /** Returns null for queries and the cluster's own records. */
   @Nullable FeedEvent decodeEvent(
       BatchReader record, byte reasonCode, long originalSequence, long entryDigest) {
-    EventType type =
-        validator.validate(record) == Reason.OK
-            ? findEventType(record.getRecordType())
-            : EventType.INVALID;
+    EventType type = record.isLegacy() ? legacy.findEventType(record) : findEventType(record);
     if (type == null) {
       return null;
     }
@@ -48,7 +44,16 @@ public final class EventDecoder {
             originalSequence);
     event.timestampMicros = record.getTimestampMicros();
     event.gatewayId = Sessions.getPrincipal(record.getSessionId());
-    switch (type) {
+    if (record.isLegacy()) {
+      legacy.putFields(record, event);
+    } else {
+      putFields(record, event);
+    }
+    return event;
+  }
+
+  private void putFields(BatchReader record, FeedEvent event) {
+    switch (event.getType()) {
       case ORDER, CANCEL, DEPOSIT, WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL ->
           putRequest(record, event);
       case END_OF_DAY -> CommandFields.putEndOfDay(record, event);
@@ -57,11 +62,13 @@ public final class EventDecoder {
       case RESIZE -> CommandFields.putResize(record, event);
       case INVALID -> {}
     }
-    return ScratchAccounts.contains(event.account) ? null : event;
   }
 
-  private static @Nullable EventType findEventType(RecordType type) {
-    return switch (type) {
+  private @Nullable EventType findEventType(BatchReader record) {
+    if (validator.validate(record) != Reason.OK) {
+      return EventType.INVALID;
+    }
+    return switch (record.getRecordType()) {
       case ORDER -> EventType.ORDER;
       case CANCEL -> EventType.CANCEL;
       case DEPOSIT -> EventType.DEPOSIT;

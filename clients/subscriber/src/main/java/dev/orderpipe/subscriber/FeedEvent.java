@@ -30,6 +30,8 @@ public final class FeedEvent {
   long amount;
   String orderId = "";
   int orderDay;
+  int legacyDayNumber;
+  int legacyOrderDayNumber;
   String operator = "";
   String cause = "";
   String setting = "";
@@ -80,11 +82,6 @@ public final class FeedEvent {
   /** Returns whether the request took effect at this sequence number: accepted, and no retry. */
   public boolean isEffective() {
     return getOutcome() == Outcome.ACCEPTED && !isRetry();
-  }
-
-  /** Returns whether this event closed {@link #getTradingDay}, and so expired all open orders. */
-  public boolean closesTradingDay() {
-    return type == EventType.END_OF_DAY && isEffective();
   }
 
   /** Returns whether this event expires the earlier {@code order}, if that is still open. */
@@ -144,6 +141,19 @@ public final class FeedEvent {
   /** Returns the date of the order that a fill or a cancel names, or 0 if it names none. */
   public int getOrderDay() {
     return orderDay;
+  }
+
+  /**
+   * Returns the day number, counted from 1, of an event from before version 0.4.0, and otherwise 0.
+   * Such an event has no date, so a fill names its order without an order day.
+   */
+  public int getLegacyDayNumber() {
+    return legacyDayNumber;
+  }
+
+  /** Like {@link #getLegacyDayNumber}, for the order day that a fill named. */
+  public int getLegacyOrderDayNumber() {
+    return legacyOrderDayNumber;
   }
 
   public String getOperator() {

@@ -193,8 +193,7 @@ public final class SequencerService implements NodeService, LogListener {
     } else {
       heartbeat.markBusy();
     }
-    auditRecord.onEntry(
-        index, TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()));
+    auditRecord.onEntry(index, getAuditDay());
     if (index == (committed.isTestCluster() ? 2 : 1)) {
       warnIfSettingsDiffer();
     }
@@ -204,8 +203,7 @@ public final class SequencerService implements NodeService, LogListener {
   public void restoreSnapshot(long index, long digest, byte[] state) {
     commits.restoreSnapshot(index, digest, state);
 
-    auditRecord.onSnapshot(
-        index, TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()));
+    auditRecord.onSnapshot(index, getAuditDay());
     warnIfSettingsDiffer();
   }
 
@@ -223,6 +221,13 @@ public final class SequencerService implements NodeService, LogListener {
     leader =
         new Leader(
             settings, environment, log, monitor, stamper, intake, batching, policies, migration);
+  }
+
+  /** A migration and a close that its downtime has delayed still belong to the release's day. */
+  private int getAuditDay() {
+    return committed.lacksMigratedCheckpoint()
+        ? migration.getDayNumber()
+        : TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay());
   }
 
   private void warnIfSettingsDiffer() {

@@ -54,7 +54,8 @@ enum AuditColumn {
       case TIME -> event.getTime();
       case GATEWAY -> omitZero(event.getGatewayId());
       case TYPE -> event.getType();
-      case TRADING_DAY -> getIdentityValue(event, event.getTradingDay());
+      case TRADING_DAY ->
+          getIdentityValue(event, Math.max(event.getTradingDay(), event.getLegacyDayNumber()));
       case ACCOUNT -> getIdentityValue(event, event.getAccount());
       case ID -> omitEmpty(event.getId());
       case SYMBOL -> omitEmpty(event.getSymbol());
@@ -70,7 +71,7 @@ enum AuditColumn {
       case CAUSE -> omitEmpty(event.getCause());
       case SETTING -> omitEmpty(event.getSetting());
       case CLIENT -> omitEmpty(event.getClient());
-      case ORDER_DAY -> omitZero(event.getOrderDay());
+      case ORDER_DAY -> omitZero(Math.max(event.getOrderDay(), event.getLegacyOrderDayNumber()));
     };
   }
 
@@ -79,7 +80,7 @@ enum AuditColumn {
     return header;
   }
 
-  /** A rejected request may name account 0 or day 0. */
+  /** A request may name day 0, and a rejected one account 0. */
   private static @Nullable Long getIdentityValue(FeedEvent event, long value) {
     return value == 0 && event.getId().isEmpty() ? null : value;
   }

@@ -4,7 +4,6 @@ import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.subscriber.FeedEvent;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +42,7 @@ public record AuditQuery(
 
   /** Returns a test that spares most requests of other accounts from being decoded. */
   Predicate<BatchReader> createRecordFilter() {
-    RequestReader request = new RequestReader();
-    return record ->
-        account == null
-            || !record.getRecordType().hasRequestId()
-            || (request.wrap(record).isValid() && request.getAccount() == account);
+    return account == null ? _ -> true : LoggedRecords.createAccountFilter(account);
   }
 
   boolean includesEvent(FeedEvent event) {

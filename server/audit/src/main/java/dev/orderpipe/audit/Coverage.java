@@ -1,7 +1,7 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.subscriber.FeedEvent;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -9,17 +9,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the records that an audit finds, selects those in its range, and notes what is missing.
+ * Follows the records that an audit finds, selects those in its range, and notes what is missing. A
+ * day is a date as yyyymmdd, or an earlier release's day number, which is lower than any date.
  */
 final class Coverage {
-  /** A replay that starts at a snapshot learns the day only from the next close. */
+  /** A replay that starts at a snapshot learns the day only from its next change. */
   static final int UNKNOWN_DAY = 0;
 
-  /** {@code closeCount} days had been closed when the records resumed. */
-  private record Gap(long firstSequence, long lastSequence, int closeCount) {
+  /** After a clock error the date can return to the one before, but to no earlier one. */
+  private static final int FINAL_LATER_DAY_COUNT = 2;
+
+  /** The day had changed {@code dayChangeCount} times when the records resumed. */
+  private record Gap(long firstSequence, long lastSequence, int dayChangeCount) {
     @Override
     public String toString() {
       return firstSequence + " to " + lastSequence;
@@ -30,8 +33,15 @@ final class Coverage {
   private final List<UnprovedRows> unprovedRows = new ArrayList<>();
   private final AuditRange range;
   private long nextSequence;
-  private int tradingDay;
-  private int closeCount;
+  private int tradingDay = UNKNOWN_DAY;
+
+  /** The number of days after the requested one that have been current since it was. */
+  private int laterDayCount;
+
+  /** Whether the records so far are all of the log's first ones, and have set no day. */
+  private boolean isBeforeFirstDay;
+
+  private int dayChangeCount;
 
   private long firstSelected;
   private long lastSelected;
@@ -41,59 +51,58 @@ final class Coverage {
   Coverage(AuditRange range) {
     this.range = range;
     nextSequence = range.getFirstSequence();
-    tradingDay = nextSequence == 1 ? 1 : UNKNOWN_DAY;
+    isBeforeFirstDay = nextSequence == 1;
   }
 
   /** Returns whether no later record lies in the range. */
   boolean isFinished() {
-    return nextSequence > range.getLastSequence()
-        || tradingDay > range.tradingDay().orElse(Integer.MAX_VALUE);
+    return nextSequence > range.getLastSequence() || laterDayCount >= FINAL_LATER_DAY_COUNT;
   }
 
   /**
    * Returns whether {@code record} lies in the range and was not added before.
    *
-   * @param entryDay the day that was open before the record's log entry, or {@link #UNKNOWN_DAY}
+   * @param entryDay the day that was current before the record's log entry, or {@link #UNKNOWN_DAY}
+   * @param nextDay the day that the record makes current, or {@link #UNKNOWN_DAY}
    */
-  boolean addRecord(BatchReader record, int entryDay, @Nullable FeedEvent event) {
+  boolean addRecord(BatchReader record, int entryDay, int nextDay) {
     long sequence = record.getSequence();
     if (sequence < nextSequence || isFinished()) {
       return false;
     }
-    boolean closesDay = event != null && event.closesTradingDay();
     boolean continuesKnownDay = sequence == nextSequence && tradingDay != UNKNOWN_DAY;
+    boolean precedesAllDays = sequence == nextSequence && isBeforeFirstDay;
     if (range.tradingDay().isPresent()
         && entryDay == UNKNOWN_DAY
-        && !closesDay
-        && !continuesKnownDay) {
+        && nextDay == UNKNOWN_DAY
+        && !continuesKnownDay
+        && !precedesAllDays) {
       // It may belong to the requested day, so it counts as missing.
       return false;
     }
     skipThrough(sequence - 1);
     nextSequence = sequence + 1;
-    tradingDay = Math.max(tradingDay, entryDay);
-    if (event != null && closesDay) {
-      tradingDay = event.getTradingDay();
-    }
-    if (tradingDay != UNKNOWN_DAY && tradingDay < range.tradingDay().orElse(0)) {
-      gaps.clear();
+    // A legacy entry can close its day between two records.
+    if (!continuesKnownDay || TradingDays.isDate(entryDay)) {
+      setDay(entryDay);
     }
     boolean isSelected =
         sequence <= range.getLastSequence() && tradingDay == range.tradingDay().orElse(tradingDay);
     if (isSelected) {
       extendSelection(record);
     }
-    if (closesDay) {
-      tradingDay++;
-      closeCount++;
-    }
+    setDay(nextDay);
     return isSelected;
   }
 
   /** Declares that the records through {@code sequence} exist, and that no more of them follow. */
   void skipThrough(long sequence) {
     if (sequence >= nextSequence && !isFinished()) {
-      gaps.add(new Gap(nextSequence, Math.min(sequence, range.getLastSequence()), closeCount));
+      if (laterDayCount == 0) {
+        gaps.add(
+            new Gap(nextSequence, Math.min(sequence, range.getLastSequence()), dayChangeCount));
+      }
+      isBeforeFirstDay = false;
       nextSequence = sequence + 1;
       tradingDay = UNKNOWN_DAY;
     }
@@ -119,7 +128,7 @@ final class Coverage {
   /** Returns in which way less is covered than was asked for, if that is or may be so. */
   Optional<String> findShortfall(PartitionEnd end) {
     String openEnd =
-        isFinished() || end.uncertainty() == null
+        isFinished() || laterDayCount > 0 || end.uncertainty() == null
             ? null
             : "requests from sequence number %d on may be missing, because %s"
                 .formatted(nextSequence, end.uncertainty());
@@ -131,10 +140,10 @@ final class Coverage {
   private Optional<String> findMissingRecords() {
     boolean hasStart = range.hasStart();
     List<Gap> required =
-        gaps.stream().filter(gap -> hasStart || closeCount - gap.closeCount() < 2).toList();
+        gaps.stream().filter(gap -> hasStart || dayChangeCount - gap.dayChangeCount() < 2).toList();
     if (!required.isEmpty()) {
       return Optional.of("this machine lacks sequence numbers " + formatGaps(required));
-    } else if (range.toSequence().isPresent() && !isFinished()) {
+    } else if (range.toSequence().isPresent() && !isFinished() && laterDayCount == 0) {
       return Optional.of("the record ends before sequence number " + nextSequence);
     } else if (hasStart && firstSelected == 0) {
       return Optional.of("the record ends before the requested start");
@@ -159,6 +168,20 @@ final class Coverage {
                         Math.max(rows.firstSequence(), firstSelected),
                         Math.min(rows.lastSequence(), lastSelected),
                         rows.cause()));
+  }
+
+  private void setDay(int day) {
+    if (day == UNKNOWN_DAY || day == tradingDay) {
+      return;
+    }
+    int requestedDay = range.tradingDay().orElse(Integer.MAX_VALUE);
+    if (range.tradingDay().isPresent() && day < requestedDay && firstSelected == 0) {
+      gaps.clear();
+    }
+    laterDayCount = day > requestedDay ? laterDayCount + 1 : 0;
+    dayChangeCount += tradingDay == UNKNOWN_DAY ? 0 : 1;
+    tradingDay = day;
+    isBeforeFirstDay = false;
   }
 
   private void extendSelection(BatchReader record) {

@@ -2,7 +2,6 @@ package dev.orderpipe.audit;
 
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedHandler;
@@ -23,7 +22,7 @@ final class EventMerger implements LogReplay.RecordHandler {
   private @Nullable DecidedEntry recorded;
   private long comparedCount;
   private long replayedSequence;
-  private int replayedDay = 1;
+  private int replayedDay = Coverage.UNKNOWN_DAY;
 
   EventMerger(
       RecordCursor cursor,
@@ -48,7 +47,7 @@ final class EventMerger implements LogReplay.RecordHandler {
   @Override
   public void onRecord(BatchReader record, byte reasonCode, long originalSequence)
       throws IOException {
-    int tradingDay = advanceReplayedDay(record, reasonCode, originalSequence);
+    int tradingDay = advanceReplayedDay(record, reasonCode);
     exportRecordedBefore(record.getSequence());
     if (recorded == null || recorded.getRecord().getSequence() != record.getSequence()) {
       exportRecord(record, tradingDay, reasonCode, originalSequence);
@@ -80,26 +79,23 @@ final class EventMerger implements LogReplay.RecordHandler {
     }
   }
 
-  /**
-   * Returns the day that was open before {@code record}. It also follows those before the range.
-   */
-  private int advanceReplayedDay(BatchReader record, byte reasonCode, long originalSequence) {
-    int openDay = record.getSequence() == replayedSequence + 1 ? replayedDay : Coverage.UNKNOWN_DAY;
-    FeedEvent close =
-        record.getRecordType() == RecordType.END_OF_DAY
-            ? decoder.decodeEvent(record, reasonCode, originalSequence)
-            : null;
-    replayedDay = close != null && close.closesTradingDay() ? close.getTradingDay() + 1 : openDay;
+  /** Returns the day that was current before {@code record}, also if that precedes the range. */
+  private int advanceReplayedDay(BatchReader record, byte reasonCode) {
+    int day = record.getSequence() == replayedSequence + 1 ? replayedDay : Coverage.UNKNOWN_DAY;
+    int nextDay = LoggedRecords.findNextDay(record, reasonCode);
+    replayedDay = nextDay == Coverage.UNKNOWN_DAY ? day : nextDay;
     replayedSequence = record.getSequence();
-    return openDay;
+    return day;
   }
 
   private void exportRecord(
       BatchReader record, int entryDay, byte reasonCode, long originalSequence) throws IOException {
-    FeedEvent event =
-        filter.test(record) ? decoder.decodeEvent(record, reasonCode, originalSequence) : null;
-    if (coverage.addRecord(record, entryDay, event) && event != null) {
-      handler.onEvent(event);
+    if (coverage.addRecord(record, entryDay, LoggedRecords.findNextDay(record, reasonCode))
+        && filter.test(record)) {
+      FeedEvent event = decoder.decodeEvent(record, reasonCode, originalSequence);
+      if (event != null) {
+        handler.onEvent(event);
+      }
     }
   }
 }

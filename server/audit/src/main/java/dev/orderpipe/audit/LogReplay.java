@@ -4,7 +4,7 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.ReplyDecoder;
+import dev.orderpipe.protocol.record.StageOutputs;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,6 @@ final class LogReplay {
   }
 
   private final BatchReader requests = new BatchReader();
-  private final ReplyDecoder reply = new ReplyDecoder();
   private final OfflinePipeline stages;
   private final LoggedCheckpoints checkpoints;
   private final long lastPreUpgradeIndex;
@@ -115,12 +114,10 @@ final class LogReplay {
   private void visitRecords(BatchReader replies) throws IOException {
     requests.reset();
     while (requests.next() && replies.next()) {
-      reply.wrap(
-          replies.getBuffer(),
-          replies.getBodyOffset(),
-          ReplyDecoder.BLOCK_LENGTH,
-          ReplyDecoder.SCHEMA_VERSION);
-      handler.onRecord(requests, reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence());
+      handler.onRecord(
+          requests,
+          StageOutputs.getReplyReason(replies),
+          StageOutputs.getOriginalSequence(replies));
     }
   }
 }

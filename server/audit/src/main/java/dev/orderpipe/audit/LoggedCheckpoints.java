@@ -1,18 +1,17 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.consensus.store.Entry;
+import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.control.state.StageDigests;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.CheckpointStableDecoder;
-import dev.orderpipe.protocol.record.RewindDecoder;
 import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the stable checkpoints that a log names: at most one element per checkpoint entry. */
 final class LoggedCheckpoints {
@@ -28,7 +27,7 @@ final class LoggedCheckpoints {
     records.wrap(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
     while (records.next()) {
       if (records.getSessionId() == Sessions.SEQUENCER) {
-        addRecord(records.getBuffer(), records.getBodyOffset(), records.getBodyLength());
+        addRecord(LoggedRecords.findControlRecord(records));
       }
     }
   }
@@ -43,17 +42,11 @@ final class LoggedCheckpoints {
     return rewindIndexes.contains(index);
   }
 
-  private void addRecord(Buffer buffer, int offset, int length) {
-    if (records.getType() == CheckpointStableDecoder.TEMPLATE_ID) {
-      CheckpointStableDecoder stable = new CheckpointStableDecoder();
-      stable.wrap(buffer, offset, length, CheckpointStableDecoder.SCHEMA_VERSION);
-      digestsByIndex.put(
-          stable.checkpointIndex(),
-          new StageDigests(stable.digests(0), stable.digests(1), stable.digests(2)));
-    } else if (records.getType() == RewindDecoder.TEMPLATE_ID) {
-      RewindDecoder rewind = new RewindDecoder();
-      long index =
-          rewind.wrap(buffer, offset, length, RewindDecoder.SCHEMA_VERSION).checkpointIndex();
+  private void addRecord(@Nullable ControlRecord record) {
+    if (record instanceof ControlRecord.CheckpointStable stable) {
+      digestsByIndex.put(stable.checkpointIndex(), stable.digests());
+    } else if (record instanceof ControlRecord.Rewind rewind) {
+      long index = rewind.checkpointIndex();
       abandonedIndexes.addAll(digestsByIndex.tailMap(index).keySet());
       abandonedIndexes.remove(index);
       rewindIndexes.add(index);

@@ -4,8 +4,6 @@ import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.subscriber.EventDecoder;
-import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +17,6 @@ import org.slf4j.LoggerFactory;
 public final class PreUpgradeRows {
   private static final Logger LOG = LoggerFactory.getLogger(PreUpgradeRows.class);
 
-  private final EventDecoder decoder = new EventDecoder(/* clusterId= */ 0, /* partition= */ 0);
   private final long endSequence;
   private long firstSequence = 1;
   private long lastSequence;
@@ -89,8 +86,7 @@ public final class PreUpgradeRows {
       closeCount = 0;
     }
     lastSequence = record.getSequence();
-    FeedEvent event = decoder.decodeEvent(record, reasonCode, originalSequence);
-    if (event != null && event.closesTradingDay()) {
+    if (LoggedRecords.findNextDay(record, reasonCode) > 1) {
       closeCount++;
     }
   }

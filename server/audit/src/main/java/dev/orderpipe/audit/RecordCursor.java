@@ -88,11 +88,11 @@ final class RecordCursor implements Closeable {
   /** Skips most of what precedes {@code range}. Must precede the first {@link #nextRecord}. */
   void seek(AuditRange range) {
     nextSequence = range.getFirstSequence();
-    for (Source candidate : sources) {
-      if (candidate.file().tradingDay() < range.tradingDay().orElse(0)) {
-        nextSequence = Math.max(nextSequence, candidate.firstSequence());
-      }
-    }
+    // The date can decrease, so only the files before the first one of the day are skipped.
+    sources.stream()
+        .sorted(Comparator.comparingLong(Source::firstSequence))
+        .takeWhile(candidate -> candidate.file().tradingDay() < range.tradingDay().orElse(0))
+        .forEach(candidate -> nextSequence = Math.max(nextSequence, candidate.firstSequence()));
   }
 
   /** Returns an entry that is on the next record, or null at the end. */

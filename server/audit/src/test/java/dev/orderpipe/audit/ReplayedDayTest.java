@@ -3,7 +3,11 @@ package dev.orderpipe.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecordEncoder;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordType;
@@ -16,8 +20,10 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** Exports sequence numbers 3 to 5 of day 1 from a log, whose entries do not name their day. */
+/** Exports sequence numbers 3 to 5 of one date from a log, whose entries do not name their day. */
 class ReplayedDayTest {
+  private static final int DATE = 20270110;
+
   private final List<Long> sequences = new ArrayList<>();
 
   @Test
@@ -33,7 +39,7 @@ class ReplayedDayTest {
 
   private Optional<String> replayFrom(long firstSequence) throws IOException {
     Coverage coverage =
-        new Coverage(new AuditRange(OptionalLong.of(3), OptionalLong.of(5), OptionalInt.of(1)));
+        new Coverage(new AuditRange(OptionalLong.of(3), OptionalLong.of(5), OptionalInt.of(DATE)));
     try (RecordCursor cursor =
         new RecordCursor(
             _ -> List.of(), new LoggedDigests(List.of(), _ -> {}), UnprovedFiles.OWN, _ -> {})) {
@@ -55,8 +61,13 @@ class ReplayedDayTest {
   private static BatchReader createRecord(long sequence) {
     BatchWriter batch = new BatchWriter(1024);
     batch.beginBatch(sequence, 0);
-    batch.beginRun(/* sessionId= */ 1, sequence, /* oldestUnanswered= */ 0);
-    batch.endRecord(RecordType.DEPOSIT);
+    batch.beginRun(sequence == 1 ? Sessions.SEQUENCER : 1, sequence, /* oldestUnanswered= */ 0);
+    if (sequence == 1) {
+      int day = TradingDays.toEpochDay(DATE);
+      ControlRecordEncoder.appendRecord(new ControlRecord.TradingDayChanged(day, day, day), batch);
+    } else {
+      batch.endRecord(RecordType.DEPOSIT);
+    }
     BatchReader record = new BatchReader().wrap(batch.getBuffer(), 0, batch.getLength());
     assertThat(record.next()).isTrue();
     return record;

@@ -1,10 +1,12 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.protocol.TradingDays;
 
 /**
  * What a backup holds of one partition.
  *
+ * @param tradingDay the current date as yyyymmdd, or 0 in a backup from before version 0.4.0
  * @param firstAuditSequence the start of the gapless audit record that reaches {@code lastSequence}
  */
 public record BackupSummary(
@@ -15,11 +17,11 @@ public record BackupSummary(
   }
 
   public String formatText() {
-    return "Partition %d: last sequence number %d, trading day %d, %s."
+    return "Partition %d: last sequence number %d, %s%s."
         .formatted(
             partition,
             lastSequence,
-            tradingDay,
+            tradingDay == TradingDays.NONE ? "" : "trading day " + tradingDay + ", ",
             firstAuditSequence > lastSequence
                 ? "no audit record"
                 : "audit record from sequence number " + firstAuditSequence);

@@ -26,12 +26,11 @@ final class ChainVerifier {
 
   /**
    * Returns the chain that ends at {@code lastSequence} with {@code lastDigest}. It starts after a
-   * gap or a defect, or once it has the start of {@code firstDay} and over {@code minBytes}.
+   * gap or a defect, or once it has the required days and over {@code minBytes}.
    *
    * @param files sorted by their first sequence numbers
    */
-  RecordChain verifyChain(
-      List<RecordFile> files, long lastSequence, long lastDigest, int firstDay, long minBytes)
+  RecordChain verifyChain(List<RecordFile> files, long lastSequence, long lastDigest, long minBytes)
       throws IOException {
     List<RecordPart> parts = new ArrayList<>();
     long endSequence = lastSequence;
@@ -57,7 +56,7 @@ final class ChainVerifier {
       }
       parts.addFirst(part);
       chainBytes += part.file().length();
-      if (file.tradingDay() < firstDay && chainBytes > minBytes) {
+      if (chainBytes > minBytes && RecordChain.countDayChanges(parts) >= RequiredDays.COUNT) {
         break;
       }
       endSequence = file.firstSequence() - 1;

@@ -5,6 +5,7 @@ import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.system.disk.FileDisk;
+import dev.orderpipe.migration.sequencer.LegacySnapshot;
 import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
@@ -86,8 +87,13 @@ final class PartitionBackup implements Closeable {
 
   /** Takes no lock. */
   RestorePoint readRestorePoint() throws IOException {
+    return new RestorePoint(LegacySnapshot.convertRestorePoint(readSequencerSnapshot()));
+  }
+
+  /** Returns the restore point in the format of the release that wrote it. Takes no lock. */
+  byte[] readSequencerSnapshot() throws IOException {
     try {
-      return new RestorePoint(readChecksummedFile(POINT_NAME));
+      return readChecksummedFile(POINT_NAME);
     } catch (NoSuchFileException e) {
       throw new IOException(directory + " holds no completed backup", e);
     }

@@ -1,5 +1,6 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.recorder.store.RecordFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,24 @@ record RecordChain(List<RecordPart> parts, long lastSequence, @Nullable Defect d
     return parts.isEmpty() ? lastSequence + 1 : parts.getFirst().file().firstSequence();
   }
 
-  /** Returns whether the chain has all entries of {@code tradingDay} and later days. */
-  boolean coversDay(int tradingDay) {
-    return getFirstSequence() == 1
-        || (!parts.isEmpty() && parts.getFirst().file().tradingDay() < tradingDay);
+  /** Returns whether the chain has all entries of the current and the previous trading day. */
+  boolean coversRequiredDays() {
+    return getFirstSequence() == 1 || countDayChanges(parts) >= RequiredDays.COUNT;
+  }
+
+  static int countDayChanges(List<RecordPart> parts) {
+    int count = 0;
+    int day = TradingDays.NONE;
+    for (RecordPart part : parts) {
+      count += part.dayChangeCount() + (isDayChange(day, part.file().tradingDay()) ? 1 : 0);
+      day = part.lastDay();
+    }
+    return count;
+  }
+
+  /** The first entries of a log have no day. */
+  static boolean isDayChange(int day, int nextDay) {
+    return day != nextDay && day != TradingDays.NONE;
   }
 
   /** Returns the highest gateway count that a resize in the chain has set, or 0. */

@@ -1,5 +1,7 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.LoggedRecords;
+import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.DecidedEntry;
@@ -8,8 +10,8 @@ import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import java.io.IOException;
@@ -21,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param file describes those blocks only
  * @param gatewayCount the highest count that an accepted resize in them has set, or 0
- * @param endMicros the timestamp of their last entry
+ * @param dayChangeCount how often the trading day changes between their entries
+ * @param lastDay the trading day of their last entry
  */
-record RecordPart(RecordFile file, int gatewayCount, long endMicros) {
+record RecordPart(RecordFile file, int gatewayCount, int dayChangeCount, int lastDay) {
   private static final int COPY_CHUNK_BYTES = 1 << 20;
 
   /**
@@ -38,7 +41,8 @@ record RecordPart(RecordFile file, int gatewayCount, long endMicros) {
     BlockCursor entries = new BlockCursor();
     long nextSequence = file.firstSequence();
     long digest = 0;
-    long endMicros = 0;
+    int dayChangeCount = 0;
+    int day = file.tradingDay();
     int gatewayCount = 0;
     try (RecordFileReader reader = new RecordFileReader(disk, file.name())) {
       RecordBlockHeaderDecoder header;
@@ -55,7 +59,8 @@ record RecordPart(RecordFile file, int gatewayCount, long endMicros) {
           }
           nextSequence = entry.getLastSequence() + 1;
           digest = entry.getDigest();
-          endMicros = entry.getRecord().getTimestampMicros();
+          dayChangeCount += RecordChain.isDayChange(day, entry.getTradingDay()) ? 1 : 0;
+          day = entry.getTradingDay();
           gatewayCount = Math.max(gatewayCount, findGatewayCount(entry));
         }
       } while (nextSequence <= lastSequence);
@@ -71,7 +76,8 @@ record RecordPart(RecordFile file, int gatewayCount, long endMicros) {
                   digest,
                   reader.getPosition()),
               gatewayCount,
-              endMicros)
+              dayChangeCount,
+              day)
           : null;
     }
   }
@@ -107,15 +113,9 @@ record RecordPart(RecordFile file, int gatewayCount, long endMicros) {
     int gatewayCount = 0;
     while (entry.nextRecord()) {
       BatchReader record = entry.getRecord();
-      if (record.getType() == ResizeDecoder.TEMPLATE_ID
-          && entry.getReasonCode() == Reason.OK.code()) {
-        ResizeDecoder resize =
-            new ResizeDecoder()
-                .wrap(
-                    record.getBuffer(),
-                    record.getBodyOffset(),
-                    ResizeDecoder.BLOCK_LENGTH,
-                    ResizeDecoder.SCHEMA_VERSION);
+      if (!Sessions.isGateway(record.getSessionId())
+          && entry.getReasonCode() == Reason.OK.code()
+          && LoggedRecords.findControlRecord(record) instanceof ControlRecord.Resize resize) {
         gatewayCount = Math.max(gatewayCount, resize.gatewayCount());
       }
     }

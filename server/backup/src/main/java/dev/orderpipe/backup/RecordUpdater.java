@@ -105,11 +105,7 @@ final class RecordUpdater {
 
   private RecordChain verifyChain(long lastSequence, long lastDigest) throws IOException {
     return verifier.verifyChain(
-        record.listFiles(),
-        lastSequence,
-        lastDigest,
-        /* firstDay= */ Integer.MIN_VALUE,
-        /* minBytes= */ 0);
+        record.listFiles(), lastSequence, lastDigest, /* minBytes= */ Long.MAX_VALUE);
   }
 
   private void excludeDefect(RecordChain.Defect defect) throws IOException {

@@ -9,11 +9,9 @@ import java.util.Optional;
 
 /** The part of an audit record that a cluster needs: the current and the previous trading day. */
 final class RequiredDays {
-  private RequiredDays() {}
+  static final int COUNT = 2;
 
-  static int getFirstDay(RestorePoint point) {
-    return point.getTradingDay() - 1;
-  }
+  private RequiredDays() {}
 
   /**
    * Describes what {@code chain} lacks of those days, if anything.
@@ -24,28 +22,25 @@ final class RequiredDays {
   static Optional<String> describeGap(
       RestorePoint point, RecordChain chain, Disk record, Cluster backup, int partition)
       throws IOException {
-    if (chain.coversDay(getFirstDay(point))) {
+    if (chain.coversRequiredDays()) {
       return Optional.empty();
     }
     long lastSequence = chain.getFirstSequence() - 1;
     PreUpgradeRows rows =
         PreUpgradeRows.replayThrough(backup, partition, lastSequence).orElse(null);
     if (rows != null && precedesChain(rows, point, chain, record)) {
-      int endDay =
-          chain.parts().isEmpty()
-              ? point.getTradingDay()
-              : chain.parts().getFirst().file().tradingDay();
-      return rows.getFirstSequence() == 1 || endDay - rows.getCloseCount() < getFirstDay(point)
+      int dayChangeCount = rows.getCloseCount() + RecordChain.countDayChanges(chain.parts());
+      return rows.getFirstSequence() == 1 || dayChangeCount >= COUNT
           ? Optional.empty()
           : Optional.of(
               formatGap(rows.getFirstSequence() - 1, "missing from the log before the upgrade"));
     }
-    return describeGap(getFirstDay(point), chain);
+    return describeGap(chain);
   }
 
-  /** Describes what {@code chain} alone lacks from {@code firstDay} on, if anything. */
-  static Optional<String> describeGap(int firstDay, RecordChain chain) {
-    if (chain.coversDay(firstDay)) {
+  /** Describes what {@code chain} alone lacks of those days, if anything. */
+  static Optional<String> describeGap(RecordChain chain) {
+    if (chain.coversRequiredDays()) {
       return Optional.empty();
     }
     RecordChain.Defect defect = chain.defect();

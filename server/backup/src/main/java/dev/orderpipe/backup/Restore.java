@@ -148,7 +148,7 @@ public final class Restore {
         Path dataDirectory =
             cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
         if (id.role() == Role.SEQUENCER) {
-          restoreSequencer(point, record, chain, dataDirectory);
+          restoreSequencer(point, source.readSequencerSnapshot(), record, chain, dataDirectory);
         } else {
           PartitionBackup.installSnapshot(
               source.linkFiles(id.role(), work), point, id.role(), dataDirectory);
@@ -183,7 +183,6 @@ public final class Restore {
                 files,
                 point.getSequence(),
                 point.getCheckpoint().logDigest(),
-                RequiredDays.getFirstDay(point),
                 Math.max(getRetainedBytes(config), retainedBytes - 1));
     Optional<String> gap =
         RequiredDays.describeGap(point, chain, record, new Cluster(backup, config), partition);
@@ -219,12 +218,12 @@ public final class Restore {
   }
 
   private void restoreSequencer(
-      RestorePoint point, Disk record, RecordChain chain, Path dataDirectory) throws IOException {
+      RestorePoint point, byte[] state, Disk record, RecordChain chain, Path dataDirectory)
+      throws IOException {
     StableCheckpoint checkpoint = point.getCheckpoint();
     try (FileDisk disk = new FileDisk(dataDirectory)) {
       PreUpgradeFiles.markUpgraded(dataDirectory);
-      LogDisks.formatAfter(
-          disk, new Snapshot(checkpoint.index(), checkpoint.logDigest(), point.getEncodedState()));
+      LogDisks.formatAfter(disk, new Snapshot(checkpoint.index(), checkpoint.logDigest(), state));
       for (RecordPart part : chain.parts()) {
         part.copyFile(record, disk);
       }

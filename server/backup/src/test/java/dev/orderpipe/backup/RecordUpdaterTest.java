@@ -83,8 +83,17 @@ class RecordUpdaterTest {
     RecordUpdater.Result result = updateRecord(source, 60);
 
     assertThat(result.gaps()).containsExactly(new Gap(11, 34));
-    assertThat(RequiredDays.describeGap(5, result.chain())).isEmpty();
-    assertThat(RequiredDays.describeGap(4, result.chain()).orElseThrow())
+    assertThat(RequiredDays.describeGap(result.chain())).isEmpty();
+  }
+
+  @Test
+  void reportsADiscardedPartOfThePreviousDay() throws IOException {
+    updateRecord(source, 10);
+    source.setFirstRetainedSequence(35);
+
+    RecordUpdater.Result result = updateRecord(source, 50);
+
+    assertThat(RequiredDays.describeGap(result.chain()).orElseThrow())
         .contains("sequence number 34 is missing");
   }
 
@@ -94,7 +103,7 @@ class RecordUpdaterTest {
 
     RecordUpdater.Result result = updateRecord(source, 10);
 
-    assertThat(RequiredDays.describeGap(0, result.chain())).isPresent();
+    assertThat(RequiredDays.describeGap(result.chain())).isPresent();
   }
 
   /** A restore needs them to continue the archive. */
@@ -107,8 +116,7 @@ class RecordUpdaterTest {
     long retainedBytes = files.subList(2, 6).stream().mapToLong(RecordFile::length).sum();
 
     RecordChain chain =
-        new ChainVerifier(disk)
-            .verifyChain(files, 60, source.getDigest(60), /* firstDay= */ 5, retainedBytes);
+        new ChainVerifier(disk).verifyChain(files, 60, source.getDigest(60), retainedBytes);
 
     assertThat(chain.getFirstSequence()).isEqualTo(11);
   }

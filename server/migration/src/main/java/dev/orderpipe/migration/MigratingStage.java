@@ -84,11 +84,6 @@ final class MigratingStage implements StateMachine {
     return stage.createStage(initial.responder() != null);
   }
 
-  /** Returns the machine of this build, or null before the conversion. */
-  @Nullable StateMachine findCurrentMachine() {
-    return current == null ? null : current.machine();
-  }
-
   @Override
   public boolean prepareBatch(BatchReader batch) throws IOException {
     if (failure != null) {
@@ -152,7 +147,11 @@ final class MigratingStage implements StateMachine {
 
   @Override
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    Objects.requireNonNull(current).machine().writeSnapshot(onSuccess, onFailure);
+    if (current == null) {
+      onFailure.accept(new IOException("this build writes no snapshot from before the migration"));
+    } else {
+      current.machine().writeSnapshot(onSuccess, onFailure);
+    }
   }
 
   @Override

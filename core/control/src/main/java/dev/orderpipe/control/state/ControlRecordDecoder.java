@@ -36,13 +36,13 @@ import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
 import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
 
 /** Reads a {@link ControlRecord} from a batch. */
-final class ControlRecordDecoder {
+public final class ControlRecordDecoder {
   private static final int VERSION = ConfigureDecoder.SCHEMA_VERSION;
 
   private ControlRecordDecoder() {}
 
   /** Decodes the record that {@code batch} is on, which must be valid. */
-  static ControlRecord decodeRecord(BatchReader batch) {
+  public static ControlRecord decodeRecord(BatchReader batch) {
     Buffer buffer = batch.getBuffer();
     int offset = batch.getBodyOffset();
     return switch (RecordType.fromCode(batch.getType())) {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class SequencerSnapshotBuilder {
   private final SequencerState state = new SequencerState();
 
-  /** {@code index} is the entry of an earlier release that the snapshot follows. */
-  public SequencerSnapshotBuilder(long index, long lastSequence, int epoch) {
-    state.setLastLegacyIndex(index);
+  /** {@code lastLegacyIndex} is the entry of an earlier release that the snapshot follows. */
+  public SequencerSnapshotBuilder(long lastLegacyIndex, long lastSequence, int epoch) {
+    state.setLastLegacyIndex(lastLegacyIndex);
     state.setPosition(lastSequence, epoch);
   }
 

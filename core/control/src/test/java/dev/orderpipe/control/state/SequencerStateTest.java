@@ -82,7 +82,8 @@ class SequencerStateTest {
     log.appendRequest(7);
 
     byte[] snapshot =
-        new SequencerSnapshotBuilder(/* lastSequence= */ 9, /* epoch= */ 2)
+        new SequencerSnapshotBuilder(
+                /* lastLegacyIndex= */ 0, /* lastSequence= */ 9, /* epoch= */ 2)
             .setNewestCheckpoint(2, -2, /* recordCount= */ 6)
             .setStableCheckpoints(state.getStableCheckpoint(), StableCheckpoint.INITIAL)
             .setSettings(/* testCluster= */ false, state.getSettings(), state.getOpenOrderLimit())

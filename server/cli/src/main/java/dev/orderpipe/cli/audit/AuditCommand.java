@@ -46,8 +46,10 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Option(
       names = "--trading-day",
-      paramLabel = "N",
-      description = "Export only what was decided while this trading day was open.")
+      paramLabel = "DATE",
+      description =
+          "Export only what was decided while this date, such as 20270110, was current. A release"
+              + " before 0.4.0 numbered its days from 1.")
   private @Nullable Integer tradingDay;
 
   @Mixin private RangeOptions range;

@@ -5,6 +5,7 @@ import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.migration.record.CheckpointStableDecoder;
 import dev.orderpipe.migration.record.ConfigureDecoder;
+import dev.orderpipe.migration.record.EndOfDayDecoder;
 import dev.orderpipe.migration.record.LegacyRecordType;
 import dev.orderpipe.migration.record.MembershipChangedDecoder;
 import dev.orderpipe.migration.record.OpenOrderLimitDecoder;
@@ -104,5 +105,18 @@ public final class LegacyControlRecords {
 
   private static ControlRecord convert(OpenOrderLimitDecoder record) {
     return new ControlRecord.OpenOrderLimit(record.maxOpenOrders(), record.maxAccountRows());
+  }
+
+  /** Returns the number of the day that an accepted record opens, or 0 if it opens none. */
+  public static int findOpenedDay(BatchReader batch) {
+    return switch (LegacyRecordType.of(batch)) {
+      case CONFIGURE, TEST_CLUSTER -> 1;
+      case END_OF_DAY ->
+          1
+              + batch
+                  .getBuffer()
+                  .getInt(batch.getBodyOffset() + EndOfDayDecoder.tradingDayEncodingOffset());
+      default -> 0;
+    };
   }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record LegacySnapshot(ByteBuffer state, int dayNumber, @Nullable Integer epochDay) {
   private static final int LAST_VERSION = 3;
+  private static final int CHECKPOINT_INDEX_OFFSET = 16;
   private static final int CLOSE_PLAN_BYTES = 49;
   private static final int SESSION_COUNT = 1257;
   private static final int TEST_CLUSTER_FLAG = 1;
@@ -62,13 +63,13 @@ public record LegacySnapshot(ByteBuffer state, int dayNumber, @Nullable Integer 
         ByteBuffer.wrap(builder.buildSnapshot()), dayNumber, isConfirmed ? epochDay : null);
   }
 
-  /** Converts the {@code restore-point} of a backup, which follows its newest checkpoint. */
+  /** Converts the {@code restore-point} of any release, which follows its newest checkpoint. */
   public static byte[] convertRestorePoint(byte[] snapshot) {
-    return isLegacy(snapshot) ? decodeRestorePoint(snapshot).state().array() : snapshot;
-  }
-
-  public static LegacySnapshot decodeRestorePoint(byte[] snapshot) {
-    return decode(ByteBuffer.wrap(snapshot).getLong(2 * Integer.BYTES + Long.BYTES), snapshot);
+    return isLegacy(snapshot)
+        ? decode(ByteBuffer.wrap(snapshot).getLong(CHECKPOINT_INDEX_OFFSET), snapshot)
+            .state()
+            .array()
+        : snapshot;
   }
 
   private static StableCheckpoint readCheckpoint(ByteBuffer input) {

@@ -148,6 +148,7 @@
     <field name="openOrderCapacity" id="50" type="int64"/>
     <!-- This process has written or read every file of the checkpoint at checkpointIndex. -->
     <field name="filesVerified" id="70" type="int8"/>
+    <field name="maxVersion" id="80" type="uint8"/>
   </sbe:message>
 
   <!-- Sequencer to every replica: the committed state at commitIndex; the highest commitIndex is
@@ -186,6 +187,7 @@
     <field name="epochMicros" id="50" type="int64"/>
     <!-- Its audit record has every row through the stable checkpoint that a peer can supply. -->
     <field name="holdsAuditRecord" id="60" type="int8"/>
+    <field name="maxVersion" id="80" type="uint8"/>
   </sbe:message>
 
   <!-- Leader to an ejected replica, every 20 ms while requests queue: slow your recovery down. -->

@@ -23,6 +23,7 @@
     <field name="nonce" id="1" type="int64"/>
     <field name="includeMetrics" id="2" type="int8"/>
     <field name="longCyclePeriodMs" id="3" type="int64" description="0 requests none"/>
+    <field name="restartStep" id="4" type="int8" description="See RestartStep"/>
   </sbe:message>
 
   <!-- The answer is one StatusResponse, and the Metric and Delay messages that it counts. -->
@@ -38,6 +39,7 @@
     <field name="epoch" id="8" type="int32"/>
     <field name="appliedSequence" id="9" type="int64"/>
     <field name="tradingDay" id="17" type="int32" description="yyyymmdd; 0 if unknown"/>
+    <field name="tradingDaySequence" id="18" type="int64"/>
     <field name="lowDisk" id="19" type="int8"/>
     <field name="stalled" id="20" type="int8"/>
     <group name="digests" id="10">

@@ -10,7 +10,9 @@ import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
+import dev.orderpipe.protocol.record.ActivateVersionEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
@@ -271,6 +273,18 @@ public final class Request {
     command.accountCount(accountCount).gatewayCount(gatewayCount).maxOpenOrders(maxOpenOrders);
     command.operator(operator).cause(cause);
     return finishRecord(RecordType.RESIZE, command.encodedLength(), 0);
+  }
+
+  /**
+   * Makes this an operator command that asks one partition to activate {@code version}. It is
+   * accepted in any case, and takes effect only if every node supports that version.
+   */
+  public Request setActivateVersion(int version, String operator, String cause) {
+    checkRange("version", version, 1, VersionRange.MAX_VERSION);
+    Arguments.checkOperatorAndCause(operator, cause);
+    ActivateVersionEncoder command = new ActivateVersionEncoder().wrap(record, BODY_OFFSET);
+    command.version((short) version).operator(operator).cause(cause);
+    return finishRecord(RecordType.ACTIVATE_VERSION, command.encodedLength(), 0);
   }
 
   /**

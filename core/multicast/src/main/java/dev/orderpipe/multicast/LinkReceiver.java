@@ -161,7 +161,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
     NodeId node = sender.getNode();
     if (node != null
         && type == MessageType.WITNESS_REQUEST
-        && length == WitnessRequestDecoder.BLOCK_LENGTH) {
+        && length >= WitnessRequestDecoder.BLOCK_LENGTH) {
       witness.answerRequest(node, buffer, offset);
     }
     if (node == null || node.role() != senderRole) {

@@ -31,15 +31,21 @@ public record NodeStatus(
    * What only a sequencer knows about its partition.
    *
    * @param tradingDay the current date as yyyymmdd, or 0 if unknown
+   * @param tradingDaySequence the sequence number at which {@code tradingDay} last changed
    * @param lowDisk whether gateways are told to refuse new orders and transfers
    * @param stalled whether the log or the stages have had work for a second without any progress
    * @param cause names the nodes that are not live or are low on disk space
    * @param warning a fault that refuses no request; otherwise empty
    */
   public record Assessment(
-      int tradingDay, boolean lowDisk, boolean stalled, String cause, String warning) {
+      int tradingDay,
+      long tradingDaySequence,
+      boolean lowDisk,
+      boolean stalled,
+      String cause,
+      String warning) {
 
-    public static final Assessment NONE = new Assessment(0, false, false, "", "");
+    public static final Assessment NONE = new Assessment(0, 0, false, false, "", "");
   }
 
   /** Creates the status of a stage replica. */

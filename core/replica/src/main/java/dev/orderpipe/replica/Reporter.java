@@ -144,6 +144,7 @@ final class Reporter {
         .lowDisk(Flags.encode(diskSpace.isLow()))
         .openOrderCapacity(Math.max(1, openOrderCapacity.getAsLong()))
         .filesVerified(Flags.encode(filesVerified))
+        .maxVersion((short) transport.getActiveVersion().getSupported().max())
         .appliedIndex(reportedIndex)
         .checkpointIndex(checkpoint.index())
         .checkpointInputDigest(checkpoint.inputDigest())

@@ -71,6 +71,7 @@ final class Announcer {
         .recovering(Flags.encode(!caughtUp))
         .lowDisk(Flags.encode(lowDisk || auditRecord.isAtLimit()))
         .holdsAuditRecord(Flags.encode(caughtUp && auditRecord.isVerifiedCopy()))
+        .maxVersion((short) transport.getActiveVersion().getSupported().max())
         .reachableNodes(monitor.getReachableNodes())
         .epochMicros(monitor.getClusterClock().getLocalMicros())
         .commitIndex(log.getCommitIndex())

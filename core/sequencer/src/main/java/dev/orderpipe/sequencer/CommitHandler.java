@@ -4,6 +4,7 @@ import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -18,12 +19,14 @@ import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.ActiveVersion;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.stream.Emitter;
 import java.util.SortedMap;
@@ -38,6 +41,7 @@ final class CommitHandler {
   private final ClusterMonitor monitor;
   private final ClientEndpoint clients;
   private final LogMigration migration;
+  private final ActiveVersion version;
   private final ControlEventLog events;
 
   /** The end of the log when this member first was active after a start or a restored snapshot. */
@@ -50,6 +54,7 @@ final class CommitHandler {
       ClusterMonitor monitor,
       ClientEndpoint clients,
       LogMigration migration,
+      ActiveVersion version,
       Metrics metrics) {
     this.state = state;
     this.log = log;
@@ -57,6 +62,7 @@ final class CommitHandler {
     this.monitor = monitor;
     this.clients = clients;
     this.migration = migration;
+    this.version = version;
     events = new ControlEventLog(metrics);
     restartStream(0, 0);
   }
@@ -72,6 +78,7 @@ final class CommitHandler {
   void restoreSnapshot(long index, long digest, byte[] storedSnapshot) {
     byte[] snapshot = migration.convertSnapshot(index, storedSnapshot);
     state.restoreSnapshot(snapshot);
+    version.activateVersion(state.getActiveVersion());
     restorePoints.recordBase(index, snapshot, state.getStableCheckpoint());
     monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
     catchUpIndex = Long.MAX_VALUE;
@@ -124,7 +131,12 @@ final class CommitHandler {
       }
       case EndOfDay _, DayBoundaries _, Resize _, OpenOrderLimit _, UndatedIdLimit _ ->
           clients.notifyAllClients();
-      case Configure _, SessionClosed _, SlotReplaced _, ControlRecord.TestCluster _ -> {}
+      case VersionActivated activated -> version.activateVersion(activated.version());
+      case Configure _,
+          ActivateVersion _,
+          SessionClosed _,
+          SlotReplaced _,
+          ControlRecord.TestCluster _ -> {}
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.orderpipe.sequencer;
 
 import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -15,6 +16,7 @@ import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Sessions;
@@ -109,6 +111,11 @@ final class ControlEventLog {
               Level.INFO,
               "limit_changes",
               "the limit is " + limit.maxUndatedIds() + " undated IDs");
+      case ActivateVersion command ->
+          new Event(
+              Level.INFO, "version_requests", "an operator requests version " + command.version());
+      case VersionActivated activated ->
+          new Event(Level.INFO, "version_answers", "the active version is " + activated.version());
       case Resize resize -> new Event(Level.INFO, "resizes", resize.toString());
       case OpenOrderLimit limit ->
           new Event(

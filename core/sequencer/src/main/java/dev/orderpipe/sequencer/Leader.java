@@ -11,6 +11,7 @@ import dev.orderpipe.control.policy.RejoinDetector;
 import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.control.policy.TradingDayPolicy;
 import dev.orderpipe.control.policy.UndatedIdLimitPolicy;
+import dev.orderpipe.control.policy.VersionPolicy;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.SequencerState;
@@ -59,6 +60,7 @@ final class Leader {
     batching.startView();
     long nowNs = monitor.getObservedNs();
     policies.add(new ConfigurePolicy(settings.partition(), environment.getRandom()));
+    policies.add(new VersionPolicy());
     policies.add(new MembershipPolicy(nowNs));
     policies.add(
         new CheckpointPolicy(

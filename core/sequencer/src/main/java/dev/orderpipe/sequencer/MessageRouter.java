@@ -43,13 +43,13 @@ final class MessageRouter implements MessageHandler {
     if (node == null) {
       clients.onClientMessage(sender, type, buffer, offset, length);
       boolean isProbe =
-          type == MessageType.SESSION_PROBE && length == SessionProbeDecoder.BLOCK_LENGTH;
+          type == MessageType.SESSION_PROBE && length >= SessionProbeDecoder.BLOCK_LENGTH;
       if (isProbe && Sessions.isGateway(sender.getPrincipal())) {
         monitor.onGatewayProbe(
             sender.getPrincipal(), bootId, probe.wrap(buffer, offset, length, VERSION));
       }
     } else if (node.role() != Role.SEQUENCER) {
-      if (type == MessageType.REPLICA_REPORT && length == ReplicaReportDecoder.BLOCK_LENGTH) {
+      if (type == MessageType.REPLICA_REPORT && length >= ReplicaReportDecoder.BLOCK_LENGTH) {
         onReplicaReport(node, bootId, replicaReport.wrap(buffer, offset, length, VERSION));
       } else if (type == MessageType.READ_OVERRUN || type == MessageType.PREFETCH_DONE) {
         clients.onPrefetchMessage(node.slot(), type, buffer, offset, length);
@@ -57,7 +57,7 @@ final class MessageRouter implements MessageHandler {
         link.onMessage(sender, type, buffer, offset, length);
       }
     } else if (type == MessageType.SEQUENCER_REPORT
-        && length == SequencerReportDecoder.BLOCK_LENGTH) {
+        && length >= SequencerReportDecoder.BLOCK_LENGTH) {
       monitor.onSequencerReport(
           node, bootId, sequencerReport.wrap(buffer, offset, length, VERSION));
     } else if (type == MessageType.RELAYED && length >= RelayedDecoder.BLOCK_LENGTH) {

@@ -97,7 +97,9 @@ public final class SequencerService implements NodeService, LogListener {
             settings.roundIntervals(), settings.getWindowSize(), environment.getClock(), metrics);
     emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
-    commits = new CommitHandler(committed, log, emitter, monitor, clients, migration, metrics);
+    commits =
+        new CommitHandler(
+            committed, log, emitter, monitor, clients, migration, transport.getActiveVersion(), metrics);
     router = new MessageRouter(clients, monitor, batching, link);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
@@ -242,6 +244,11 @@ public final class SequencerService implements NodeService, LogListener {
     leader = null;
     clients.stopIntake();
     replacer.stopLeading();
+  }
+
+  @Override
+  public void handOverLeadership() {
+    log.abdicate("an operator restarts the leader");
   }
 
   @Override

@@ -41,6 +41,7 @@ record StatusReporter(
         describeActivity(),
         new NodeStatus.Assessment(
             TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()),
+            committed.getCalendar().getDaySequence(),
             monitor.hasLowDisk(),
             stallDetector.isStalled(),
             describeCause(),

@@ -1,11 +1,13 @@
 package dev.orderpipe.cli;
 
+import dev.orderpipe.cli.admin.ActivateVersionCommand;
 import dev.orderpipe.cli.admin.DownCommand;
 import dev.orderpipe.cli.admin.EndOfDayCommand;
 import dev.orderpipe.cli.admin.FormatCommand;
 import dev.orderpipe.cli.admin.InitCommand;
 import dev.orderpipe.cli.admin.NodeCommand;
 import dev.orderpipe.cli.admin.ReplaceCommand;
+import dev.orderpipe.cli.admin.RestartCommand;
 import dev.orderpipe.cli.admin.StatusCommand;
 import dev.orderpipe.cli.admin.SuperviseCommand;
 import dev.orderpipe.cli.admin.TrustDiskCommand;
@@ -59,6 +61,8 @@ public final class Main {
           UpCommand.class,
           WarmUpCommand.class,
           DownCommand.class,
+          RestartCommand.class,
+          ActivateVersionCommand.class,
           NodeCommand.class,
           StatusCommand.class,
           SubmitCommand.class,

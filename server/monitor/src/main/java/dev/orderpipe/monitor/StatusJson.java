@@ -8,6 +8,7 @@ import dev.orderpipe.node.status.LimitUsage;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.PartitionStatus;
+import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
@@ -72,6 +73,7 @@ public final class StatusJson {
     json.writeStringField("cause", partition.cause());
     json.writeObjectField(
         "trading_day", partition.tradingDay() == 0 ? null : partition.tradingDay());
+    json.writeNumberField("trading_day_sequence", partition.tradingDaySequence());
     json.writeStringField("trading_date", Objects.toString(partition.getTradingDate(), null));
     AuditCoverage audit = partition.audit();
     json.writeStringField("audit_start", audit == null ? null : audit.start().toString());
@@ -127,6 +129,9 @@ public final class StatusJson {
     json.writeNumberField("applied", status.appliedSequence());
     writeDigests(status.digests());
     json.writeStringField("profile", report.getProfileName());
+    json.writeNumberField("active_version", report.getActiveVersion());
+    json.writeNumberField("min_version", report.getMetric(SummaryMetrics.MIN_VERSION));
+    json.writeNumberField("max_version", report.getMaxVersion());
     json.writeNumberField("view", status.view());
     json.writeNumberField("epoch", status.epoch());
     json.writeStringField("detail", status.detail());

@@ -159,6 +159,12 @@ public final class StatusTable {
     if (summary.isWarmingUp()) {
       detail.add("warming up");
     }
+    NodeReport report = summary.report();
+    if (report != null && report.getMaxVersion() > report.getActiveVersion()) {
+      detail.add(
+          "runs version %d, supports %d"
+              .formatted(report.getActiveVersion(), report.getMaxVersion()));
+    }
     if (summary.ejectionCause() != null) {
       detail.add("ejected for " + summary.ejectionCause());
     }

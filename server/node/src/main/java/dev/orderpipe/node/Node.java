@@ -22,6 +22,7 @@ public final class Node implements Agent {
   private final NodeService service;
   private final MessageHandler handler;
   private final SlotOccupancy occupancy;
+  private final VersionMarker versionMarker;
   private final int maxPollsPerCycle;
   private long datagramCount;
 
@@ -30,6 +31,7 @@ public final class Node implements Agent {
       NodeService service,
       MessageHandler handler,
       SlotOccupancy occupancy,
+      VersionMarker versionMarker,
       int maxPollsPerCycle) {
     this.transport = transport;
     this.service = service;
@@ -40,6 +42,7 @@ public final class Node implements Agent {
           handler.onMessage(sender, type, buffer, offset, length);
         };
     this.occupancy = occupancy;
+    this.versionMarker = versionMarker;
     this.maxPollsPerCycle = maxPollsPerCycle;
   }
 
@@ -56,7 +59,15 @@ public final class Node implements Agent {
     new OwnerFile(disks.data(), identity.cluster(), node).claimDisk();
     TransportSettings transportSettings = identity.cluster().getTransportSettings(node.partition());
     Transport transport =
-        Transport.forNode(environment, socket, transportSettings, node.id(), identity.nodeKey());
+        Transport.forNode(
+            environment,
+            socket,
+            transportSettings,
+            node.id(),
+            identity.nodeKey(),
+            hooks.getSupportedVersions());
+    VersionMarker versionMarker =
+        new VersionMarker(transport.getActiveVersion(), disks.data(), environment);
     if (node.id().role() == Role.SEQUENCER || node.id().role() == Role.REPLY) {
       transport.deriveGatewayKeys(identity.cluster().gatewayCount());
     }
@@ -86,8 +97,10 @@ public final class Node implements Agent {
     return new Node(
         transport,
         service,
-        new StatusResponder(service, transport, environment, identity.pid()),
+        hooks.decorateMessageHandler(
+            new StatusResponder(service, transport, environment, identity.pid())),
         occupancy,
+        versionMarker,
         /* maxPollsPerCycle= */ settings.profile().timers().pollsPerCycle());
   }
 
@@ -97,6 +110,7 @@ public final class Node implements Agent {
     datagramCount += workCount;
     workCount += service.doWork(nowNs);
     occupancy.checkContact(nowNs);
+    versionMarker.storeNewVersion(nowNs);
     transport.flush();
     return workCount;
   }

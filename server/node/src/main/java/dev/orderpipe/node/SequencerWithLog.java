@@ -41,6 +41,11 @@ record SequencerWithLog(NodeService sequencer, MessageHandler log, Recorder reco
   }
 
   @Override
+  public void handOverLeadership() {
+    sequencer.handOverLeadership();
+  }
+
+  @Override
   public NodeStatus getStatus() {
     return sequencer.getStatus();
   }

@@ -44,17 +44,38 @@ public final class BackgroundStarter {
 
   /** Starts the nodes that are not running, waits until they answer, and returns their number. */
   public int startNodes(boolean restartCrashedNodes, Duration warmUpLimit) throws IOException {
-    Map<String, String> variables =
-        Map.of(NodeWarmUp.LIMIT_VARIABLE, Long.toString(warmUpLimit.toSeconds()));
     if (!restartCrashedNodes) {
       BackgroundStopper.stopProcesses(
           getSupervisors().stream().map(Supervisor::getPidFile).toList());
     }
-    if (sharesSession()) {
-      ProcessGroups.startSession();
+    try {
+      return startStoppedNodes(nodes, warmUpLimit);
+    } finally {
+      // One node's failure must not leave the others unsupervised.
+      if (restartCrashedNodes) {
+        startSupervisors(warmUpLimit);
+      }
     }
+  }
+
+  /** Restarts the supervisors that run, with this build, and returns whether there are any. */
+  boolean replaceSupervisors(Duration warmUpLimit) throws IOException {
+    if (BackgroundStopper.stopProcesses(
+            getSupervisors().stream().map(Supervisor::getPidFile).toList())
+        == 0) {
+      return false;
+    }
+    startSession();
+    startSupervisors(warmUpLimit);
+    return true;
+  }
+
+  /** Like {@link #startNodes}, for {@code selectedNodes} and without supervisors. */
+  int startStoppedNodes(List<NodeConfig> selectedNodes, Duration warmUpLimit) throws IOException {
+    startSession();
+    Map<String, String> variables = createVariables(warmUpLimit);
     Map<NodeConfig, ChildProcess> children = new LinkedHashMap<>();
-    for (NodeConfig node : nodes) {
+    for (NodeConfig node : selectedNodes) {
       if (!isRunning(node)) {
         children.put(
             node,
@@ -62,19 +83,12 @@ public final class BackgroundStarter {
                 cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, variables));
       }
     }
-    try {
-      for (var child : children.entrySet()) {
-        NodeConfig node = child.getKey();
-        awaitStart(
-            child.getValue(),
-            cluster.getPidFile(node),
-            () -> child.getValue().wasFenced() || isAnswering(node));
-      }
-    } finally {
-      // One node's failure must not leave the others unsupervised.
-      if (restartCrashedNodes) {
-        startSupervisors(variables);
-      }
+    for (var child : children.entrySet()) {
+      NodeConfig node = child.getKey();
+      awaitStart(
+          child.getValue(),
+          cluster.getPidFile(node),
+          () -> child.getValue().wasFenced() || isAnswering(node));
     }
     return children.size();
   }
@@ -121,7 +135,18 @@ public final class BackgroundStarter {
     }
   }
 
-  private void startSupervisors(Map<String, String> variables) throws IOException {
+  private static Map<String, String> createVariables(Duration warmUpLimit) {
+    return Map.of(NodeWarmUp.LIMIT_VARIABLE, Long.toString(warmUpLimit.toSeconds()));
+  }
+
+  private void startSession() {
+    if (sharesSession()) {
+      ProcessGroups.startSession();
+    }
+  }
+
+  private void startSupervisors(Duration warmUpLimit) throws IOException {
+    Map<String, String> variables = createVariables(warmUpLimit);
     for (Supervisor supervisor : getSupervisors()) {
       PidFile pidFile = supervisor.getPidFile();
       if (!pidFile.isOwned()) {

@@ -13,7 +13,7 @@ import java.io.IOException;
 public interface NodeOpener {
   NodeOpener DEFAULT =
       (identity, settings, environment, disks) ->
-          Node.open(identity, settings, environment, disks, NodeHooks.NONE);
+          Node.open(identity, settings, environment, disks, NodeHooks.loadInstalled());
 
   Node openNode(
       NodeIdentity identity, NodeSettings settings, Environment environment, NodeDisks disks)

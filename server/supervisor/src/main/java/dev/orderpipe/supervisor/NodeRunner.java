@@ -11,6 +11,7 @@ import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.node.slot.FencedException;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.UnsupportedVersionException;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -83,6 +84,9 @@ public final class NodeRunner {
         LOG.warn("Stopping: {}", e.getMessage());
         cluster.clearSharedMemory(List.of(node));
         throw CommandException.forFencedNode(String.valueOf(e.getMessage()));
+      } catch (UnsupportedVersionException e) {
+        LOG.error("Stopping: {}", e.getMessage());
+        throw CommandException.forFailure(String.valueOf(e.getMessage()));
       } catch (RuntimeException | Error e) {
         LOG.error("{} stops after a failure", node.name(), e);
         throw e;

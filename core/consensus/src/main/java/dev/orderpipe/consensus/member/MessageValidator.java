@@ -20,14 +20,14 @@ final class MessageValidator {
 
   boolean isWellFormed(MessageType type, Buffer buffer, int offset, int length) {
     return switch (type) {
-      case LOG_STATUS -> length == StatusDecoder.BLOCK_LENGTH && hasKnownPhase(buffer, offset);
+      case LOG_STATUS -> length >= StatusDecoder.BLOCK_LENGTH && hasKnownPhase(buffer, offset);
       case LOG_REPLICATE ->
           length >= PAYLOAD_OFFSET && length - PAYLOAD_OFFSET == getPayloadLength(buffer, offset);
-      case LOG_REPAIR_REQUEST -> length == RepairRequestDecoder.BLOCK_LENGTH;
-      case LOG_REPAIR_END -> length == RepairEndDecoder.BLOCK_LENGTH;
-      case LOG_RECOVERY_REQUEST -> length == RecoveryRequestDecoder.BLOCK_LENGTH;
-      case LOG_RECOVERY_RESPONSE -> length == RecoveryResponseDecoder.BLOCK_LENGTH;
-      case WITNESS_RESPONSE -> length == WitnessResponseDecoder.BLOCK_LENGTH;
+      case LOG_REPAIR_REQUEST -> length >= RepairRequestDecoder.BLOCK_LENGTH;
+      case LOG_REPAIR_END -> length >= RepairEndDecoder.BLOCK_LENGTH;
+      case LOG_RECOVERY_REQUEST -> length >= RecoveryRequestDecoder.BLOCK_LENGTH;
+      case LOG_RECOVERY_RESPONSE -> length >= RecoveryResponseDecoder.BLOCK_LENGTH;
+      case WITNESS_RESPONSE -> length >= WitnessResponseDecoder.BLOCK_LENGTH;
       default -> false;
     };
   }

@@ -18,7 +18,7 @@ public record TransferRequest(
   }
 
   static TransferRequest decode(byte[] bytes) throws IOException {
-    if (bytes.length != TransferRequestDecoder.BLOCK_LENGTH) {
+    if (bytes.length < TransferRequestDecoder.BLOCK_LENGTH) {
       throw new IOException("a log transfer request cannot have " + bytes.length + " bytes");
     }
     TransferRequestDecoder fields =

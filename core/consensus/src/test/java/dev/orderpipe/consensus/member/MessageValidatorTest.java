@@ -15,9 +15,17 @@ class MessageValidatorTest {
   private final Buffer message = new Buffer(256);
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "LOG_.*")
-  void acceptsOneLengthPerType(MessageType type) {
-    assertThat(findAcceptedLengths(type)).hasSize(1);
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "LOG_(?!REPLICATE).*")
+  void acceptsTheFieldsOfALaterVersionButNoTruncatedMessage(MessageType type) {
+    int[] lengths = findAcceptedLengths(type).toArray();
+
+    assertThat(lengths[0]).isPositive();
+    assertThat(lengths).hasSize(message.capacity() - lengths[0]);
+  }
+
+  @Test
+  void acceptsOneLengthOfAnEntry() {
+    assertThat(findAcceptedLengths(MessageType.LOG_REPLICATE)).hasSize(1);
   }
 
   @Test

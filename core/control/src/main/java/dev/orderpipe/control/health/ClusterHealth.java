@@ -42,8 +42,13 @@ public interface ClusterHealth {
     return false;
   }
 
-  /** Returns the number of open orders that the node last reported memory for, or 0. */
+  /** Returns for how many open orders or undated IDs the node last reported memory, or 0. */
   default long getOpenOrderCapacity(NodeId node) {
+    return 0;
+  }
+
+  /** Returns the newest version that the node last reported to support, or 0. */
+  default int getMaxVersion(NodeId node) {
     return 0;
   }
 

@@ -33,6 +33,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final NodeId self;
   private final ObserverClock clock;
   private final ClusterClock clusterClock;
+  private final int[] maxVersions = new int[NodeId.COUNT];
   private final long[] openOrderCapacities = new long[NodeId.COUNT];
   private final boolean[] holdsAuditRecordBySlot = new boolean[NodeId.GROUP_SIZE];
   private final long[] lastLossNs = new long[NodeId.COUNT];
@@ -91,6 +92,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     boolean inCurrentEpoch = report.epoch() == epoch;
     tracker.getDigestStatus().setStateNonce(report.stateNonce());
     openOrderCapacities[node.index()] = report.openOrderCapacity();
+    maxVersions[node.index()] = report.maxVersion();
     tracker.setFilesVerified(report.filesVerified() != 0);
     tracker.recordCheckpoint(
         report.checkpointIndex(), report.checkpointInputDigest(), report.checkpointOutputDigest());
@@ -121,6 +123,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     trackers.getTracker(node).recordCheckpoint(report.checkpointIndex(), 0, 0);
     recordReport(
         node, /* inCurrentEpoch= */ true, state, report.commitIndex(), report.lowDisk() != 0);
+    maxVersions[node.index()] = report.maxVersion();
     reachability.setReachableNodes(node, report.reachableNodes());
     holdsAuditRecordBySlot[node.slot()] = report.holdsAuditRecord() != 0;
     clusterClock.recordSample(node.slot(), report.epochMicros());
@@ -192,6 +195,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
 
   public ClusterClock getClusterClock() {
     return clusterClock;
+  }
+
+  @Override
+  public int getMaxVersion(NodeId node) {
+    return maxVersions[node.index()];
   }
 
   @Override

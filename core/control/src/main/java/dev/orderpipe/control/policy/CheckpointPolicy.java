@@ -89,7 +89,8 @@ public final class CheckpointPolicy implements Policy {
     boolean isFirstDue =
         state.getCheckpointIndex() == 0
             || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
-    return recordCount >= intervalRecords
+    return state.isCheckpointOfOlderVersion()
+        || recordCount >= intervalRecords
         || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
         || (recordCount > 0 && getAgeNs(state, health, nowNs) >= intervalNs);
   }

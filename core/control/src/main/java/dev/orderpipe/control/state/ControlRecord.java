@@ -59,5 +59,9 @@ public sealed interface ControlRecord {
     }
   }
 
+  record ActivateVersion(int version) implements ControlRecord {}
+
+  record VersionActivated(int version) implements ControlRecord {}
+
   record TestCluster() implements ControlRecord {}
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -15,10 +16,12 @@ import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CheckpointStableDecoder;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
@@ -34,6 +37,7 @@ import dev.orderpipe.protocol.record.SessionOpenedDecoder;
 import dev.orderpipe.protocol.record.SlotReplacedDecoder;
 import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
 import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
+import dev.orderpipe.protocol.record.VersionActivatedDecoder;
 
 /** Reads a {@link ControlRecord} from a batch. */
 public final class ControlRecordDecoder {
@@ -60,6 +64,8 @@ public final class ControlRecordDecoder {
       case UNDATED_ID_LIMIT -> decodeUndatedIdLimit(buffer, offset);
       case RESIZE -> decodeResize(buffer, offset);
       case OPEN_ORDER_LIMIT -> decodeOpenOrderLimit(buffer, offset);
+      case ACTIVATE_VERSION -> decodeActivateVersion(buffer, offset);
+      case VERSION_ACTIVATED -> decodeVersionActivated(buffer, offset);
       case TEST_CLUSTER -> new TestCluster();
       default ->
           throw new IllegalStateException(
@@ -169,5 +175,19 @@ public final class ControlRecordDecoder {
         new OpenOrderLimitDecoder()
             .wrap(buffer, offset, OpenOrderLimitDecoder.BLOCK_LENGTH, VERSION);
     return new OpenOrderLimit(record.maxOpenOrders(), record.maxAccountRows());
+  }
+
+  private static ActivateVersion decodeActivateVersion(Buffer buffer, int offset) {
+    var record =
+        new ActivateVersionDecoder()
+            .wrap(buffer, offset, ActivateVersionDecoder.BLOCK_LENGTH, VERSION);
+    return new ActivateVersion(record.version());
+  }
+
+  private static VersionActivated decodeVersionActivated(Buffer buffer, int offset) {
+    var record =
+        new VersionActivatedDecoder()
+            .wrap(buffer, offset, VersionActivatedDecoder.BLOCK_LENGTH, VERSION);
+    return new VersionActivated(record.version());
   }
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -15,9 +16,11 @@ import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.record.ActivateVersionEncoder;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CheckpointEncoder;
 import dev.orderpipe.protocol.record.CheckpointStableEncoder;
@@ -34,6 +37,7 @@ import dev.orderpipe.protocol.record.SlotReplacedEncoder;
 import dev.orderpipe.protocol.record.TestClusterEncoder;
 import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
 import dev.orderpipe.protocol.record.UndatedIdLimitEncoder;
+import dev.orderpipe.protocol.record.VersionActivatedEncoder;
 
 /** Appends a {@link ControlRecord} to a batch. */
 public final class ControlRecordEncoder {
@@ -56,6 +60,8 @@ public final class ControlRecordEncoder {
       case UndatedIdLimit limit -> appendUndatedIdLimit(limit, batch);
       case Resize resize -> appendResize(resize, batch);
       case OpenOrderLimit limit -> appendOpenOrderLimit(limit, batch);
+      case ActivateVersion command -> appendActivateVersion(command, batch);
+      case VersionActivated activated -> appendVersionActivated(activated, batch);
       case TestCluster _ ->
           batch.endRecord(TestClusterEncoder.TEMPLATE_ID, TestClusterEncoder.BLOCK_LENGTH);
     }
@@ -179,5 +185,22 @@ public final class ControlRecordEncoder {
             .operator("sequencer")
             .cause("schedule");
     batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, encoder.encodedLength());
+  }
+
+  private static void appendActivateVersion(ActivateVersion record, BatchWriter batch) {
+    ActivateVersionEncoder encoder =
+        new ActivateVersionEncoder()
+            .wrap(batch.getBuffer(), batch.getBodyOffset())
+            .version((short) record.version())
+            .operator("sequencer")
+            .cause("configuration");
+    batch.endRecord(ActivateVersionEncoder.TEMPLATE_ID, encoder.encodedLength());
+  }
+
+  private static void appendVersionActivated(VersionActivated record, BatchWriter batch) {
+    new VersionActivatedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .version((short) record.version());
+    batch.endRecord(VersionActivatedEncoder.TEMPLATE_ID, VersionActivatedEncoder.BLOCK_LENGTH);
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.control.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -17,12 +18,15 @@ import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.VersionRange;
+import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordValidator;
@@ -61,6 +65,14 @@ public final class SequencerState {
   private long lastLegacyIndex;
 
   private int epoch = 1;
+  private int activeVersion = VersionRange.INITIAL_VERSION;
+
+  /** Exceeds {@code activeVersion} between an operator's command and the leader's answer. */
+  private int requestedVersion;
+
+  /** The index of the batch that last raised {@code activeVersion}, or 0. */
+  private long activationIndex;
+
   private long checkpointIndex;
   private long checkpointLogDigest;
   private long recordsSinceCheckpoint;
@@ -89,6 +101,11 @@ public final class SequencerState {
         lastSequence);
     boolean isLegacy = batch.isLegacy();
     lastLegacyIndex = isLegacy ? index : lastLegacyIndex;
+    Invariants.check(
+        isLegacy || batch.getFormatVersion() == activeVersion,
+        "a batch has the active version",
+        batch.getFormatVersion(),
+        activeVersion);
     ControlRecord applied = null;
     while (batch.next()) {
       long expectedNumber = sessions.takeRequestNumber(batch.getSessionId());
@@ -124,6 +141,7 @@ public final class SequencerState {
   private boolean isControlRecord() {
     return batch.getSessionId() == Sessions.SEQUENCER
         || ((batch.getType() == EndOfDayDecoder.TEMPLATE_ID
+                || batch.getType() == ActivateVersionDecoder.TEMPLATE_ID
                 || batch.getType() == ResizeDecoder.TEMPLATE_ID)
             && validator.validate(batch) == Reason.OK);
   }
@@ -149,8 +167,20 @@ public final class SequencerState {
       case UndatedIdLimit limit -> maxUndatedIds = limit.maxUndatedIds();
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
       case OpenOrderLimit limit -> openOrderLimit = limit;
+      case ActivateVersion command -> requestedVersion = command.version();
+      case VersionActivated activated -> applyVersionActivated(activated.version(), index);
       case TestCluster _ -> testCluster |= settings == null;
     }
+  }
+
+  private void applyVersionActivated(int version, long index) {
+    Invariants.check(
+        version >= activeVersion, "the version never decreases", version, activeVersion);
+    if (version > activeVersion) {
+      activeVersion = version;
+      activationIndex = index;
+    }
+    requestedVersion = 0;
   }
 
   private void setInitialSettings(PartitionSettings initial) {
@@ -194,6 +224,7 @@ public final class SequencerState {
                 + SessionTable.MAX_ENCODED_BYTES
                 + SlotTable.MAX_ENCODED_BYTES);
     output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putLong(lastLegacyIndex).putInt(epoch);
+    output.putInt(activeVersion).putInt(requestedVersion).putLong(activationIndex);
     output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
     calendar.writeTo(output);
     stable.writeTo(output);
@@ -227,6 +258,9 @@ public final class SequencerState {
     lastSequence = input.getLong();
     lastLegacyIndex = input.getLong();
     epoch = input.getInt();
+    activeVersion = input.getInt();
+    requestedVersion = input.getInt();
+    activationIndex = input.getLong();
     checkpointIndex = input.getLong();
     checkpointLogDigest = input.getLong();
     recordsSinceCheckpoint = input.getLong();
@@ -348,6 +382,21 @@ public final class SequencerState {
 
   private boolean hasCurrentDay() {
     return calendar.getDays().currentDay() != BoundaryTable.NO_DAY;
+  }
+
+  /** Returns the version of the next batch. */
+  public int getActiveVersion() {
+    return activeVersion;
+  }
+
+  /** Returns the version of an {@link ActivateVersion} that the leader has not answered, or 0. */
+  public int getRequestedVersion() {
+    return requestedVersion;
+  }
+
+  /** Returns whether the newest checkpoint precedes the activation of the active version. */
+  public boolean isCheckpointOfOlderVersion() {
+    return checkpointIndex < activationIndex;
   }
 
   public int getEpoch() {

@@ -19,6 +19,7 @@ public final class FakeHealth implements ClusterHealth {
   public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
   final Map<NodeId, Long> openOrderCapacities = new HashMap<>();
   private final Map<NodeId, Boolean> auditRecordStates = new HashMap<>();
+  final Map<NodeId, Integer> maxVersions = new HashMap<>();
   final Map<NodeId, EjectionCause> faults = new HashMap<>();
   public final Map<NodeId, StoredCheckpoint> checkpoints = new HashMap<>();
 
@@ -75,5 +76,10 @@ public final class FakeHealth implements ClusterHealth {
   @Override
   public long getOpenOrderCapacity(NodeId node) {
     return openOrderCapacities.getOrDefault(node, 0L);
+  }
+
+  @Override
+  public int getMaxVersion(NodeId node) {
+    return maxVersions.getOrDefault(node, 1);
   }
 }

@@ -3,6 +3,7 @@ package dev.orderpipe.control.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
 import dev.orderpipe.control.state.ControlRecord.Configure;
@@ -17,6 +18,7 @@ import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.control.state.ControlRecord.TestCluster;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
+import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -49,7 +51,9 @@ class SequencerStateTest {
           new TradingDayChanged(40_001, 40_002, 40_000),
           new UndatedIdLimit(5_000_000_000L),
           new Resize(70_000, 30, 500),
-          new OpenOrderLimit(400, 300));
+          new OpenOrderLimit(400, 300),
+          new VersionActivated(2),
+          new ActivateVersion(3));
 
   private final TestLog log = new TestLog();
   private final SequencerState state = log.getState();

@@ -38,7 +38,7 @@ public final class TestLog {
   }
 
   public @Nullable ControlRecord appendRun(int sessionId, Consumer<BatchWriter> records) {
-    batch.beginBatch(state.getLastSequence() + 1, timestampMicros);
+    batch.beginBatch(state.getActiveVersion(), state.getLastSequence() + 1, timestampMicros);
     batch.beginRun(sessionId, state.getSessions().getNextRequestNumber(sessionId), 0);
     records.accept(batch);
     lastIndex++;

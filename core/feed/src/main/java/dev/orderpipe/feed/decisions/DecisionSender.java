@@ -103,7 +103,7 @@ public final class DecisionSender implements Agent, MessageHandler {
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     if (type != MessageType.DECISION_REQUEST
-        || length != DecisionRequestDecoder.BLOCK_LENGTH
+        || length < DecisionRequestDecoder.BLOCK_LENGTH
         || node == null) {
       return;
     }

@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.record;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.VersionRange;
 
 /**
  * The framing of a batch payload: a {@code BatchHeader}, then runs. A run is a {@code RunHeader}
@@ -14,8 +15,8 @@ public final class BatchLayout {
   public static final int MAX_BODY_BYTES = 255;
   public static final int MAX_RECORD_BYTES = RECORD_HEADER_BYTES + MAX_BODY_BYTES;
 
-  /** The format of the records that this build writes. The migration reads version 0. */
-  public static final int FORMAT_VERSION = 1;
+  /** The version of a batch in a new log. The migration reads version 0. */
+  public static final int FORMAT_VERSION = VersionRange.INITIAL_VERSION;
 
   /** The highest byte of the header's {@code firstSequence} is the batch's format version. */
   static final int SEQUENCE_BITS = 56;

@@ -55,11 +55,10 @@ final class SlotMessageCodec {
     }
   }
 
-  /** Returns null unless the rest of {@code input} is exactly one message. */
+  /** Returns null unless {@code input} starts with a message, to which a later version may append. */
   static @Nullable SlotMessage readMessage(ByteBuffer input) {
     try {
-      SlotMessage message = readFields(input.get(), input);
-      return input.hasRemaining() ? null : message;
+      return readFields(input.get(), input);
     } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
       return null;
     }

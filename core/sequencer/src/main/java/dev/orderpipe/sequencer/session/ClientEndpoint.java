@@ -157,15 +157,15 @@ public final class ClientEndpoint {
     return switch (type) {
       case SESSION_PROBE -> {
         probe.wrap(buffer, offset, SessionProbeDecoder.BLOCK_LENGTH, VERSION);
-        yield length == SessionProbeDecoder.BLOCK_LENGTH;
+        yield length >= SessionProbeDecoder.BLOCK_LENGTH;
       }
       case OPEN_SESSION -> {
         open.wrap(buffer, offset, OpenSessionDecoder.BLOCK_LENGTH, VERSION);
-        yield length == OpenSessionDecoder.BLOCK_LENGTH && open.nonce() != 0;
+        yield length >= OpenSessionDecoder.BLOCK_LENGTH && open.nonce() != 0;
       }
       case CLOSE_SESSION -> {
         close.wrap(buffer, offset, CloseSessionDecoder.BLOCK_LENGTH, VERSION);
-        yield length == CloseSessionDecoder.BLOCK_LENGTH && isOwnSession(close.sessionId());
+        yield length >= CloseSessionDecoder.BLOCK_LENGTH && isOwnSession(close.sessionId());
       }
       case REQUESTS -> {
         requests.wrap(buffer, offset, RequestsDecoder.BLOCK_LENGTH, VERSION);

@@ -54,7 +54,7 @@ public final class Stamper {
   }
 
   public BatchWriter beginBatch() {
-    batch.beginBatch(state.getLastSequence() + 1, getTimestampMicros());
+    batch.beginBatch(state.getActiveVersion(), state.getLastSequence() + 1, getTimestampMicros());
     return batch;
   }
 

@@ -89,7 +89,7 @@ final class ReplySender implements Responder {
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
-    if (type != MessageType.REPLY_NAK || length != ReplyNakDecoder.BLOCK_LENGTH) {
+    if (type != MessageType.REPLY_NAK || length < ReplyNakDecoder.BLOCK_LENGTH) {
       return;
     }
     nak.wrap(buffer, offset, length, ReplyNakDecoder.SCHEMA_VERSION);

@@ -20,12 +20,18 @@ record Identity(
     int endpoint,
     long bootId,
     Key key,
-    List<Key> extraKeys) {
-  static final short FORMAT_VERSION = 4;
+    List<Key> extraKeys,
+    ActiveVersion activeVersion) {
+  static final short FORMAT_VERSION = 5;
 
   Identity(
-      TransportSettings settings, NodeDirectory directory, int endpoint, long bootId, Key key) {
-    this(settings, directory, endpoint, bootId, key, List.of());
+      TransportSettings settings,
+      NodeDirectory directory,
+      int endpoint,
+      long bootId,
+      Key key,
+      ActiveVersion activeVersion) {
+    this(settings, directory, endpoint, bootId, key, List.of(), activeVersion);
   }
 
   boolean isNode() {
@@ -48,6 +54,8 @@ record Identity(
   void writeEnvelope(EnvelopeEncoder envelope, int destination, long counter) {
     envelope
         .formatVersion(FORMAT_VERSION)
+        .version((short) activeVersion.getVersion())
+        .keyId((short) 0)
         .clusterId(settings.clusterId())
         .partition(settings.partition())
         .source(endpoint)
@@ -67,6 +75,21 @@ record Identity(
       return Rejection.UNKNOWN_VERSION;
     }
     return isRecipientOf(envelope) ? null : Rejection.MISDIRECTED;
+  }
+
+  /** Checks the version of an authentic datagram, and adopts that of a node. */
+  @Nullable Rejection acceptVersion(EnvelopeDecoder envelope) {
+    boolean isFromNode = Endpoints.isNode(envelope.source());
+    if (isNode() && envelope.version() > activeVersion.getSupported().max()) {
+      if (isFromNode) {
+        activeVersion.recordNewerNode(envelope.source(), envelope.version());
+      }
+      return Rejection.UNKNOWN_VERSION;
+    }
+    if (isFromNode) {
+      activeVersion.followNode(envelope.version());
+    }
+    return null;
   }
 
   /** Returns whether {@code envelope} names this endpoint, and a source that may send to it. */

@@ -95,6 +95,8 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     Rejection rejection = verifier.authenticateDatagram(envelope, end);
     if (rejection == Rejection.FENCED) {
       exchangeSlotTable();
+    } else if (rejection == null) {
+      rejection = identity.acceptVersion(envelope);
     }
     if (rejection != null) {
       return rejection;
@@ -227,5 +229,10 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   @Override
   public long getBootId() {
     return envelope.bootId();
+  }
+
+  @Override
+  public int getVersion() {
+    return envelope.version();
   }
 }

@@ -35,7 +35,7 @@ public final class LossProbes implements MessageHandler {
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     if (type == MessageType.LOSS_PROBE
-        && length == LossProbeDecoder.BLOCK_LENGTH
+        && length >= LossProbeDecoder.BLOCK_LENGTH
         && sender.getNode() != null) {
       decoder.wrap(buffer, offset, length, LossProbeDecoder.SCHEMA_VERSION);
       sendProbes(sender.getNode(), decoder.answerCount());

@@ -9,4 +9,7 @@ import dev.orderpipe.protocol.NodeStatus;
  */
 public interface NodeService extends Agent, MessageHandler {
   NodeStatus getStatus();
+
+  /** Makes a leader give up its view, and has no effect on any other node. */
+  default void handOverLeadership() {}
 }

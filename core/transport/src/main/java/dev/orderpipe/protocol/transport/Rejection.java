@@ -5,7 +5,7 @@ import java.util.Locale;
 /** Why the transport dropped a datagram, a message or a bulk request. */
 public enum Rejection {
   MALFORMED("it is truncated or its framing is invalid"),
-  UNKNOWN_VERSION("its format version is not " + Identity.FORMAT_VERSION),
+  UNKNOWN_VERSION("this build does not support its version"),
   MISDIRECTED("it is addressed to another cluster, partition or node"),
   AUTHENTICATION_FAILURE("its authentication tag is invalid; the sender's key is probably wrong"),
   FENCED("its sender's slot was given to another machine"),

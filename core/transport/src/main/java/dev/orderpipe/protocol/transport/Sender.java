@@ -18,6 +18,9 @@ public interface Sender {
   /** Returns the random number that identifies the sender's {@link Transport} instance. */
   long getBootId();
 
+  /** Returns the version in which the message is encoded, and in which a client is answered. */
+  int getVersion();
+
   /** Returns whether the sender knows of a replacement that this process has not adopted. */
   boolean hasNewerSlotTable();
 }

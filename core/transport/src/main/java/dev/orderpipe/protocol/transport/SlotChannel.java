@@ -59,7 +59,13 @@ public final class SlotChannel {
   public SlotChannel createLoopback() {
     TransportSettings settings = identity.settings();
     Identity scratch =
-        new Identity(settings, new NodeDirectory(settings), identity.endpoint(), 0, identity.key());
+        new Identity(
+            settings,
+            new NodeDirectory(settings),
+            identity.endpoint(),
+            0,
+            identity.key(),
+            identity.activeVersion());
     scratch.directory().setTable(SlotTable.INITIAL);
     SlotChannel loopback = new SlotChannel((_, _) -> {}, scratch);
     loopback.output = (target, data) -> loopback.acceptDatagram(target, data, 0, data.length);

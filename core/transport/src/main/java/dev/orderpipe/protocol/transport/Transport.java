@@ -5,6 +5,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.auth.Key;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class Transport {
     tags = new PeerTags(environment, identity);
     verifier = new DatagramVerifier(identity, tags, directory, new OverflowFilter(socket));
     outboxes = new Outboxes(socket, identity, tags, directory, environment.getMetrics());
+    identity.activeVersion().setFlushAction(outboxes::flush);
     inbox =
         new Inbox(
             environment,
@@ -55,10 +57,25 @@ public final class Transport {
       TransportSettings settings,
       NodeId self,
       Key nodeKey) {
+    return forNode(environment, socket, settings, self, nodeKey, VersionRange.THIS_BUILD);
+  }
+
+  public static Transport forNode(
+      Environment environment,
+      DatagramSocket socket,
+      TransportSettings settings,
+      NodeId self,
+      Key nodeKey,
+      VersionRange versions) {
     long bootId = environment.getRandom().nextLong();
     Identity identity =
         new Identity(
-            settings, new NodeDirectory(settings), Endpoints.ofNode(self), bootId, nodeKey);
+            settings,
+            new NodeDirectory(settings),
+            Endpoints.ofNode(self),
+            bootId,
+            nodeKey,
+            new ActiveVersion(versions));
     return new Transport(environment, socket, identity);
   }
 
@@ -88,7 +105,8 @@ public final class Transport {
             Endpoints.ofClient(principal),
             bootId,
             keys.getFirst(),
-            List.copyOf(keys.subList(1, keys.size())));
+            List.copyOf(keys.subList(1, keys.size())),
+            new ActiveVersion(VersionRange.THIS_BUILD));
     return new Transport(environment, socket, identity);
   }
 
@@ -189,6 +207,10 @@ public final class Transport {
    */
   public long getLostCount(NodeId node) {
     return verifier.getStreams(Endpoints.ofNode(node)).getLostCount();
+  }
+
+  public ActiveVersion getActiveVersion() {
+    return identity.activeVersion();
   }
 
   public TransportSettings getSettings() {

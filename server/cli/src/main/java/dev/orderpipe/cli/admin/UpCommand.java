@@ -1,7 +1,6 @@
 package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
-import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -12,7 +11,6 @@ import dev.orderpipe.supervisor.LogPreallocator;
 import dev.orderpipe.supervisor.NodeWarmUp;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
-import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
@@ -22,7 +20,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,6 +45,7 @@ public final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
   @Mixin private HostOption host;
+  @Mixin private WarmUpOption warmUp;
 
   @Option(names = "--no-restart", description = "Do not restart nodes that crash.")
   private boolean noRestart;
@@ -58,14 +56,6 @@ public final class UpCommand implements Callable<Integer> {
       defaultValue = "120",
       description = "How long to wait for the cluster. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds;
-
-  @Option(
-      names = "--warm-up",
-      paramLabel = "SECONDS",
-      description =
-          "The time limit of each node's private warm-up; 0 also skips preallocating the logs. The"
-              + " default depends on the machine.")
-  private @Nullable Integer warmUpSeconds;
 
   @Override
   public Integer call() throws IOException {
@@ -79,7 +69,7 @@ public final class UpCommand implements Callable<Integer> {
           "this machine has no node, and with --no-restart no supervisor that could take one");
     }
     warnIfUnformatted(cluster, nodes);
-    Duration warmUpLimit = selectWarmUpLimit(cluster, nodes);
+    Duration warmUpLimit = warmUp.selectLimit(cluster, nodes);
     List<InetAddress> hosts = host.selectHosts(cluster.config());
     BackgroundStarter starter = BackgroundStarter.createChecked(cluster, hosts);
     if (isFirstStart && warmUpLimit.isPositive()) {
@@ -104,17 +94,6 @@ public final class UpCommand implements Callable<Integer> {
       NodeWarmUp.awaitEnd(cluster, nodes, warmUpLimit.plus(ACTIVATION_TIMEOUT));
     }
     return 0;
-  }
-
-  private Duration selectWarmUpLimit(Cluster cluster, List<NodeConfig> nodes) {
-    if (warmUpSeconds != null) {
-      OptionRanges.checkRange("--warm-up", warmUpSeconds, 0, 3600);
-      return Duration.ofSeconds(warmUpSeconds);
-    }
-    return nodes.isEmpty()
-        ? Duration.ZERO
-        : NodeWarmUp.getLimit(
-            HostInspector.THIS_HOST.selectProfile(cluster.config(), nodes.getFirst()));
   }
 
   private void preallocateLogs(Cluster cluster, List<NodeConfig> nodes) {

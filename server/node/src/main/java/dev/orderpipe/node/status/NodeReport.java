@@ -22,6 +22,15 @@ public record NodeReport(
         .orElse("-");
   }
 
+  public int getActiveVersion() {
+    return (int) getMetric(SummaryMetrics.ACTIVE_VERSION);
+  }
+
+  /** Returns the newest version that the node's build supports. */
+  public int getMaxVersion() {
+    return (int) getMetric(SummaryMetrics.MAX_VERSION);
+  }
+
   /** Returns 0 for a metric that the node did not report. */
   public long getMetric(String name) {
     return metrics.getOrDefault(name, 0L);

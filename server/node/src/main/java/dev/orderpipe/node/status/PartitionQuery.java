@@ -74,6 +74,7 @@ final class PartitionQuery implements MessageHandler {
             .wrap(outbox.getBuffer(), offset)
             .nonce(nonce)
             .includeMetrics(Flags.encode(content.includeMetrics()))
+            .restartStep(content.restartStep().getCode())
             .longCyclePeriodMs(content.longCyclePeriod().toMillis());
       }
     }

@@ -100,6 +100,7 @@ final class PartitionReports {
         state,
         cause,
         assessment.tradingDay(),
+        assessment.tradingDaySequence(),
         findAuditCoverage().orElse(null),
         listLimits(),
         listWarnings(state));

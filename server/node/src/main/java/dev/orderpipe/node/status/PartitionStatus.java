@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cause the details of {@code state}; may be empty
  * @param tradingDay the current date as yyyymmdd, or 0 if no sequencer reported it
+ * @param tradingDaySequence the sequence number at which {@code tradingDay} last changed
  * @param limits those that a replica reported
  * @param warnings conditions that affect only some requests, or only their latency
  */
@@ -18,6 +19,7 @@ public record PartitionStatus(
     ServiceState state,
     String cause,
     int tradingDay,
+    long tradingDaySequence,
     @Nullable AuditCoverage audit,
     List<LimitUsage> limits,
     List<String> warnings) {

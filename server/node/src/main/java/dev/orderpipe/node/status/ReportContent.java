@@ -7,4 +7,9 @@ import java.time.Duration;
  *
  * @param longCyclePeriod how far back the long cycles are requested; zero for none
  */
-public record ReportContent(boolean includeMetrics, Duration longCyclePeriod) {}
+public record ReportContent(
+    boolean includeMetrics, Duration longCyclePeriod, RestartStep restartStep) {
+  public ReportContent(boolean includeMetrics, Duration longCyclePeriod) {
+    this(includeMetrics, longCyclePeriod, RestartStep.NONE);
+  }
+}

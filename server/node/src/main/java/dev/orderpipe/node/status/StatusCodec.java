@@ -29,6 +29,7 @@ final class StatusCodec {
         .epoch(status.epoch())
         .appliedSequence(status.appliedSequence())
         .tradingDay(assessment.tradingDay())
+        .tradingDaySequence(assessment.tradingDaySequence())
         .lowDisk(Flags.encode(assessment.lowDisk()))
         .stalled(Flags.encode(assessment.stalled()));
     var digests = encoder.digestsCount(status.digests().size());
@@ -71,6 +72,7 @@ final class StatusCodec {
         decoder.detail(),
         new NodeStatus.Assessment(
             decoder.tradingDay(),
+            decoder.tradingDaySequence(),
             decoder.lowDisk() != 0,
             decoder.stalled() != 0,
             decoder.cause(),

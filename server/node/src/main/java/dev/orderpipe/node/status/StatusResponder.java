@@ -9,21 +9,27 @@ import dev.orderpipe.node.status.codec.MetricEncoder;
 import dev.orderpipe.node.status.codec.StatusRequestDecoder;
 import dev.orderpipe.node.status.codec.StatusResponseEncoder;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.transport.ActiveVersion;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Answers operators' status requests, and passes every other message to the node's service. */
 public final class StatusResponder implements MessageHandler {
+  /** How long a {@link RestartStep} stays announced. */
+  public static final Duration RESTART_LEASE = Duration.ofSeconds(5);
+
   /** The answers of a partition must fit one socket buffer. */
   private static final int MAX_LONG_CYCLES = 200;
 
@@ -37,6 +43,7 @@ public final class StatusResponder implements MessageHandler {
   private final Metrics metrics;
   private final Environment environment;
   private final long pid;
+  private long restartLeaseEndNs = Long.MIN_VALUE;
 
   public StatusResponder(
       NodeService service, Transport transport, Environment environment, long pid) {
@@ -51,14 +58,34 @@ public final class StatusResponder implements MessageHandler {
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     if (type != MessageType.STATUS_REQUEST) {
       service.onMessage(sender, type, buffer, offset, length);
-    } else if (length == StatusRequestDecoder.BLOCK_LENGTH) {
+    } else if (length >= StatusRequestDecoder.BLOCK_LENGTH) {
       request.wrap(buffer, offset, length, StatusRequestDecoder.SCHEMA_VERSION);
+      applyRestartStep(request.restartStep());
+      updateVersionMetrics();
       sendReport(
           sender,
           request.nonce(),
           request.includeMetrics() != 0,
           listLongCycles(request.longCyclePeriodMs()));
     }
+  }
+
+  private void applyRestartStep(byte step) {
+    long nowNs = environment.getClock().getMonotonicNs();
+    if (step != RestartStep.NONE.getCode()) {
+      restartLeaseEndNs = nowNs + RESTART_LEASE.toNanos();
+    }
+    if (step == RestartStep.HAND_OVER.getCode()) {
+      service.handOverLeadership();
+    }
+    metrics.register(SummaryMetrics.RESTART_ANNOUNCED).set(Flags.encode(nowNs < restartLeaseEndNs));
+  }
+
+  private void updateVersionMetrics() {
+    ActiveVersion active = transport.getActiveVersion();
+    metrics.register(SummaryMetrics.ACTIVE_VERSION).set(active.getVersion());
+    metrics.register(SummaryMetrics.MIN_VERSION).set(active.getSupported().min());
+    metrics.register(SummaryMetrics.MAX_VERSION).set(active.getSupported().max());
   }
 
   private Map<String, Long> collectMetrics() {

@@ -15,6 +15,10 @@ public final class SummaryMetrics {
   public static final String MAX_OPEN_ORDERS = "risk_max_open_orders";
   public static final String UNDATED_IDS_FULL_SECONDS = "order_undated_ids_full_seconds";
   public static final String WARMING_UP = "node_warming_up";
+  public static final String RESTART_ANNOUNCED = "node_restart_announced";
+  public static final String ACTIVE_VERSION = "node_active_version";
+  public static final String MIN_VERSION = "node_min_version";
+  public static final String MAX_VERSION = "node_max_version";
   public static final String MAX_GATEWAYS = "node_max_gateways";
   public static final String FREE_DISK_BYTES = "disk_free_bytes";
   public static final String AUDIT_START_SECONDS = "audit_start_timestamp_seconds";
@@ -30,6 +34,10 @@ public final class SummaryMetrics {
                   .flatMap(limit -> Stream.of(limit.getUsedMetric(), limit.getMaxMetric())),
               Stream.of(
                   WARMING_UP,
+                  RESTART_ANNOUNCED,
+                  ACTIVE_VERSION,
+                  MIN_VERSION,
+                  MAX_VERSION,
                   MAX_GATEWAYS,
                   FIRM_KILL_SWITCH,
                   KILL_SWITCHES,

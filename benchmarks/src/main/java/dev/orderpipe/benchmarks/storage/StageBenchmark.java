@@ -43,6 +43,7 @@ import picocli.CommandLine.Parameters;
 public final class StageBenchmark implements Agent, Callable<Integer> {
   private final Clock clock = new SystemClock();
   private final List<TimedStage> stages = new ArrayList<>();
+  private final Histogram generatorNs = new Histogram(2);
   private final BatchReader stageOutput = new BatchReader();
 
   @Parameters(index = "0", description = "An empty directory.")
@@ -157,9 +158,22 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
     BatchWriter output = stage.applier.getOutput();
     batch =
         stageIndex == 0
-            ? traffic.get()
+            ? createBatch()
             : stageOutput.wrap(output.getBuffer(), 0, output.getLength());
     return 1 + stage.machine.doWork(nowNs);
+  }
+
+  /** Prints the generator's time, which shows how fast a shared machine is at the moment. */
+  private BatchReader createBatch() {
+    if (stages.getLast().applier.getSequence() % CHECKPOINT_INTERVAL == 0) {
+      System.out.println(
+          "generator_request_ns=" + generatorNs.getValueAtPercentile(50) / BATCH_SIZE);
+      generatorNs.reset();
+    }
+    long startNs = clock.getMonotonicNs();
+    BatchReader nextBatch = traffic.get();
+    generatorNs.recordValue(clock.getMonotonicNs() - startNs);
+    return nextBatch;
   }
 
   @Override

@@ -17,7 +17,16 @@ public final class AsciiWords {
     return atLeastFirst & ~aboveLast & ~word & ALL_MATCH;
   }
 
-  public static long matchPrintable(long word) {
-    return matchRange(word, ' ', '~');
+  /**
+   * Returns a word that has a bit of {@link #ALL_MATCH} if and only if some byte of {@code word} is
+   * not printable. Only such a byte causes a carry.
+   */
+  public static long markUnprintable(long word) {
+    return (word + EACH_BYTE) | (word - ' ' * EACH_BYTE);
+  }
+
+  /** Like {@link #markUnprintable}, for 0 to 8 characters that are followed by zeros. */
+  public static long markUnprintable(long word, int length) {
+    return markUnprintable(word | ((' ' * EACH_BYTE) << (length * 4) << (length * 4)));
   }
 }

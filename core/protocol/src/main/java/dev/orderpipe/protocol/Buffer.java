@@ -2,8 +2,6 @@ package dev.orderpipe.protocol;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
@@ -13,9 +11,6 @@ import java.nio.charset.StandardCharsets;
  * the signatures that generated code calls; every schema is little-endian.
  */
 public final class Buffer {
-  private static final VarHandle SHORTS = createView(short[].class);
-  private static final VarHandle INTS = createView(int[].class);
-  private static final VarHandle LONGS = createView(long[].class);
 
   private byte[] bytes;
 
@@ -25,10 +20,6 @@ public final class Buffer {
 
   public Buffer(byte[] bytes) {
     this.bytes = bytes;
-  }
-
-  private static VarHandle createView(Class<?> arrayType) {
-    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Makes this buffer a view of {@code bytes}. */
@@ -53,7 +44,7 @@ public final class Buffer {
   }
 
   public short getShort(int index) {
-    return (short) SHORTS.get(bytes, index);
+    return ByteArrays.getShort(bytes, index);
   }
 
   public short getShort(int index, ByteOrder littleEndian) {
@@ -61,7 +52,7 @@ public final class Buffer {
   }
 
   public void putShort(int index, short value) {
-    SHORTS.set(bytes, index, value);
+    ByteArrays.putShort(bytes, index, value);
   }
 
   public void putShort(int index, short value, ByteOrder littleEndian) {
@@ -69,7 +60,7 @@ public final class Buffer {
   }
 
   public int getInt(int index) {
-    return (int) INTS.get(bytes, index);
+    return ByteArrays.getInt(bytes, index);
   }
 
   public int getInt(int index, ByteOrder littleEndian) {
@@ -77,7 +68,7 @@ public final class Buffer {
   }
 
   public void putInt(int index, int value) {
-    INTS.set(bytes, index, value);
+    ByteArrays.putInt(bytes, index, value);
   }
 
   public void putInt(int index, int value, ByteOrder littleEndian) {
@@ -85,7 +76,7 @@ public final class Buffer {
   }
 
   public long getLong(int index) {
-    return (long) LONGS.get(bytes, index);
+    return ByteArrays.getLong(bytes, index);
   }
 
   public long getLong(int index, ByteOrder littleEndian) {
@@ -106,7 +97,7 @@ public final class Buffer {
   }
 
   public void putLong(int index, long value) {
-    LONGS.set(bytes, index, value);
+    ByteArrays.putLong(bytes, index, value);
   }
 
   public void putLong(int index, long value, ByteOrder littleEndian) {

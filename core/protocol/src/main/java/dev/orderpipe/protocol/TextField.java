@@ -72,20 +72,19 @@ public final class TextField {
       return false;
     }
     if (length < Long.BYTES) {
-      long padding = (' ' * AsciiWords.EACH_BYTE) << (length * Byte.SIZE);
-      return AsciiWords.matchPrintable(getWord(0) | padding) == AsciiWords.ALL_MATCH;
+      return (AsciiWords.markUnprintable(getWord(0), length) & AsciiWords.ALL_MATCH) == 0;
     }
     // The words overlap at the end, because the exit of a loop would be mispredicted.
     int lastOffset = offset + length - Long.BYTES;
-    long matches = AsciiWords.ALL_MATCH;
+    long marks = 0;
     for (int start = offset; start < offset + length; start += 4 * Long.BYTES) {
-      matches &=
-          matchWord(start, lastOffset)
-              & matchWord(start + Long.BYTES, lastOffset)
-              & matchWord(start + 2 * Long.BYTES, lastOffset)
-              & matchWord(start + 3 * Long.BYTES, lastOffset);
+      marks |=
+          markWord(start, lastOffset)
+              | markWord(start + Long.BYTES, lastOffset)
+              | markWord(start + 2 * Long.BYTES, lastOffset)
+              | markWord(start + 3 * Long.BYTES, lastOffset);
     }
-    return matches == AsciiWords.ALL_MATCH;
+    return (marks & AsciiWords.ALL_MATCH) == 0;
   }
 
   /** Writes the length byte and the characters at {@code targetOffset}, and returns their end. */
@@ -102,7 +101,7 @@ public final class TextField {
         : new String(buffer.byteArray(), offset, length, StandardCharsets.ISO_8859_1);
   }
 
-  private long matchWord(int wordOffset, int lastOffset) {
-    return AsciiWords.matchPrintable(buffer.getLong(Math.min(wordOffset, lastOffset)));
+  private long markWord(int wordOffset, int lastOffset) {
+    return AsciiWords.markUnprintable(buffer.getLong(Math.min(wordOffset, lastOffset)));
   }
 }

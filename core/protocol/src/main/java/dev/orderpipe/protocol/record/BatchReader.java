@@ -44,15 +44,11 @@ public final class BatchReader {
     }
     recordOffset = recordEnd;
     if (++indexInRun == runRecordCount) {
-      run.wrap(
-          buffer, recordOffset, RunHeaderDecoder.BLOCK_LENGTH, RunHeaderDecoder.SCHEMA_VERSION);
-      sessionId = run.sessionId();
-      runRecordCount = run.recordCount();
-      indexInRun = 0;
-      recordOffset += BatchLayout.RUN_HEADER_BYTES;
+      readRunHeader();
     }
-    recordEnd = recordOffset + BatchLayout.getRecordLength(buffer, recordOffset);
-    type = BatchLayout.getRecordType(buffer, recordOffset);
+    int header = buffer.getShort(recordOffset);
+    recordEnd = recordOffset + BatchLayout.RECORD_HEADER_BYTES + (header & 0xff);
+    type = (header >>> Byte.SIZE) & 0xff;
     sequence++;
     return true;
   }
@@ -155,5 +151,13 @@ public final class BatchReader {
 
   public int getBodyLength() {
     return recordEnd - getBodyOffset();
+  }
+
+  private void readRunHeader() {
+    run.wrap(buffer, recordOffset, RunHeaderDecoder.BLOCK_LENGTH, RunHeaderDecoder.SCHEMA_VERSION);
+    sessionId = run.sessionId();
+    runRecordCount = run.recordCount();
+    indexInRun = 0;
+    recordOffset += BatchLayout.RUN_HEADER_BYTES;
   }
 }

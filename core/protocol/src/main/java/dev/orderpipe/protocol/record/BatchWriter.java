@@ -16,6 +16,9 @@ public final class BatchWriter {
   private int length;
   private int runRecordCount;
 
+  /** The offset of the current run's {@code recordCount} field. */
+  private int runCountOffset;
+
   public BatchWriter(int maxPayloadBytes) {
     buffer = new Buffer(maxPayloadBytes);
   }
@@ -42,6 +45,7 @@ public final class BatchWriter {
         .unansweredCount(
             Math.clamp(firstRequestNumber - oldestUnanswered, 0, Limits.SESSION_WINDOW));
     runRecordCount = 0;
+    runCountOffset = length + RunHeaderEncoder.recordCountEncodingOffset();
     length += BatchLayout.RUN_HEADER_BYTES;
   }
 
@@ -67,7 +71,7 @@ public final class BatchWriter {
         type,
         bodyLength);
     length += BatchLayout.putRecordHeader(buffer, length, type, bodyLength);
-    run.recordCount(++runRecordCount);
+    buffer.putShort(runCountOffset, (short) ++runRecordCount);
   }
 
   public void appendRecord(int type, Buffer body, int bodyOffset, int bodyLength) {

@@ -4,6 +4,8 @@ import static dev.orderpipe.protocol.AsciiWords.EACH_BYTE;
 
 import dev.orderpipe.protocol.AsciiWords;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.TextField;
 
 /**
@@ -25,6 +27,9 @@ final class IdCodec {
   private static final int UUID_GROUP_COUNT = 4;
   private static final int UUID_LENGTH = 36;
 
+  /** The longest ID, and the word after its last whole one. */
+  static final int MAX_WORD_COUNT = Limits.MAX_ID_LENGTH / Long.BYTES + 1;
+
   /** By form. An undefined form has a length that no record can hold. */
   private static final int[] ENCODED_LENGTHS = new int[256];
 
@@ -45,8 +50,8 @@ final class IdCodec {
   private IdCodec() {}
 
   /** Returns the offset after the ID that starts at {@code offset}. */
-  static int skipId(Buffer buffer, int offset) {
-    return offset + ENCODED_LENGTHS[Byte.toUnsignedInt(buffer.getByte(offset))];
+  static int skipId(byte[] bytes, int offset) {
+    return offset + ENCODED_LENGTHS[bytes[offset] & 0xff];
   }
 
   /** Writes {@code id} at {@code offset}, and returns the offset after it. */
@@ -58,31 +63,25 @@ final class IdCodec {
             : length % Long.BYTES == 0 && length > 0 && length <= MAX_GROUP_COUNT * Long.BYTES;
     return canBePacked
             && (tryPack(id, 0, target, offset) || tryPack(id, UPPER_CASE, target, offset))
-        ? skipId(target, offset)
+        ? skipId(target.byteArray(), offset)
         : id.encodeTo(target, offset);
   }
 
-  /** Makes {@code target} the text of the ID at {@code offset}, whose form must be defined. */
-  static TextField decodeId(Buffer buffer, int offset, TextField target) {
-    int form = Byte.toUnsignedInt(buffer.getByte(offset));
+  /**
+   * Stores the text of the ID at {@code offset} in {@code words}, with zeros after it in the word
+   * {@code length / 8}. Returns its length, or 0 if the ID is invalid. The form must be defined,
+   * and {@code offset} at least 6.
+   */
+  static int decodeId(byte[] bytes, int offset, long[] words) {
+    int form = bytes[offset] & 0xff;
     if (form < PACKED) {
-      return target.wrap(buffer, offset + 1, form);
+      return form == 0 || form > Limits.MAX_ID_LENGTH
+          ? 0
+          : copyText(bytes, offset + 1, form, words);
     }
-    if ((form & UUID) != 0) {
-      unpackUuid(buffer, offset + 1, form, target.useStorage(UUID_LENGTH));
-      return target;
-    }
-    int groupCount = form & GROUP_COUNT_MASK;
-    Buffer text = target.useStorage(groupCount * Long.BYTES);
-    for (int group = 0; group < groupCount; group++) {
-      text.putLong(group * Long.BYTES, unpackGroup(buffer, offset + 1, group, form));
-    }
-    return target;
-  }
-
-  /** Returns whether the ID at {@code offset} has valid characters whatever its content is. */
-  static boolean isPacked(Buffer buffer, int offset) {
-    return buffer.getByte(offset) < 0;
+    return (form & UUID) != 0
+        ? unpackUuid(bytes, offset + 1, form, words)
+        : unpackDigits(bytes, offset + 1, form, words);
   }
 
   private static boolean hasUuidHyphens(TextField id) {
@@ -128,26 +127,56 @@ final class IdCodec {
     return Integer.toUnsignedLong(first) | ((long) second << Integer.SIZE);
   }
 
-  /** Writes whole aligned words, so that a hash function's loads are served from the stores. */
-  private static void unpackUuid(Buffer buffer, int offset, int form, Buffer text) {
-    long second = unpackGroup(buffer, offset, 1, form);
-    long third = unpackGroup(buffer, offset, 2, form);
-    long fourth = unpackGroup(buffer, offset, 3, form);
-    long hyphen = '-';
-    text.putLong(0, unpackGroup(buffer, offset, 0, form));
-    text.putLong(
-        8, hyphen | ((second & 0xffff_ffffL) << 8) | (hyphen << 40) | (second >>> 32 << 48));
-    text.putLong(
-        16, (second >>> 48) | (hyphen << 16) | ((third & 0xffff_ffffL) << 24) | (hyphen << 56));
-    text.putLong(24, (third >>> 32) | (fourth << 32));
-    text.putLong(32, fourth >>> 32);
+  private static int copyText(byte[] bytes, int offset, int length, long[] words) {
+    int tailLength = length & (Long.BYTES - 1);
+    long tail = ByteArrays.getLongBefore(bytes, offset + length, tailLength);
+    long marks = AsciiWords.markUnprintable(tail, tailLength);
+    int index = length >>> 3;
+    words[index] = tail;
+    while (index > 0) {
+      long word = ByteArrays.getLong(bytes, offset + --index * Long.BYTES);
+      words[index] = word;
+      marks |= AsciiWords.markUnprintable(word);
+    }
+    return (marks & AsciiWords.ALL_MATCH) == 0 ? length : 0;
   }
 
-  private static long unpackGroup(Buffer buffer, int offset, int group, int form) {
-    long packed = Integer.toUnsignedLong(buffer.getInt(offset + group * Integer.BYTES));
-    long values = (packed | ((packed & 0xf0f0_f0f0L) << 28)) & (0x0f * EACH_BYTE);
+  private static int unpackDigits(byte[] bytes, int offset, int form, long[] words) {
+    int groupCount = form & GROUP_COUNT_MASK;
+    for (int group = 0; group < groupCount; group++) {
+      words[group] =
+          unpackGroup(ByteArrays.getInt(bytes, offset + group * Integer.BYTES), getLetterGap(form));
+    }
+    words[groupCount] = 0;
+    return groupCount * Long.BYTES;
+  }
+
+  private static int unpackUuid(byte[] bytes, int offset, int form, long[] words) {
+    long firstHalf = ByteArrays.getLong(bytes, offset);
+    long secondHalf = ByteArrays.getLong(bytes, offset + Long.BYTES);
+    int letterGap = getLetterGap(form);
+    long second = unpackGroup(firstHalf >>> 32, letterGap);
+    long third = unpackGroup(secondHalf, letterGap);
+    long fourth = unpackGroup(secondHalf >>> 32, letterGap);
+    long hyphen = '-';
+    words[4] = fourth >>> 32;
+    words[3] = (third >>> 32) | (fourth << 32);
+    words[2] = (second >>> 48) | (hyphen << 16) | ((third & 0xffff_ffffL) << 24) | (hyphen << 56);
+    words[1] = hyphen | ((second & 0xffff_ffffL) << 8) | (hyphen << 40) | (second >>> 32 << 48);
+    words[0] = unpackGroup(firstHalf, letterGap);
+    return UUID_LENGTH;
+  }
+
+  /** Returns the eight digits in the lower half of {@code packed}. */
+  private static long unpackGroup(long packed, int letterGap) {
+    long values = (packed & 0x0f0f_0f0fL) | ((packed & 0xf0f0_f0f0L) << 28);
     long isLetter = ((values + 6 * EACH_BYTE) >>> 4) & EACH_BYTE;
-    return values + '0' * EACH_BYTE + (getFirstLetter(form) - '9' - 1) * isLetter;
+    return values + '0' * EACH_BYTE + letterGap * isLetter;
+  }
+
+  /** Returns the number of characters between '9' and the first letter. */
+  private static int getLetterGap(int form) {
+    return getFirstLetter(form) - '9' - 1;
   }
 
   private static int getFirstLetter(int form) {

@@ -21,6 +21,9 @@ public final class RecordValidator {
   /** Returns {@code OK}, {@code NOT_PERMITTED} or {@code MALFORMED} for the current record. */
   public Reason validate(BatchReader input) {
     RecordType type = input.getRecordType();
+    if (type.hasRequestId()) {
+      return request.wrap(input).isValid() ? Reason.OK : Reason.MALFORMED;
+    }
     boolean isPermitted =
         switch (type.getSender()) {
           case CLIENT -> true;
@@ -32,9 +35,7 @@ public final class RecordValidator {
       return Reason.NOT_PERMITTED;
     }
     boolean isValid =
-        type.hasRequestId()
-            ? request.wrap(input).isValid()
-            : type.getSender() == RecordType.Sender.SEQUENCER || isValidCommand(type, input);
+        type.getSender() == RecordType.Sender.SEQUENCER || isValidCommand(type, input);
     return isValid ? Reason.OK : Reason.MALFORMED;
   }
 

@@ -15,7 +15,9 @@ import static dev.orderpipe.protocol.record.RequestLayout.QUANTITY_LENGTH_SHIFT;
 import static dev.orderpipe.protocol.record.RequestLayout.SIDE_MASK;
 import static dev.orderpipe.protocol.record.RequestLayout.SIDE_SHIFT;
 
+import dev.orderpipe.protocol.AsciiWords;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
@@ -27,19 +29,26 @@ import dev.orderpipe.protocol.TradingDays;
  * valid until the next record is read. Reusable, and not thread-safe.
  */
 public final class RequestReader {
+  private static final int MAX_SIDE_CODE = Side.SELL.value();
+
   private final TextField id = new TextField();
   private final TextField orderId = new TextField();
   private final TextField symbol = new TextField();
   private final TextField client = new TextField();
+  private final long[] idWords = new long[IdCodec.MAX_WORD_COUNT];
+  private final long[] orderIdWords = new long[IdCodec.MAX_WORD_COUNT];
   private Buffer buffer = new Buffer(0);
   private int typeCode;
   private int descriptor;
   private int epochDay;
   private int orderEpochDay;
-  private int idOffset;
-
-  /** Is 0 if the type has no order ID. */
-  private int orderIdOffset;
+  private int idLength;
+  private int orderIdLength;
+  private int symbolOffset;
+  private int symbolLength;
+  private long firstSymbolWord;
+  private int clientOffset;
+  private int clientLength;
 
   private long account;
   private long quantity;
@@ -56,12 +65,7 @@ public final class RequestReader {
     if (this.buffer != buffer) {
       this.buffer = buffer;
     }
-    typeCode = BatchLayout.getRecordType(buffer, recordOffset);
-    isValid =
-        decodeFields(
-                recordOffset + BatchLayout.RECORD_HEADER_BYTES,
-                recordOffset + BatchLayout.getRecordLength(buffer, recordOffset))
-            && hasValidValues();
+    isValid = decodeRecord(buffer.byteArray(), recordOffset);
     return this;
   }
 
@@ -101,15 +105,30 @@ public final class RequestReader {
     return account;
   }
 
-  /** Unpacks the ID on each call. */
   public TextField decodeId() {
-    return IdCodec.decodeId(buffer, idOffset, id);
+    return copyWords(idWords, idLength, id);
+  }
+
+  /** Returns the ID's text as little-endian words. The word {@code length / 8} ends with zeros. */
+  public long[] getIdWords() {
+    return idWords;
+  }
+
+  public int getIdLength() {
+    return idLength;
   }
 
   public TextField decodeOrderId() {
-    return orderIdOffset == 0
-        ? orderId.wrap(buffer, 0, 0)
-        : IdCodec.decodeId(buffer, orderIdOffset, orderId);
+    return copyWords(orderIdWords, orderIdLength, orderId);
+  }
+
+  /** Like {@link #getIdWords}. */
+  public long[] getOrderIdWords() {
+    return orderIdWords;
+  }
+
+  public int getOrderIdLength() {
+    return orderIdLength;
   }
 
   public String getId() {
@@ -121,7 +140,21 @@ public final class RequestReader {
   }
 
   public TextField getSymbol() {
-    return symbol;
+    return symbol.wrap(buffer, symbolOffset, symbolLength);
+  }
+
+  /** Returns the symbol's offset in the buffer that holds the record. */
+  public int getSymbolOffset() {
+    return symbolOffset;
+  }
+
+  public int getSymbolLength() {
+    return symbolLength;
+  }
+
+  /** Equals {@code getSymbol().getWord(0)}. */
+  public long getFirstSymbolWord() {
+    return firstSymbolWord;
   }
 
   public TextField getClientField() {
@@ -129,12 +162,12 @@ public final class RequestReader {
   }
 
   public String getClient() {
-    return client.toString();
+    return client.wrap(buffer, clientOffset, clientLength).toString();
   }
 
   /** Returns the {@link KillSwitchClient#hashName hash} of the client's name. */
   public long getClientHash() {
-    return client.getLength() == 0 ? 0 : KillSwitchClient.hashName(buffer, client.getOffset() - 1);
+    return clientLength == 0 ? 0 : KillSwitchClient.hashName(buffer, clientOffset - 1);
   }
 
   /** Returns the value of the {@link Side}, or 0. */
@@ -163,83 +196,123 @@ public final class RequestReader {
     return quantity == 0 ? priceOrAmount : 0;
   }
 
-  /** Returns whether the fields end at {@code endOffset}. It reads nothing beyond that. */
-  private boolean decodeFields(int bodyOffset, int endOffset) {
-    idOffset = bodyOffset + ID_OFFSET;
+  /** Returns whether the record is valid. It reads nothing after its end. */
+  private boolean decodeRecord(byte[] bytes, int recordOffset) {
+    int bodyOffset = recordOffset + BatchLayout.RECORD_HEADER_BYTES;
+    int endOffset = bodyOffset + (bytes[recordOffset] & 0xff);
+    typeCode = bytes[recordOffset + 1] & 0xff;
+    int idOffset = bodyOffset + ID_OFFSET;
     if (idOffset >= endOffset) {
       return false;
     }
-    epochDay = Short.toUnsignedInt(buffer.getShort(bodyOffset + EPOCH_DAY_OFFSET));
-    descriptor = Short.toUnsignedInt(buffer.getShort(bodyOffset + DESCRIPTOR_OFFSET));
-    int offset = IdCodec.skipId(buffer, idOffset);
-    orderIdOffset = 0;
-    if (getType().hasOrderId() && offset < endOffset) {
-      orderIdOffset = offset;
-      offset = IdCodec.skipId(buffer, offset);
+    int header = ByteArrays.getInt(bytes, bodyOffset);
+    epochDay = (char) (header >>> (EPOCH_DAY_OFFSET * Byte.SIZE));
+    descriptor = (char) (header >>> (DESCRIPTOR_OFFSET * Byte.SIZE));
+    RecordType type = getType();
+    int offset = IdCodec.skipId(bytes, idOffset);
+    if (offset >= endOffset) {
+      return false;
     }
+    idLength = IdCodec.decodeId(bytes, idOffset, idWords);
+    orderIdLength = 0;
+    if (type.hasOrderId()) {
+      int orderIdOffset = offset;
+      offset = IdCodec.skipId(bytes, orderIdOffset);
+      if (offset >= endOffset) {
+        return false;
+      }
+      orderIdLength = IdCodec.decodeId(bytes, orderIdOffset, orderIdWords);
+    }
+    offset = decodeNumbers(bytes, offset, endOffset);
+    return offset <= endOffset
+        && decodeOptions(bytes, decodeSymbol(bytes, offset, endOffset), endOffset)
+        && type.matchesFields(getPresentFields())
+        && (quantity | priceOrAmount) >= 0
+        && getSideCode() <= MAX_SIDE_CODE;
+  }
+
+  /** Returns the offset after the numbers, which exceeds {@code endOffset} if they are invalid. */
+  private int decodeNumbers(byte[] bytes, int offset, int endOffset) {
     int accountLength = 1 + (descriptor & ACCOUNT_LENGTH_MASK);
     int quantityLength = (descriptor >>> QUANTITY_LENGTH_SHIFT) & LENGTH_MASK;
     int priceLength = (descriptor >>> PRICE_LENGTH_SHIFT) & LENGTH_MASK;
     int numbersEnd = offset + accountLength + quantityLength + priceLength;
-    if (numbersEnd > endOffset || Math.max(quantityLength, priceLength) > Long.BYTES) {
-      return false;
-    }
-    account = buffer.getPartialLong(offset, accountLength);
-    quantity = buffer.getPartialLong(offset + accountLength, quantityLength);
-    priceOrAmount = buffer.getPartialLong(numbersEnd - priceLength, priceLength);
-    offset = decodeText((descriptor & HAS_SYMBOL) != 0, numbersEnd, endOffset, symbol);
-    return decodeOptions(offset, endOffset) == endOffset;
-  }
-
-  /** Returns the offset after the options, which is not {@code endOffset} if one is invalid. */
-  private int decodeOptions(int startOffset, int endOffset) {
-    orderEpochDay = TradingDays.NONE;
-    client.wrap(buffer, 0, 0);
-    if ((descriptor & HAS_OPTIONS) == 0) {
-      return startOffset;
-    }
-    int options = startOffset < endOffset ? buffer.getByte(startOffset) : -1;
-    if ((options & ~(OPTION_ORDER_DAY | OPTION_CLIENT)) != 0) {
+    if (numbersEnd > endOffset || quantityLength > Long.BYTES || priceLength > Long.BYTES) {
       return endOffset + 1;
     }
-    int offset = startOffset + 1;
+    account = ByteArrays.getLongBefore(bytes, offset + accountLength, accountLength);
+    quantity = ByteArrays.getLongBefore(bytes, numbersEnd - priceLength, quantityLength);
+    priceOrAmount = ByteArrays.getLongBefore(bytes, numbersEnd, priceLength);
+    return numbersEnd;
+  }
+
+  /** Like {@link #decodeNumbers}. A short symbol and none take the same branches. */
+  private int decodeSymbol(byte[] bytes, int offset, int endOffset) {
+    int presentCount = (descriptor & HAS_SYMBOL) / HAS_SYMBOL;
+    int length = bytes[Math.min(offset, endOffset - 1)] & 0xff & -presentCount;
+    int start = offset + presentCount;
+    symbolOffset = start;
+    symbolLength = length;
+    if (length < presentCount || start + length > endOffset) {
+      return endOffset + 1;
+    }
+    int wordLength = Math.min(length, Long.BYTES);
+    firstSymbolWord = ByteArrays.getLongBefore(bytes, start + wordLength, wordLength);
+    boolean isValidSymbol =
+        length <= Long.BYTES
+            ? (AsciiWords.markUnprintable(firstSymbolWord, length) & AsciiWords.ALL_MATCH) == 0
+            : FieldRules.isValidSymbol(getSymbol());
+    return isValidSymbol ? start + length : endOffset + 1;
+  }
+
+  /** Returns whether the options, if any, are valid and end at {@code endOffset}. */
+  private boolean decodeOptions(byte[] bytes, int offset, int endOffset) {
+    orderEpochDay = TradingDays.NONE;
+    clientLength = 0;
+    return (descriptor & HAS_OPTIONS) == 0
+        ? offset == endOffset
+        : offset < endOffset && decodePresentOptions(bytes, offset, endOffset);
+  }
+
+  private boolean decodePresentOptions(byte[] bytes, int startOffset, int endOffset) {
+    int options = bytes[startOffset];
+    int offset = startOffset + 1 + ((options & OPTION_ORDER_DAY) == 0 ? 0 : Short.BYTES);
+    if ((options & ~(OPTION_ORDER_DAY | OPTION_CLIENT)) != 0 || offset > endOffset) {
+      return false;
+    }
     if ((options & OPTION_ORDER_DAY) != 0) {
-      orderEpochDay = offset + 1 < endOffset ? Short.toUnsignedInt(buffer.getShort(offset)) : 0;
-      offset += Short.BYTES;
+      orderEpochDay = (char) ByteArrays.getShort(bytes, startOffset + 1);
     }
-    return decodeText((options & OPTION_CLIENT) != 0, offset, endOffset, client);
-  }
-
-  /** Returns the offset after the text, which exceeds {@code endOffset} if it is empty or cut. */
-  private int decodeText(boolean isPresent, int offset, int endOffset, TextField target) {
-    int length = isPresent && offset < endOffset ? Byte.toUnsignedInt(buffer.getByte(offset)) : 0;
-    target.wrap(buffer, offset + 1, length);
-    if (!isPresent) {
-      return offset;
+    if ((options & OPTION_CLIENT) == 0) {
+      return offset == endOffset;
     }
-    return length == 0 ? endOffset + 1 : offset + 1 + length;
+    clientOffset = offset + 1;
+    clientLength = endOffset - clientOffset;
+    return clientLength > 0
+        && bytes[offset] == clientLength
+        && FieldRules.isValidId(client.wrap(buffer, clientOffset, clientLength));
   }
 
-  private boolean hasValidValues() {
-    int presentFields =
-        RequestFields.ID
-            | (orderIdOffset == 0 ? 0 : RequestFields.ORDER_ID)
-            | (quantity == 0 ? 0 : RequestFields.QUANTITY)
-            | (priceOrAmount == 0 ? 0 : RequestFields.PRICE)
-            | (getSideCode() == 0 ? 0 : RequestFields.SIDE)
-            | (symbol.getLength() == 0 ? 0 : RequestFields.SYMBOL)
-            | (orderEpochDay == TradingDays.NONE ? 0 : RequestFields.ORDER_DAY);
-    return getType().matchesFields(presentFields)
-        && (quantity | priceOrAmount) >= 0
-        && getSideCode() <= Side.SELL.value()
-        && isValidId(idOffset, id)
-        && (orderIdOffset == 0 || isValidId(orderIdOffset, orderId))
-        && (symbol.getLength() == 0 || FieldRules.isValidSymbol(symbol))
-        && (client.getLength() == 0 || FieldRules.isValidId(client));
+  /** An invalid ID counts as absent. It has no branch, because the types are mixed. */
+  private int getPresentFields() {
+    return selectIfPositive(idLength, RequestFields.ID)
+        | selectIfPositive(orderIdLength, RequestFields.ORDER_ID)
+        | selectIfPositive(quantity, RequestFields.QUANTITY)
+        | selectIfPositive(priceOrAmount, RequestFields.PRICE)
+        | selectIfPositive(getSideCode(), RequestFields.SIDE)
+        | selectIfPositive(symbolLength, RequestFields.SYMBOL)
+        | selectIfPositive(orderEpochDay, RequestFields.ORDER_DAY);
   }
 
-  private boolean isValidId(int offset, TextField text) {
-    return IdCodec.isPacked(buffer, offset)
-        || FieldRules.isValidId(text.wrap(buffer, offset + 1, buffer.getByte(offset)));
+  private static int selectIfPositive(long value, int field) {
+    return (int) (-value >> (Long.SIZE - 1)) & field;
+  }
+
+  private static TextField copyWords(long[] words, int length, TextField target) {
+    Buffer text = target.useStorage(length);
+    for (int index = 0; index * Long.BYTES < length; index++) {
+      text.putLong(index * Long.BYTES, words[index]);
+    }
+    return target;
   }
 }

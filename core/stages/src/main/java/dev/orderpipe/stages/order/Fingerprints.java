@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.protocol.TextField;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.storage.index.FoundEntry;
 
@@ -22,26 +20,22 @@ final class Fingerprints {
 
   private Fingerprints() {}
 
-  /** {@code orderKey} is the secret hash of the order ID, or else of the request's own ID. */
-  static long createFingerprint(RequestReader request, RecordType type, long orderKey) {
-    long header = type.getCode() | ((long) request.getOrderEpochDay() << Byte.SIZE);
-    if (type == RecordType.CANCEL) {
-      return mixWord(orderKey, header);
+  /** Sets the fingerprint and the tags of {@code record}. Its order key is their secret seed. */
+  static void hashValues(
+      RequestReader request, int typeCode, long clientHash, PlannedRecord record) {
+    long seed = record.orderKeyHigh;
+    long header = typeCode | ((long) record.orderDay << Byte.SIZE);
+    long side = (long) request.getSideCode() << SIDE_SHIFT;
+    long tags = clientHash == 0 ? 0 : createTag(mixWord(seed, clientHash), CLIENT_MASK);
+    if (record.kind == PlannedRecord.CANCEL) {
+      record.fingerprint = mixWord(seed, header);
+      boolean hasSymbol = request.getSymbolLength() > 0;
+      tags |= side | (hasSymbol ? createTag(mixSymbol(seed, request), SYMBOL_MASK) : 0);
+    } else {
+      long hash = mixWord(mixWord(seed, header | side), request.getQuantity());
+      record.fingerprint = mixSymbol(mixWord(hash, request.getPriceOrAmount()), request);
     }
-    long hash = mixWord(orderKey, header | ((long) request.getSideCode() << SIDE_SHIFT));
-    hash = mixWord(mixWord(hash, request.getQuantity()), request.getPriceOrAmount());
-    return mixSymbol(hash, request.getSymbol());
-  }
-
-  static long createTags(RequestReader request, RecordType type, long orderKey, long clientHash) {
-    long tags = clientHash == 0 ? 0 : createTag(mixWord(orderKey, clientHash), CLIENT_MASK);
-    if (type != RecordType.CANCEL) {
-      return tags;
-    }
-    TextField symbol = request.getSymbol();
-    return tags
-        | ((long) request.getSideCode() << SIDE_SHIFT)
-        | (symbol.getLength() == 0 ? 0 : createTag(mixSymbol(orderKey, symbol), SYMBOL_MASK));
+    record.tags = tags;
   }
 
   /** Returns whether a request with these values repeats the request of {@code entry}. */
@@ -64,10 +58,10 @@ final class Fingerprints {
     return (hash & mask) == 0 ? mask : hash & mask;
   }
 
-  private static long mixSymbol(long initialHash, TextField symbol) {
-    long hash = initialHash;
-    for (int word = 0; word * Long.BYTES < symbol.getLength(); word++) {
-      hash = mixWord(hash, symbol.getWord(word));
+  private static long mixSymbol(long initialHash, RequestReader request) {
+    long hash = mixWord(initialHash, request.getFirstSymbolWord());
+    for (int word = 1; word * Long.BYTES < request.getSymbolLength(); word++) {
+      hash = mixWord(hash, request.getSymbol().getWord(word));
     }
     return hash;
   }

@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Classifies a request as new, retry or conflict; {@code docs/requests.md} states the rules. The
- * request's epoch day is the ID of its table in the index, so undated requests share the table 0.
- * Each {@code i} is the index of a record in the plan. A record whose output is not replaced
- * reaches the risk stage as planned.
+ * request's epoch day is the ID of its table in the index, so undated requests share the table 0. A
+ * record whose output is not replaced reaches the risk stage as planned.
  */
 final class IdentityRules {
   static final int PERMANENT_TABLE = TradingDays.NONE;
@@ -39,67 +38,68 @@ final class IdentityRules {
   }
 
   /**
-   * Sets {@code lookups} to all keys that the other methods may search for {@code plan}. A date that
-   * opens during the batch needs none, because its entries are in memory.
+   * Sets {@code lookups} to all keys that the other methods may search for {@code plan}. A date
+   * that opens during the batch needs none, because its entries are in memory.
    */
   void collectKeys(BatchPlan plan, LookupBatch lookups) {
     lookups.clear();
     int lastDay = -1;
     KeyColumns keys = null;
     for (int i = 0; i < plan.recordCount; i++) {
-      byte kind = plan.kinds[i];
-      if (kind <= BatchPlan.CONTROL) {
+      PlannedRecord record = plan.records[i];
+      byte kind = record.kind;
+      if (kind <= PlannedRecord.CONTROL) {
         continue;
       }
-      int day = plan.days[i];
+      int day = record.day;
       if (day != lastDay) {
         lastDay = day;
         keys = day == PERMANENT_TABLE || dates.isKept(day) ? lookups.getKeys(day) : null;
       }
       if (keys != null) {
-        keys.addKey(plan.keyHighs[i], plan.keyLows[i], plan.sessionIds[i]);
+        keys.addKey(record.keyHigh, record.keyLow, record.sessionId);
       }
-      if (day == PERMANENT_TABLE || plan.possibleResends[i]) {
-        addToOtherDates(lookups, day, plan.keyHighs[i], plan.keyLows[i], plan.sessionIds[i]);
+      if (day == PERMANENT_TABLE || record.isPossibleResend) {
+        addToOtherDates(lookups, day, record.keyHigh, record.keyLow, record.sessionId);
       }
-      if (kind == BatchPlan.DECISION_QUERY || kind == BatchPlan.FILL) {
-        collectSecondKey(plan, i, lookups);
+      if (kind == PlannedRecord.DECISION_QUERY || kind == PlannedRecord.FILL) {
+        collectSecondKey(record, lookups);
       }
     }
   }
 
-  /** Applies a request of the kind {@link BatchPlan#TRANSFER} or higher. */
-  void applyRequest(BatchPlan plan, int i) {
-    int day = plan.days[i];
-    FoundEntry original = index.findEntry(day, plan.keyHighs[i], plan.keyLows[i]);
+  /** Applies a request of the kind {@link PlannedRecord#TRANSFER} or higher. */
+  void applyRequest(PlannedRecord record) {
+    int day = record.day;
+    FoundEntry original = index.findEntry(day, record.keyHigh, record.keyLow);
     if (original != null) {
-      answerRepeatedKey(plan, i, original);
+      answerRepeatedKey(record, original);
     } else if (day == PERMANENT_TABLE) {
-      applyUndatedRequest(plan, i);
+      applyUndatedRequest(record);
     } else {
-      applyDatedRequest(plan, i);
+      applyDatedRequest(record);
     }
   }
 
   /** Finds a request with the ID, or else a venue event. */
-  void answerDecisionQuery(BatchPlan plan, int i) {
-    long keyHigh = plan.keyHighs[i];
-    FoundEntry entry = findQueriedEntry(plan.days[i], keyHigh, plan.keyLows[i]);
+  void answerDecisionQuery(PlannedRecord record) {
+    long keyHigh = record.keyHigh;
+    FoundEntry entry = findQueriedEntry(record.day, keyHigh, record.keyLow);
     if (entry == null) {
-      entry = findQueriedEntry(plan.days[i], keyHigh ^ BatchPlan.VENUE_KEY_MASK, plan.keyLows[i]);
+      entry = findQueriedEntry(record.day, keyHigh ^ BatchPlan.VENUE_KEY_MASK, record.keyLow);
     }
     if (entry != null) {
-      StageOutputs.appendRetry(output.replaceRecord(i), entry.getSequence());
-    } else if (!answerMigratedRequest(i)) {
-      output.replaceByReason(i, getAbsentReason(plan.days[i]));
+      StageOutputs.appendRetry(output.replaceRecord(record), entry.getSequence());
+    } else if (!answerMigratedRequest(record)) {
+      output.replaceByReason(record, getAbsentReason(record.day));
     }
   }
 
   /** Always asks the risk stage, which knows an open order of any age. */
-  void forwardOrderQuery(BatchPlan plan, int i) {
-    long keyHigh = plan.keyHighs[i];
-    int keyLow = plan.keyLows[i];
-    int queryDay = plan.days[i];
+  void forwardOrderQuery(PlannedRecord record) {
+    long keyHigh = record.keyHigh;
+    int keyLow = record.keyLow;
+    int queryDay = record.day;
     int entryDay = queryDay;
     Reason absentReason = getAbsentReason(queryDay);
     FoundEntry entry = index.findEntry(queryDay, keyHigh, keyLow);
@@ -108,12 +108,12 @@ final class IdentityRules {
       entryDay = findLatestDay(keyHigh, keyLow);
       entry = entryDay == TradingDays.NONE ? null : index.findEntry(entryDay, keyHigh, keyLow);
     }
-    if (entry == null && forwardMigratedOrder(i)) {
+    if (entry == null && forwardMigratedOrder(record)) {
       return;
     }
     StageOutputs.appendOrderLookup(
-        output.replaceRecord(i),
-        plan.accounts[i],
+        output.replaceRecord(record),
+        record.account,
         keyHigh,
         keyLow,
         queryDay,
@@ -122,76 +122,76 @@ final class IdentityRules {
         absentReason);
   }
 
-  private void applyDatedRequest(BatchPlan plan, int i) {
-    if (answerMigratedRequest(i)) {
+  private void applyDatedRequest(PlannedRecord record) {
+    if (answerMigratedRequest(record)) {
       return;
     }
-    int day = plan.days[i];
+    int day = record.day;
     Reason reason = dates.checkDay(day);
     if (reason != Reason.OK) {
-      output.replaceByReason(i, reason);
+      output.replaceByReason(record, reason);
       return;
     }
-    boolean isOrder = plan.kinds[i] == BatchPlan.ORDER;
-    if (plan.possibleResends[i] && repeatsPreviousDate(plan, i)) {
+    boolean isOrder = record.kind == PlannedRecord.ORDER;
+    if (record.isPossibleResend && repeatsPreviousDate(record)) {
       reason = Reason.POSSIBLE_DUPLICATE;
     } else if (day < dates.getCurrentDay() && isOrder) {
       reason = Reason.DAY_CLOSED;
-    } else if (lacksOrderDay(plan, i)) {
-      output.replaceByReason(i, Reason.ORDER_DAY_REQUIRED);
+    } else if (lacksOrderDay(record)) {
+      output.replaceByReason(record, Reason.ORDER_DAY_REQUIRED);
       return;
     }
-    dates.recordRequest(day, plan.firstSequence + i, isOrder & reason == Reason.OK);
-    insertRequest(plan, i);
+    dates.recordRequest(day, record.sequence, isOrder & reason == Reason.OK);
+    insertRequest(record);
     if (reason == Reason.OK) {
-      forwardMigratedOrder(i);
+      forwardMigratedOrder(record);
     } else {
-      StageOutputs.appendDecision(output.replaceRecord(i), reason, isOrder, false);
+      StageOutputs.appendDecision(output.replaceRecord(record), reason, isOrder, false);
     }
   }
 
-  private void applyUndatedRequest(BatchPlan plan, int i) {
-    FoundEntry original = findDatedOriginal(plan, i);
+  private void applyUndatedRequest(PlannedRecord record) {
+    FoundEntry original = findDatedOriginal(record);
     if (original != null) {
-      answerRepeatedKey(plan, i, original);
-      insertAlias(plan, i, original);
-    } else if (answerMigratedRequest(i)) {
+      answerRepeatedKey(record, original);
+      insertAlias(record, original);
+    } else if (answerMigratedRequest(record)) {
       return;
-    } else if (!hasPermanentCapacity(plan.kinds[i])) {
-      output.replaceByReason(i, Reason.DAY_REQUIRED);
-    } else if (lacksOrderDay(plan, i)) {
-      output.replaceByReason(i, Reason.ORDER_DAY_REQUIRED);
+    } else if (!hasPermanentCapacity(record.kind)) {
+      output.replaceByReason(record, Reason.DAY_REQUIRED);
+    } else if (lacksOrderDay(record)) {
+      output.replaceByReason(record, Reason.ORDER_DAY_REQUIRED);
     } else {
-      insertRequest(plan, i);
-      forwardMigratedOrder(i);
+      insertRequest(record);
+      forwardMigratedOrder(record);
     }
   }
 
-  private void answerRepeatedKey(BatchPlan plan, int i, FoundEntry original) {
-    if (hasEqualValues(plan, i, original)) {
-      StageOutputs.appendRetry(output.replaceRecord(i), original.getSequence());
+  private void answerRepeatedKey(PlannedRecord record, FoundEntry original) {
+    if (hasEqualValues(record, original)) {
+      StageOutputs.appendRetry(output.replaceRecord(record), original.getSequence());
     } else {
-      output.replaceByReason(i, Reason.ID_CONFLICT);
+      output.replaceByReason(record, Reason.ID_CONFLICT);
     }
   }
 
-  private void insertRequest(BatchPlan plan, int i) {
+  private void insertRequest(PlannedRecord record) {
     index.insertEntry(
-        plan.days[i],
-        plan.keyHighs[i],
-        plan.keyLows[i],
-        plan.firstSequence + i,
-        plan.fingerprints[i],
-        plan.tags[i]);
+        record.day,
+        record.keyHigh,
+        record.keyLow,
+        record.sequence,
+        record.fingerprint,
+        record.tags);
   }
 
   /** Without it, the same undated request would execute once the date of {@code original} drops. */
-  private void insertAlias(BatchPlan plan, int i, FoundEntry original) {
-    if (hasPermanentCapacity(plan.kinds[i])) {
+  private void insertAlias(PlannedRecord record, FoundEntry original) {
+    if (hasPermanentCapacity(record.kind)) {
       index.insertEntry(
           PERMANENT_TABLE,
-          plan.keyHighs[i],
-          plan.keyLows[i],
+          record.keyHigh,
+          record.keyLow,
           original.getSequence(),
           original.getFingerprint(),
           original.getTags() | Fingerprints.ALIAS_TAG);
@@ -201,16 +201,18 @@ final class IdentityRules {
   private boolean hasPermanentCapacity(byte kind) {
     long excess = index.getEntryCount(PERMANENT_TABLE) - state.getMaxUndatedIds();
     return excess < 0
-        || (kind >= BatchPlan.CANCEL && excess < state.getMaxUndatedIds() / RESERVE_DIVISOR);
+        || (kind >= PlannedRecord.CANCEL && excess < state.getMaxUndatedIds() / RESERVE_DIVISOR);
   }
 
-  /** Returns the latest dated entry of the key with equal values, or else the latest with others. */
-  private @Nullable FoundEntry findDatedOriginal(BatchPlan plan, int i) {
+  /**
+   * Returns the latest dated entry of the key with equal values, or else the latest with others.
+   */
+  private @Nullable FoundEntry findDatedOriginal(PlannedRecord record) {
     int conflictDay = TradingDays.NONE;
     for (int dateIndex = 0; dateIndex < dates.getCount(); dateIndex++) {
       int day = dates.getDay(dateIndex);
-      FoundEntry entry = index.findEntry(day, plan.keyHighs[i], plan.keyLows[i]);
-      if (entry != null && hasEqualValues(plan, i, entry)) {
+      FoundEntry entry = index.findEntry(day, record.keyHigh, record.keyLow);
+      if (entry != null && hasEqualValues(record, entry)) {
         return entry;
       } else if (entry != null) {
         conflictDay = Math.max(conflictDay, day);
@@ -218,23 +220,23 @@ final class IdentityRules {
     }
     return conflictDay == TradingDays.NONE
         ? null
-        : index.findEntry(conflictDay, plan.keyHighs[i], plan.keyLows[i]);
+        : index.findEntry(conflictDay, record.keyHigh, record.keyLow);
   }
 
   /** The guard for a FIX client that resends a message with a new TransactTime. */
-  private boolean repeatsPreviousDate(BatchPlan plan, int i) {
-    int day = dates.findPreviousDay(plan.days[i]);
+  private boolean repeatsPreviousDate(PlannedRecord record) {
+    int day = dates.findPreviousDay(record.day);
     FoundEntry entry =
-        day == TradingDays.NONE ? null : index.findEntry(day, plan.keyHighs[i], plan.keyLows[i]);
-    return entry != null && hasEqualValues(plan, i, entry);
+        day == TradingDays.NONE ? null : index.findEntry(day, record.keyHigh, record.keyLow);
+    return entry != null && hasEqualValues(record, entry);
   }
 
   /** Returns whether a fill names no order day, although its order may be open and dated. */
-  private boolean lacksOrderDay(BatchPlan plan, int i) {
-    return plan.kinds[i] == BatchPlan.FILL
-        && plan.orderDays[i] == TradingDays.NONE
-        && (migrated == null || !migrated.namesEarlierOrder(i))
-        && mayBeDatedOrder(plan.orderKeyHighs[i], plan.orderKeyLows[i]);
+  private boolean lacksOrderDay(PlannedRecord record) {
+    return record.kind == PlannedRecord.FILL
+        && record.orderDay == TradingDays.NONE
+        && (migrated == null || !migrated.namesEarlierOrder(record.index))
+        && mayBeDatedOrder(record.orderKeyHigh, record.orderKeyLow);
   }
 
   private boolean mayBeDatedOrder(long keyHigh, int keyLow) {
@@ -268,38 +270,38 @@ final class IdentityRules {
   }
 
   /** Returns whether it has replaced the output, as does {@link #forwardMigratedOrder}. */
-  private boolean answerMigratedRequest(int i) {
+  private boolean answerMigratedRequest(PlannedRecord record) {
     if (migrated == null) {
       return false;
     }
-    long originalSequence = migrated.findOriginalSequence(i);
-    Reason reason = originalSequence == 0 ? migrated.findReason(i) : null;
+    long originalSequence = migrated.findOriginalSequence(record.index);
+    Reason reason = originalSequence == 0 ? migrated.findReason(record.index) : null;
     if (originalSequence != 0) {
-      StageOutputs.appendRetry(output.replaceRecord(i), originalSequence);
+      StageOutputs.appendRetry(output.replaceRecord(record), originalSequence);
     } else if (reason != null) {
-      output.replaceByReason(i, reason);
+      output.replaceByReason(record, reason);
     }
     return originalSequence != 0 || reason != null;
   }
 
-  private boolean forwardMigratedOrder(int i) {
-    if (migrated == null || !migrated.namesEarlierOrder(i)) {
+  private boolean forwardMigratedOrder(PlannedRecord record) {
+    if (migrated == null || !migrated.namesEarlierOrder(record.index)) {
       return false;
     }
-    migrated.appendOrderRequest(i, output.replaceRecord(i));
+    migrated.appendOrderRequest(record.index, output.replaceRecord(record));
     return true;
   }
 
   /** Adds the venue key of a decision query, or the order key of a fill without an order day. */
-  private void collectSecondKey(BatchPlan plan, int i, LookupBatch lookups) {
-    boolean isFill = plan.kinds[i] == BatchPlan.FILL;
-    int day = isFill ? plan.orderDays[i] : plan.days[i];
-    long keyHigh = plan.orderKeyHighs[i] ^ (isFill ? 0 : BatchPlan.VENUE_KEY_MASK);
+  private void collectSecondKey(PlannedRecord record, LookupBatch lookups) {
+    boolean isFill = record.kind == PlannedRecord.FILL;
+    int day = isFill ? record.orderDay : record.day;
+    long keyHigh = record.orderKeyHigh ^ (isFill ? 0 : BatchPlan.VENUE_KEY_MASK);
     if (day == PERMANENT_TABLE) {
-      addToOtherDates(lookups, day, keyHigh, plan.orderKeyLows[i], plan.sessionIds[i]);
+      addToOtherDates(lookups, day, keyHigh, record.orderKeyLow, record.sessionId);
     }
     if (day == PERMANENT_TABLE || (!isFill && dates.isKept(day))) {
-      lookups.getKeys(day).addKey(keyHigh, plan.orderKeyLows[i], plan.sessionIds[i]);
+      lookups.getKeys(day).addKey(keyHigh, record.orderKeyLow, record.sessionId);
     }
   }
 
@@ -312,7 +314,7 @@ final class IdentityRules {
     }
   }
 
-  private static boolean hasEqualValues(BatchPlan plan, int i, FoundEntry entry) {
-    return Fingerprints.matches(entry, plan.fingerprints[i], plan.tags[i]);
+  private static boolean hasEqualValues(PlannedRecord record, FoundEntry entry) {
+    return Fingerprints.matches(entry, record.fingerprint, record.tags);
   }
 }

@@ -130,16 +130,18 @@ public final class OrderStateMachine implements StateMachine {
     BatchPlan plan = this.plan;
     Invariants.check(plan.firstSequence == input.getFirstSequence(), "the batch was prepared");
     editor.beginBatch(plan, output);
+    PlannedRecord[] records = plan.records;
     for (int i = 0; i < plan.recordCount; i++) {
-      if (plan.kinds[i] >= BatchPlan.TRANSFER) {
-        rules.applyRequest(plan, i);
+      PlannedRecord record = records[i];
+      if (record.kind >= PlannedRecord.TRANSFER) {
+        rules.applyRequest(record);
       } else {
-        applyOtherRecord(i);
+        applyOtherRecord(record);
       }
+      budgets.recordRequest(record.sessionId);
       stateHashes[i] = getStateHash();
     }
     editor.endBatch();
-    budgets.recordRequests(plan.sessionIds, plan.recordCount);
     publishLevel();
     gauges.recordBatch(input.getTimestampMicros());
   }
@@ -167,22 +169,22 @@ public final class OrderStateMachine implements StateMachine {
     index.close();
   }
 
-  private void applyOtherRecord(int i) {
-    switch (plan.kinds[i]) {
-      case BatchPlan.CONTROL -> applyControlRecord(i);
-      case BatchPlan.DECISION_QUERY -> rules.answerDecisionQuery(plan, i);
-      case BatchPlan.ORDER_QUERY -> rules.forwardOrderQuery(plan, i);
+  private void applyOtherRecord(PlannedRecord record) {
+    switch (record.kind) {
+      case PlannedRecord.CONTROL -> applyControlRecord(record);
+      case PlannedRecord.DECISION_QUERY -> rules.answerDecisionQuery(record);
+      case PlannedRecord.ORDER_QUERY -> rules.forwardOrderQuery(record);
       default -> {} // The plan has the rejection of an invalid record.
     }
   }
 
   /** Reads the record from its copy in the planned output. */
-  private void applyControlRecord(int i) {
+  private void applyControlRecord(PlannedRecord record) {
     Buffer buffer = plan.getOutput().getBuffer();
-    int offset = plan.outputOffsets[i] + BatchLayout.RECORD_HEADER_BYTES;
-    switch (RecordType.fromCode(BatchLayout.getRecordType(buffer, plan.outputOffsets[i]))) {
+    int offset = record.outputOffset + BatchLayout.RECORD_HEADER_BYTES;
+    switch (RecordType.fromCode(BatchLayout.getRecordType(buffer, record.outputOffset))) {
       case CONFIGURE -> state.applyConfigure(buffer, offset);
-      case TRADING_DAY_CHANGED -> applyCalendar(i, buffer, offset);
+      case TRADING_DAY_CHANGED -> applyCalendar(record, buffer, offset);
       case UNDATED_ID_LIMIT ->
           state.setMaxUndatedIds(
               buffer.getLong(offset + UndatedIdLimitDecoder.maxUndatedIdsEncodingOffset()));
@@ -190,14 +192,14 @@ public final class OrderStateMachine implements StateMachine {
         Reason reason =
             state.applyEndOfDay(buffer.getInt(offset + EndOfDayDecoder.numberEncodingOffset()));
         if (reason != Reason.OK) {
-          editor.replaceByReason(i, reason);
+          editor.replaceByReason(record, reason);
         }
       }
       default -> {}
     }
   }
 
-  private void applyCalendar(int i, Buffer buffer, int offset) {
+  private void applyCalendar(PlannedRecord record, Buffer buffer, int offset) {
     TradingDayChangedDecoder calendar =
         new TradingDayChangedDecoder()
             .wrap(
@@ -210,9 +212,9 @@ public final class OrderStateMachine implements StateMachine {
         calendar.currentDay(),
         calendar.latestDay(),
         calendar.retainedDay(),
-        plan.firstSequence + i);
+        plan.firstSequence + record.index);
     StageOutputs.appendDaysChanged(
-        editor.replaceRecord(i), dates.getCurrentDay(), dates.getFirstKeptSequence());
+        editor.replaceRecord(record), dates.getCurrentDay(), dates.getFirstKeptSequence());
   }
 
   private void publishLevel() {

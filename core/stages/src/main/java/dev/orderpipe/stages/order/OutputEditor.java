@@ -29,19 +29,19 @@ final class OutputEditor {
   }
 
   /**
-   * Returns a writer to which the caller appends one record, instead of the planned one at {@code
-   * index}. Indexes must ascend.
+   * Returns a writer to which the caller appends one record, instead of the planned output of
+   * {@code record}. Calls must follow the order of the batch.
    */
-  BatchWriter replaceRecord(int index) {
-    int offset = plan.outputOffsets[index];
+  BatchWriter replaceRecord(PlannedRecord record) {
+    int offset = record.outputOffset;
     copyThrough(offset);
     copiedOffset = offset + BatchLayout.getRecordLength(plan.getOutput().getBuffer(), offset);
     return replacement;
   }
 
   /** Replaces a record by an answer that the index does not record. */
-  void replaceByReason(int index, Reason reason) {
-    StageOutputs.appendDecision(replaceRecord(index), reason, false, false);
+  void replaceByReason(PlannedRecord record, Reason reason) {
+    StageOutputs.appendDecision(replaceRecord(record), reason, false, false);
   }
 
   void endBatch() {

@@ -44,14 +44,8 @@ final class ReadBudgets {
     return mode == ReadMode.BLOCKING ? BLOCKING_READ_INTERVAL_NS : CACHED_READ_COST_NS;
   }
 
-  /** Credits one request to each of the first {@code count} of {@code sessionIds}. */
-  void recordRequests(int[] sessionIds, int count) {
-    for (int first = 0, end = 0; first < count; first = end) {
-      while (end < count && sessionIds[end] == sessionIds[first]) {
-        end++;
-      }
-      debtsNs[sessionIds[first]] -= (end - first) * ALLOWANCE_PER_REQUEST_NS;
-    }
+  void recordRequest(int sessionId) {
+    debtsNs[sessionId] -= ALLOWANCE_PER_REQUEST_NS;
   }
 
   void recordRead(int sessionId, ReadMode mode) {

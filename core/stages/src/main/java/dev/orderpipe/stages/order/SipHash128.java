@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.protocol.Buffer;
 
 /** SipHash-1-3 with a 128-bit result. Unlike the available libraries, it does not allocate. */
 final class SipHash128 {
@@ -17,21 +16,19 @@ final class SipHash128 {
   }
 
   /**
-   * Hashes the 8 little-endian bytes of {@code prefix}, followed by a range of {@code buffer} that
-   * ends at index 8 or later. The round is written twice, because only local variables stay in
-   * registers with the C1 compiler.
+   * Hashes the 8 little-endian bytes of {@code prefix}, followed by {@code length} bytes of {@code
+   * words}, whose word {@code length / 8} must end with zeros. The round is written twice, because
+   * only local variables stay in registers with the C1 compiler.
    */
-  void hash(long prefix, Buffer buffer, int offset, int length) {
+  void hash(long prefix, long[] words, int length) {
     long v0 = keyLow ^ 0x736f6d6570736575L;
     long v1 = keyHigh ^ 0x646f72616e646f6dL ^ 0xee;
     long v2 = keyLow ^ 0x6c7967656e657261L;
     long v3 = keyHigh ^ 0x7465646279746573L;
-    int wholeWordsEnd = offset + (length & -Long.BYTES);
-    long lastWord =
-        ((long) (Long.BYTES + length) << (Long.SIZE - Byte.SIZE))
-            | (buffer.getLong(offset + length - Long.BYTES) >>> 1 >>> (63 - length % 8 * Byte.SIZE));
+    int lastIndex = length >>> 3;
+    long lastWord = words[lastIndex] | ((long) (Long.BYTES + length) << (Long.SIZE - Byte.SIZE));
     long word = prefix;
-    for (int position = offset; position <= wholeWordsEnd + Long.BYTES; position += Long.BYTES) {
+    for (int next = 0; next <= lastIndex + 1; next++) {
       v3 ^= word;
       v0 += v1;
       v2 += v3;
@@ -43,7 +40,7 @@ final class SipHash128 {
       v3 = Long.rotateLeft(v3, 21) ^ v0;
       v2 = Long.rotateLeft(v2, 32);
       v0 ^= word;
-      word = position < wholeWordsEnd ? buffer.getLong(position) : lastWord;
+      word = next < lastIndex ? words[next] : lastWord;
     }
     v2 ^= 0xee;
     for (int round = 1; round <= 2 * FINALIZATION_ROUNDS; round++) {

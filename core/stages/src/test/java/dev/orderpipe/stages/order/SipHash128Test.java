@@ -3,7 +3,9 @@ package dev.orderpipe.stages.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.TextField;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,7 +29,10 @@ class SipHash128Test {
     }
     SipHash128 hash = new SipHash128(message.getLong(Long.BYTES), message.getLong(0));
 
-    hash.hash(message.getLong(0), message, Long.BYTES, length - Long.BYTES);
+    TextField text = new TextField().wrap(message, Long.BYTES, length - Long.BYTES);
+    long[] words = IntStream.range(0, length / Long.BYTES).mapToLong(text::getWord).toArray();
+
+    hash.hash(message.getLong(0), words, text.getLength());
 
     Buffer result = new Buffer(2 * Long.BYTES);
     result.putLong(0, hash.getFirstHalf());

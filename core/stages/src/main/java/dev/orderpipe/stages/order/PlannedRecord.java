@@ -1,0 +1,51 @@
+package dev.orderpipe.stages.order;
+
+/**
+ * One reused row of a {@link BatchPlan}. Fields are cheaper than one array per column, each access
+ * to which costs a collector barrier and a bounds check; see journal/order-stage-batches.md.
+ */
+final class PlannedRecord {
+  // The values of kind.
+  static final byte INVALID = 0;
+  static final byte CONTROL = 1;
+  static final byte DECISION_QUERY = 2;
+  static final byte ORDER_QUERY = 3;
+
+  /** This kind and all higher ones get a recorded decision. */
+  static final byte TRANSFER = 4;
+
+  static final byte ORDER = 5;
+
+  /** This kind, which includes mass cancels, and all higher ones may use the reserve. */
+  static final byte CANCEL = 6;
+
+  static final byte FILL = 7;
+
+  /** The position in the batch. */
+  final int index;
+
+  byte kind;
+  int sessionId;
+
+  /** The offset of the record's header in the planned output. */
+  int outputOffset;
+
+  // The other fields are set only for a valid record with a request ID. Days are epoch days, or 0.
+  long sequence;
+  long account;
+  int day;
+  int orderDay;
+  boolean isPossibleResend;
+  long keyHigh;
+  int keyLow;
+  long fingerprint;
+  long tags;
+
+  // The key of the order ID, or else of the request's own ID.
+  long orderKeyHigh;
+  int orderKeyLow;
+
+  PlannedRecord(int index) {
+    this.index = index;
+  }
+}

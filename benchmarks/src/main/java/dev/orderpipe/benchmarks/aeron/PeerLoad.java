@@ -69,7 +69,7 @@ final class PeerLoad implements EgressListener {
       long sessionId, long timestamp, DirectBuffer reply, int offset, int length, Header header) {
     long number = reply.getLong(offset + Messages.NUMBER_OFFSET);
     if (!history.hasAnswer(number)) {
-      history.recordAnswer(number, answer.setTimes(0, System.nanoTime() - startNs));
+      history.recordAnswer(number, answer.setTimeNs(System.nanoTime() - startNs));
     }
   }
 

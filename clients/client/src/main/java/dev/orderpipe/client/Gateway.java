@@ -253,6 +253,11 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions[partition].getOpenOrderLimit();
   }
 
+  /** Returns the latest known limit of undated IDs in {@code partition}, or 0. Thread-safe. */
+  public long getUndatedIdLimit(int partition) {
+    return partitions[partition].getUndatedIdLimit();
+  }
+
   /**
    * Closes sessions and sockets without waiting. Pending requests are reported as unknown if they
    * were transmitted, and otherwise as refused. Called from the handler, it takes effect at the end

@@ -37,6 +37,7 @@ final class PartitionClient {
   private @Nullable String settingsMismatch;
 
   private volatile long openOrderLimit;
+  private volatile long undatedIdLimit;
   private long nowNs;
 
   PartitionClient(GatewayContext context, PartitionLink link, int partition) {
@@ -204,6 +205,10 @@ final class PartitionClient {
     return openOrderLimit;
   }
 
+  long getUndatedIdLimit() {
+    return undatedIdLimit;
+  }
+
   int getTradingDay() {
     TradingCalendar current = calendar.getCalendar();
     return current == null ? Request.UNDATED : current.getCurrentDay();
@@ -256,6 +261,7 @@ final class PartitionClient {
       }
       sender.applyStatus(status, nowNs);
       openOrderLimit = status.openOrderLimit();
+      undatedIdLimit = status.maxUndatedIds();
     }
   }
 

@@ -41,8 +41,6 @@ public final class Request {
   /** The trading day of a request that has none. Its ID can never be used again. */
   public static final int UNDATED = TradingDays.NONE;
 
-  public static final int CURRENT_TRADING_DAY = UNDATED;
-
   private static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
   private static final int PARTITION_OF_ACCOUNT = -1;
 

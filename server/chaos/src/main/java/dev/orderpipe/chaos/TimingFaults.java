@@ -32,7 +32,7 @@ final class TimingFaults {
     setMachineTiming(context, leader, fault, Duration.ZERO);
   }
 
-  /** P13: a day that begins while the leader's clock is ahead starts at the true time. */
+  /** P13: while the leader's clock is ahead, the date and the time of an end of day stay true. */
   static void advanceLeaderClock(ScenarioContext context) throws IOException {
     NodeConfig leader = context.awaitLeader();
     setMachineTiming(context, leader, FaultSwitches.Timing.CLOCK_ERROR, Duration.ofDays(2));
@@ -40,19 +40,20 @@ final class TimingFaults {
         "a warning", status -> hasWarning(status, "clock off by over 1 s: " + leader.id()));
     ClusterAccess access = ClusterAccess.readOperator(context.getCluster().directory().path());
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
-      int closedDay =
-          client
-              .submit(new Request().setEndOfDay(1, "chaos", "wrong clock"))
-              .join()
-              .getTradingDay();
+      int number = requireNonNull(client.getCalendar(0)).getEndOfDayCount() + 1;
+      client
+          .submit(new Request().setEndOfDay(number, "chaos", "wrong clock").setPartition(0))
+          .join();
       TradingCalendar calendar =
           context.awaitValue(
-              "the next day",
+              "the end of day",
               () -> requireNonNull(client.getCalendar(0)),
-              next -> next.currentDay() > closedDay && next.isStartConfirmed());
+              next -> next.getEndOfDayCount() == number);
+      Instant now = Instant.now();
       Promises.checkPromise(
-          !calendar.currentDayStart().isAfter(Instant.now()),
-          "the day starts in the past: " + calendar);
+          !requireNonNull(calendar.getLastEndOfDayTime()).isAfter(now)
+              && calendar.getCurrentDay() <= calendar.findDay(now),
+          "the calendar follows the true time: " + calendar);
     }
     context.holdFault();
     setMachineTiming(context, leader, FaultSwitches.Timing.CLOCK_ERROR, Duration.ZERO);

@@ -3,13 +3,15 @@ package dev.orderpipe.warmup;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestEncoder;
-import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitEncoder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -18,6 +20,8 @@ final class SyntheticLog {
   private static final int ACCOUNT_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 24;
   private static final int ID_LETTERS = 5;
+  private static final int EPOCH_DAY = 1;
+  private static final int UNDATED_INTERVAL = 11;
   private static final String SYMBOL = "BRK.B";
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -51,7 +55,16 @@ final class SyntheticLog {
         .accountCount(ACCOUNT_COUNT)
         .partitionCount(1);
     batch.endRecord(RecordType.CONFIGURE);
-    RulesVersion.endSessionOpened(batch);
+    new TradingDayChangedEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .currentDay(EPOCH_DAY)
+        .latestDay(EPOCH_DAY)
+        .retainedDay(EPOCH_DAY);
+    batch.endRecord(RecordType.TRADING_DAY_CHANGED);
+    new UndatedIdLimitEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .maxUndatedIds(Integer.MAX_VALUE);
+    batch.endRecord(RecordType.UNDATED_ID_LIMIT);
   }
 
   /** Most even numbers are orders. */
@@ -67,7 +80,9 @@ final class SyntheticLog {
     } else {
       request.encodeCancel(account, id, formatId(orderNumber, orderId), null, Side.NULL_VAL);
     }
-    request.appendTo(batch);
+    request
+        .setEpochDay(number % UNDATED_INTERVAL == 0 ? TradingDays.NONE : EPOCH_DAY)
+        .appendTo(batch);
   }
 
   private static TextField formatId(int number, TextField target) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.warmup;
 
+import java.util.UUID;
 import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
@@ -25,8 +26,10 @@ final class SyntheticTraffic implements Agent {
   private static final int MAX_ROUND_SIZE = 256;
   private static final int MAX_ORDER_AGE = 100_000;
   private static final int ROUNDS_PER_RECONNECT = 100;
+  private static final int UNDATED_INTERVAL = 11;
   private static final int ID_DIGITS = 10;
-  private static final List<String> SYMBOLS = List.of("A", "IBM", "BRK.B");
+  private static final String UUID_PATTERN = new UUID(0, 0).toString();
+  private static final List<String> SYMBOLS = List.of("A", "IBM", "BRK.B", "AAPL  270115C00150000");
 
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<GatewayConnection> connections = new ArrayList<>();
@@ -102,12 +105,21 @@ final class SyntheticTraffic implements Agent {
       // An earlier number is a retry, or a conflict if it is a cancel that draws another order.
       long number = random.nextInt(50) == 0 ? drawEarlierNumber() : nextNumber++;
       Gateway gateway = gateways.get(random.nextInt(gateways.size()));
-      pendingCount += gateway.submit(createRequest(number), number) == null ? 1 : 0;
+      pendingCount += gateway.submit(createDatedRequest(gateway, number), number) == null ? 1 : 0;
     }
   }
 
+  private Request createDatedRequest(Gateway gateway, long number) {
+    int currentDay = gateway.getTradingDay(0);
+    return createRequest(number, currentDay).setTradingDay(selectDay(number, currentDay));
+  }
+
+  private static int selectDay(long number, int currentDay) {
+    return number % UNDATED_INTERVAL == 0 ? Request.UNDATED : currentDay;
+  }
+
   /** Even numbers are orders. The highest account does not exist. */
-  private Request createRequest(long number) {
+  private Request createRequest(long number, int currentDay) {
     formatId(number, id, 0);
     if (number % 2 == 0) {
       Side side = number % 4 == 0 ? Side.BUY : Side.SELL;
@@ -123,12 +135,12 @@ final class SyntheticTraffic implements Agent {
     }
     long orderNumber = drawEarlierNumber() & -2;
     return createRequestForOrder(
-        getAccount(orderNumber), formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH));
+        getAccount(orderNumber), formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH), selectDay(orderNumber, currentDay));
   }
 
-  private Request createRequestForOrder(long account, AsciiText order) {
+  private Request createRequestForOrder(long account, AsciiText order, int orderDay) {
     return switch (random.nextInt(64)) {
-      case 0, 1, 2, 3 -> request.setFill(account, id, order, /* quantity= */ 1, /* price= */ 100);
+      case 0, 1, 2, 3 -> request.setFill(account, id, order, /* quantity= */ 1, /* price= */ 100, orderDay);
       case 4 -> request.setWithdrawal(account, id, /* amount= */ 100);
       case 5 -> request.setSettlement(account, id, /* amount= */ 100);
       case 6 -> request.setMassCancel(account, id);
@@ -141,12 +153,19 @@ final class SyntheticTraffic implements Agent {
     };
   }
 
-  /** Varies the length, because hashing and copying have a branch for each remainder. */
+  /** Varies the length and the form, because hashing, packing and copying branch on both. */
   private AsciiText formatId(long number, AsciiText target, int offset) {
-    int length = ID_DIGITS + (int) (number % 27);
+    int length = ID_DIGITS + (int) (number % (Limits.MAX_ID_LENGTH - ID_DIGITS + 1));
+    boolean isUuid = number % 3 == 0;
+    length = isUuid ? UUID_PATTERN.length() : length;
     long rest = number;
-    for (int i = 0; i < length; i++, rest /= 10) {
-      idBytes[offset + i] = (byte) ('0' + rest % 10);
+    for (int i = 0; i < length; i++) {
+      if (isUuid ? UUID_PATTERN.charAt(i) == '-' : i == 1 && number % 7 != 0) {
+        idBytes[offset + i] = '-';
+      } else {
+        idBytes[offset + i] = (byte) ('0' + rest % 10);
+        rest /= 10;
+      }
     }
     return target.wrap(idBytes, offset, length);
   }

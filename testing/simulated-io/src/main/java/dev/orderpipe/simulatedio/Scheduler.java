@@ -19,10 +19,20 @@ final class Scheduler {
   private final SplittableRandom rootRandom;
   private ThreadContext currentThread = new ThreadContext("");
   private long nowNs;
+  private long wallClockOffsetNs;
   private long eventCount;
 
   Scheduler(long seed) {
     rootRandom = new SplittableRandom(seed);
+  }
+
+  /** Returns the sum of the steps of all wall clocks. */
+  long getWallClockOffsetNs() {
+    return wallClockOffsetNs;
+  }
+
+  void stepWallClocks(long stepNs) {
+    wallClockOffsetNs += stepNs;
   }
 
   long getNowNs() {

@@ -47,6 +47,11 @@ public final class Simulation {
     scheduler.schedule(delay.toNanos(), action);
   }
 
+  /** Steps the wall clock of every process, in addition to its own skew. */
+  public void stepWallClocks(Duration step) {
+    scheduler.stepWallClocks(step.toNanos());
+  }
+
   public void runFor(Duration duration) {
     runUntil(() -> false, duration);
   }

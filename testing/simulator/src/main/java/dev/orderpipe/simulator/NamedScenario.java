@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 /** The scenarios that {@code --scenario} can select. */
 enum NamedScenario {
   CLOCKS,
+  DATE_CHANGES,
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
   SLOW_MACHINE,
@@ -15,6 +16,7 @@ enum NamedScenario {
   Scenario createScenario(RandomGenerator random) {
     return switch (this) {
       case CLOCKS -> new ClockScenario();
+      case DATE_CHANGES -> new DateChangeScenario();
       case SLOW_MACHINE ->
           new SlowMachineScenario(
               Draws.drawElement(random, List.of(SlowMachineScenario.Kind.values())));

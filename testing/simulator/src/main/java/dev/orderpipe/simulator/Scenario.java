@@ -35,7 +35,7 @@ interface Scenario {
             Draws.drawLogUniform(random, 10, 2000),
             new BackOfficeMix(8, 1, 2, 4));
     Bursts bursts = new Bursts(250, 1, Draws.drawLogUniform(random, 1, 200));
-    Traffic traffic = new Traffic(mix, 0, random.nextInt(100), bursts);
+    Traffic traffic = new Traffic(mix, 0, random.nextInt(100), bursts).withUndatedPercent(random.nextInt(50));
     return LoadPlan.of(random.nextLong(), traffic, 0, new Phase(rate, /* seconds= */ 600));
   }
 }

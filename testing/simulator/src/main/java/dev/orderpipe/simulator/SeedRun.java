@@ -62,6 +62,9 @@ final class SeedRun {
             .sum());
     totals.put(
         "simulator_milliseconds_total", TimeUnit.NANOSECONDS.toMillis(simulation.getNowNs()));
+    for (PartitionCheckers checkers : cluster.getCheckers()) {
+      checkers.getRequestChecker().getReasonCounts().forEach((reason, count) -> totals.merge("simulator_" + reason + "_replies_total", count, Long::sum));
+    }
     totals.put(formatDelayCounterName(result.latency()), 1L);
     return totals;
   }
@@ -92,6 +95,7 @@ final class SeedRun {
           new SingleFaultScenario(
               Draws.drawElement(random, List.of(SingleFaultScenario.Kind.values())));
       case 1, 2 -> new OverlappingFaultsScenario(FaultSchedules::runFailovers);
+      case 6 -> new DateChangeScenario();
       case 3, 4, 5 -> OverlappingFaultsScenario.createWithReplacements();
       default -> new OverlappingFaultsScenario(FaultSchedules::runRandomFaults);
     };

@@ -137,27 +137,11 @@ public final class ReplayCommand implements Callable<Integer> {
     if (counts.getCount(Outcome.ACCEPTED) < counts.getTotalCount()) {
       output.println("Reasons: " + counts.formatReasons());
     }
-    if (counts.getCount(Reason.AMBIGUOUS_DAY) > 0) {
-      output.println(
-          "The ambiguous_day rows were not executed: they were decided on the previous day, which"
-              + " their results name. Set their trading_day to that day for those decisions, or to"
-              + " the next day to execute them again.");
-    }
-    if (counts.getCount(Reason.LATE_FILL) > 0) {
-      output.println(
-          "The late_fill rows were added, but released nothing: their order is not open, or they"
-              + " lack an order_day and an earlier day may have had their order_id too.");
-    }
-    if (counts.getCount(Reason.DAY_CHANGED) > 0) {
-      output.println(
-          "The day_changed rows were not executed before their assumed day closed. For their"
-              + " decisions, send them again with the trading_day of their results.");
-    }
-    if (counts.getCount(Reason.DAY_EXPIRED) > 0) {
-      output.println(
-          "The day_expired rows were not executed now, but may have been accepted on an earlier"
-              + " day, whose decisions are no longer kept. To execute them as new requests, set"
-              + " their trading_day to the current day.");
+    for (Reason reason : Reason.values()) {
+      String advice = ReasonAdvice.findAdvice(reason);
+      if (advice != null && counts.getCount(reason) > 0) {
+        output.println(reason + ": " + advice);
+      }
     }
   }
 }

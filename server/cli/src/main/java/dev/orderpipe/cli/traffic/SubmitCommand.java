@@ -37,8 +37,7 @@ import picocli.CommandLine.TypeConversionException;
       "  submit DIR deposit --account 17 --amount 5000",
       "  submit DIR order --account 17 --id A-1 --symbol BRK.B --side buy \\",
       "      --quantity 10 --price 412.5",
-      "  submit DIR fill --account 17 --order-id A-1 --order-day 1 \\",
-      "      --quantity 4 --price 412",
+      "  submit DIR fill --account 17 --order-id A-1 --quantity 4 --price 412",
       "  submit DIR cancel --account 17 --order-id A-1",
       "  submit DIR mass-cancel --account 17",
       "%nExit code: 0 if accepted or rejected, 1 if refused or unknown, 2 for bad input."
@@ -112,8 +111,8 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Option(
       names = "--order-day",
-      paramLabel = "DAY",
-      description = "For a fill: the trading_day of its order.")
+      paramLabel = "DATE",
+      description = "For a fill: the --trading-day of its order, if that had one.")
   private int orderDay;
 
   @Option(
@@ -124,9 +123,9 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Option(
       names = "--trading-day",
-      paramLabel = "DAY",
-      description = "For a retry: the trading_day of the first attempt, with its sign.")
-  private int tradingDay = Request.CURRENT_TRADING_DAY;
+      paramLabel = "DATE",
+      description = "A date such as 20270110. Without it, the ID can never be used again.")
+  private int tradingDay = Request.UNDATED;
 
   @Mixin private SingleRequestOptions options;
 
@@ -140,25 +139,12 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private void printAdvice(Result result, PrintWriter output) {
-    int day = result.getTradingDay();
-    if (result.getReason() == Reason.AMBIGUOUS_DAY) {
-      output.printf(
-          "Nothing was executed: this request was decided on the previous day. Pass --trading-day"
-              + " %d for that decision, or --trading-day %d to execute it again today.%n",
-          day, day + 1);
-    } else if (result.getReason() == Reason.DAY_EXPIRED) {
-      output.printf(
-          "This attempt executed nothing, but an equal request may have been accepted on day %d,"
-              + " whose decisions are no longer kept. To execute a new one, use another --id.%n",
-          Math.abs(day));
-    } else if (result.getReason() == Reason.LATE_FILL && orderDay == 0) {
-      output.println(
-          "The fill was added, but released nothing: its order is not open, or an earlier day may"
-              + " have had that order ID too. Pass --order-day with every fill.");
-    } else if (result.getOutcome() == Outcome.UNKNOWN) {
-      output.printf(
-          "The request may have been applied. Retry with %s and --trading-day=%d.%n",
-          hasOption("--id") ? "the same --id" : "--id " + id, day);
+    String advice = ReasonAdvice.findAdvice(result.getReason());
+    if (advice != null) {
+      output.println(advice);
+    }
+    if (result.getOutcome() == Outcome.UNKNOWN && !hasOption("--id")) {
+      output.println("A retry needs --id " + id + ".");
     }
   }
 

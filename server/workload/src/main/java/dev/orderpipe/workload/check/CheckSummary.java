@@ -5,9 +5,8 @@ import dev.orderpipe.workload.history.AnswerCounts;
 /**
  * What a history without any violation contained.
  *
- * @param uncheckedCount requests whose decision could not be learned, because their trading day
- *     expired first, and later decisions of the same accounts, and orders that were rejected at a
- *     limit which the cluster derived from its memory
+ * @param uncheckedCount rejections that depend on the cluster's memory, or on requests of other
+ *     clients and earlier runs. The model checks their bounds, and that they changed nothing
  */
 public record CheckSummary(AnswerCounts answers, long uncheckedCount) {
   public long getCheckedCount() {

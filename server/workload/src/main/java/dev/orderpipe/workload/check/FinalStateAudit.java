@@ -1,59 +1,65 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Partitions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 
 /**
- * Passes the accounts' final states to the checker, with the trading days between which they held.
- * An answer can show that orders have expired before any gateway knows that the day has closed. Its
- * check is then deferred until a probe, which is a later, dated request, has proved the day.
+ * Compares the accounts' states after a history with the model. A state is deferred while an end of
+ * day may lie between the history and its query, because the answers arrive in any order.
  */
 public final class FinalStateAudit {
-  private record FinalState(int account, int earliestDay, AccountSnapshot snapshot) {}
+  private record FinalState(int account, long sequence, AccountSnapshot snapshot) {}
 
   private final List<FinalState> deferredStates = new ArrayList<>();
-  private final HistoryChecker checker;
-  private final IntUnaryOperator knownDaysByAccount;
+  private final ModelChecker model;
+  private final List<ControlLog> controls;
 
-  /** {@code knownDaysByAccount} returns the latest trading day that a gateway has seen. */
-  public FinalStateAudit(HistoryChecker checker, IntUnaryOperator knownDaysByAccount) {
-    this.checker = checker;
-    this.knownDaysByAccount = knownDaysByAccount;
+  /** By partition: the highest sequence number of a query. */
+  private final long[] lastSequences;
+
+  private int sweepSize = 1024;
+
+  FinalStateAudit(ModelChecker model, List<ControlLog> controls) {
+    this.model = model;
+    this.controls = controls;
+    lastSequences = new long[controls.size()];
   }
 
-  /** Takes the answer to an account query that was sent on {@code tradingDay}. */
-  public void checkAccount(int account, int tradingDay, AccountSnapshot snapshot) {
-    FinalState state = new FinalState(account, tradingDay, snapshot);
-    if (snapshot.openOrderCount() == 0 && checker.expectsOpenOrders(account)) {
-      deferredStates.add(state);
-    } else {
-      checkState(state, tradingDay);
+  /** Takes the answer, given at {@code sequence}, to an account query. */
+  public void checkAccount(int account, long sequence, AccountSnapshot snapshot) {
+    int partition = Partitions.getPartition(account, lastSequences.length);
+    lastSequences[partition] = Math.max(lastSequences[partition], sequence);
+    deferredStates.add(new FinalState(account, sequence, snapshot));
+    if (deferredStates.size() >= sweepSize) {
+      deferredStates.removeIf(this::tryCheckState);
+      sweepSize = Math.max(sweepSize, 2 * deferredStates.size());
     }
   }
 
-  public int getDeferredCount() {
-    return deferredStates.size();
+  /** Checks the deferred states, or returns false if a control log is not yet known that far. */
+  public boolean tryFinishAudit() {
+    for (int partition = 0; partition < lastSequences.length; partition++) {
+      if (controls.get(partition).getKnownSequence() < lastSequences[partition]) {
+        return false;
+      }
+    }
+    deferredStates.sort(Comparator.comparingLong(FinalState::sequence));
+    deferredStates.forEach(this::checkState);
+    deferredStates.clear();
+    return true;
   }
 
-  public int getDeferredAccount(int index) {
-    return deferredStates.get(index).account();
+  private boolean tryCheckState(FinalState state) {
+    boolean isCurrent = model.isCurrentAt(state.account, state.sequence);
+    if (isCurrent) {
+      checkState(state);
+    }
+    return isCurrent;
   }
 
-  /** Takes the answer to a probe that was dated {@code probeDay}. */
-  public void checkDeferredAccount(int index, int probeDay, Reason probeReason) {
-    int provenDay =
-        switch (probeReason) {
-          case DAY_CLOSED, AMBIGUOUS_DAY -> probeDay + 1;
-          case DAY_EXPIRED -> probeDay + 2;
-          default -> probeDay;
-        };
-    checkState(deferredStates.get(index), provenDay);
-  }
-
-  private void checkState(FinalState state, int provenDay) {
-    int latestDay = Math.max(provenDay, knownDaysByAccount.applyAsInt(state.account()));
-    checker.checkFinalState(state.account(), state.earliestDay(), latestDay, state.snapshot());
+  private void checkState(FinalState state) {
+    model.checkFinalState(state.account, state.sequence, state.snapshot);
   }
 }

@@ -10,31 +10,18 @@ import dev.orderpipe.workload.history.Answer;
 final class GatewayOrderChecker {
   private final int firstGatewayId;
   private final long[][] lastSequences;
-  private final int[][] lastDays;
 
   GatewayOrderChecker(Range gateways, int partitionCount) {
     firstGatewayId = gateways.first();
     lastSequences = new long[partitionCount][gateways.getCount()];
-    lastDays = new int[partitionCount][gateways.getCount()];
   }
 
   /** Takes the decisions in the order of their request numbers, which is the order sent. */
   void checkDecision(int partition, GeneratedRequest request, Answer answer) {
     int gatewayIndex = request.getGatewayId() - firstGatewayId;
-    if (answer.isDuplicate()
-        && !answer.isResubmitted()
-        && request.isUndated()
-        && answer.getTradingDay() < lastDays[partition][gatewayIndex]) {
-      throw new PromiseViolationException(
-          Kind.INCONSISTENT_RETRY, request + " is undated, but got a closed day's " + answer);
-    }
     if (answer.isDuplicate() || answer.isResubmitted()) {
       // The sequence number belongs to another attempt than the one sent in this position.
       return;
-    }
-    // An undated request's conflict can name a day that its gateway does not know yet.
-    if (answer.getReason() != Reason.ID_CONFLICT || !request.isUndated()) {
-      lastDays[partition][gatewayIndex] = answer.getTradingDay();
     }
     long lastSequence = lastSequences[partition][gatewayIndex];
     if (answer.getSequence() < lastSequence) {

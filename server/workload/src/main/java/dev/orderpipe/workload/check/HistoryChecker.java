@@ -1,5 +1,10 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.workload.generator.RequestDays;
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.function.Supplier;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Partitions;
@@ -20,7 +25,7 @@ import org.agrona.collections.LongArrayQueue;
  * meanwhile. Single-threaded.
  *
  * <p>Call {@link #setInitialState} for each account, {@link #collectAnswers} and {@link
- * #checkCollectedAnswers} until {@link History#isComplete}, then a {@link FinalStateAudit} and
+ * #checkCollectedAnswers} until {@link History#isComplete}, then a {@link #createFinalAudit final audit} and
  * {@link #checkRefusal}, and {@link #finishCheck}.
  */
 public final class HistoryChecker {
@@ -32,7 +37,16 @@ public final class HistoryChecker {
   private static final int MAX_ANSWERS_PER_CALL = 1024;
   private static final int MAX_INITIAL_SORTER_CAPACITY = 1 << 20;
 
+  private record PartitionDay(int partition, int day, Reason reason) {}
+
   private final History history;
+  private final RequestDays days;
+  private final List<ControlLog> controls;
+  private final DecisionLookup lostDecisions;
+
+  /** The number of one request for each DAY_EXPIRED and DAY_NOT_STARTED of a date. */
+  private final Map<PartitionDay, Long> unservedDays = new HashMap<>();
+
   private final GeneratedRequest request;
   private final Answer answer = new Answer();
   private final AnswerCounts counts = new AnswerCounts();
@@ -53,36 +67,44 @@ public final class HistoryChecker {
   private long nextNumber;
   private long reservedCountAtBarrier;
   private long nextNumberAtBarrier;
-  private int lastExpiredDay;
-  private int finalTradingDay;
+  private long lastReservedCount;
 
-  public HistoryChecker(Workload workload, ClusterRules rules, History history) {
+  /** {@code controls} has one log per partition. */
+  public HistoryChecker(Workload workload, RequestDays days, History history, ClusterRules rules, List<ControlLog> controls, DecisionLookup lostDecisions) {
+    this.days = days;
+    this.controls = controls;
+    this.lostDecisions = lostDecisions;
     this.history = history;
     long requestCount = history.getRequestCount();
     request = new GeneratedRequest(workload);
     sorters = new SequenceSorter[rules.partitionCount()];
     int sorterCapacity = (int) Math.min(requestCount, MAX_INITIAL_SORTER_CAPACITY) / sorters.length;
     Arrays.setAll(sorters, _ -> new SequenceSorter(Math.max(1, sorterCapacity)));
-    model = new ModelChecker(workload, rules);
+    model = new ModelChecker(workload, days, rules, controls);
     retries = new RetryChecker(workload.getRepeatableCount(requestCount));
     gatewayOrder = new GatewayOrderChecker(workload.getGateways(), sorters.length);
     refusals = new RefusalSample(workload.getSeed(), requestCount);
   }
 
-  /** Takes the answer, given at {@code sequence} on {@code tradingDay}, to an account query. */
-  public void setInitialState(int account, long sequence, int tradingDay, AccountSnapshot state) {
+  /** Takes the answer, given at {@code sequence}, to an account query. */
+  public void setInitialState(int account, long sequence, AccountSnapshot state) {
     sorters[Partitions.getPartition(account, sorters.length)].startAfter(sequence);
-    model.setInitialState(account, tradingDay, state);
+    model.setInitialState(account, sequence, state);
   }
 
   /** Takes the open orders that the memory of the risk replicas of {@code partition} holds. */
   public void setMemoryLimit(int partition, long maxOpenOrders) {
-    model.setMemoryLimit(partition, maxOpenOrders);
+    model.getLimits(partition).setMemoryLimit(maxOpenOrders);
   }
 
   /** Takes a limit of open orders that the log of {@code partition} had during the run. */
   public void observeOpenOrderLimit(int partition, long limit) {
-    model.observeOpenOrderLimit(partition, limit);
+    model.getLimits(partition).observeOpenOrderLimit(limit);
+  }
+
+  /** Takes a limit of undated IDs that the log of {@code partition} had during the run. */
+  public void observeUndatedIdLimit(int partition, long limit) {
+    model.getLimits(partition).observeUndatedIdLimit(limit);
   }
 
   /** Passes a bounded number of new answers to {@code listener}, and returns that number. */
@@ -103,29 +125,22 @@ public final class HistoryChecker {
     return collectedCount == history.getRequestCount();
   }
 
-  /** Checks the answers collected so far, and releases them in the history. */
+  /**
+   * Checks the collected answers as far as the control logs are known, and releases them in the
+   * history.
+   */
   public void checkCollectedAnswers() {
-    while (!observations.isEmpty()) {
+    while (passDueBarriers() && !observations.isEmpty()) {
       for (long answerCount = observations.removeLong(); nextNumber < answerCount; nextNumber++) {
         loadRequest(nextNumber);
         checkAnswer();
       }
-      long reservedCount = observations.removeLong();
-      while (nextNumber >= reservedCountAtBarrier && history.getReleasedCount() < nextNumber) {
-        passBarrier(reservedCount);
-      }
+      lastReservedCount = observations.removeLong();
     }
   }
 
-  /** Takes the answer to an account query after the history, given between the two trading days. */
-  void checkFinalState(int account, int earliestDay, int latestDay, AccountSnapshot state) {
-    finalTradingDay = Math.max(finalTradingDay, latestDay);
-    model.checkFinalState(account, earliestDay, latestDay, state);
-  }
-
-  /** Returns whether {@code account} has open orders, unless a day has closed after the history. */
-  boolean expectsOpenOrders(int account) {
-    return model.hasOpenOrders(account);
+  public FinalStateAudit createFinalAudit() {
+    return new FinalStateAudit(model, controls);
   }
 
   public RefusalSample getRefusalSample() {
@@ -134,8 +149,8 @@ public final class HistoryChecker {
 
   /** Takes the answer to a decision query, after the history, for a request that was refused. */
   public void checkRefusal(long number, Reason recordedReason) {
-    boolean isRecorded = recordedReason != Reason.NOT_FOUND && recordedReason != Reason.DAY_EXPIRED;
-    if (isRecorded && !retries.mayBeApplied(request.moveTo(number))) {
+    boolean isRecorded = recordedReason != Reason.NOT_FOUND && recordedReason.hasSequence();
+    if (isRecorded && !retries.hasDecision(request.moveTo(number))) {
       throw new PromiseViolationException(
           Kind.REFUSED_BUT_APPLIED, request + " was refused, but is recorded as " + recordedReason);
     }
@@ -144,12 +159,7 @@ public final class HistoryChecker {
   public CheckSummary finishCheck() {
     Invariants.check(history.isComplete(), "every request has an answer");
     retries.checkEveryDuplicateHasOriginal();
-    retries.checkEveryExpiryHasOriginal(request);
-    if (lastExpiredDay > 0 && lastExpiredDay >= finalTradingDay - 1) {
-      throw new PromiseViolationException(
-          Kind.INCONSISTENT_RETRY,
-          "trading day " + lastExpiredDay + " had expired by day " + finalTradingDay);
-    }
+    unservedDays.forEach(this::checkUnservedDay);
     if (counts.getDecidedCount() == 0) {
       throw new PromiseViolationException(Kind.EMPTY_HISTORY, "no request was decided");
     }
@@ -157,61 +167,86 @@ public final class HistoryChecker {
   }
 
   private void checkAnswer() {
-    counts.countAnswer(answer);
     if (answer.isResubmitted()) {
-      retries.recordUnknownAttempt(request, answer.getTradingDay());
-      // A retry with an assumed day can get the next day's decision, although the assumed day has
-      // recorded the earlier attempt as DAY_CLOSED.
-      if (request.isUndated() && answer.isDuplicate() && answer.isOfNextDay()) {
-        retries.recordPossibleDayClosed(request, answer.getTradingDay() - 1);
-      }
+      retries.recordUnknownAttempt(request);
     }
+    if (answer.getReason().outcome() == Outcome.UNKNOWN) {
+      addUnservedAnswer();
+    }
+    counts.countAnswer(answer);
     if (answer.getReason().hasSequence()) {
       addDecision();
     } else if (answer.getReason().outcome() == Outcome.REFUSED) {
-      refusals.addRefusal(nextNumber, answer.getTradingDay());
-    } else {
-      addExpiry();
+      refusals.addRefusal(nextNumber);
     }
   }
 
   private void addDecision() {
-    long account = request.getAccount();
-    int partition = Partitions.getPartition(account, sorters.length);
-    model.prefetchAccount(account);
+    int partition = getPartition();
+    model.prefetchAccount(request.getAccount());
     gatewayOrder.checkDecision(partition, request, answer);
-    if (answer.getReason() == Reason.ID_CONFLICT
-        || answer.getReason() == Reason.AMBIGUOUS_DAY
-        || retries.recordDecision(request, answer)) {
+    if (!answer.isRecorded() || retries.recordDecision(request, answer)) {
       sorters[partition].addDecision(nextNumber, answer.getSequence());
     }
   }
 
-  /** This attempt changed nothing, but an earlier one of the same request may have. */
-  private void addExpiry() {
-    Invariants.check(answer.getReason() == Reason.DAY_EXPIRED, "other unknowns are resubmitted");
-    lastExpiredDay = Math.max(lastExpiredDay, answer.getTradingDay());
-    retries.recordExpiry(request, answer);
-    if (answer.isResubmitted() && !retries.hasDecision(request, answer.getTradingDay())) {
-      model.markIndeterminate(request.getAccount());
+  /** This attempt changed nothing. If an earlier one did, its decision becomes the answer. */
+  private void addUnservedAnswer() {
+    Invariants.check(answer.getReason().isFromCluster(), "other unknowns are resubmitted");
+    if (request.isUndated()) {
+      throw RetryChecker.createViolation(request, answer, "it is undated");
+    }
+    int day = days.getTradingDay(request);
+    unservedDays.putIfAbsent(new PartitionDay(getPartition(), day, answer.getReason()), nextNumber);
+    if (answer.getReason() == Reason.DAY_EXPIRED && answer.isResubmitted() && !retries.hasDecision(request)) {
+      Answer decision = lostDecisions.findDecision(request, day);
+      if (decision != null) {
+        history.recordAnswer(nextNumber, decision);
+        history.readAnswer(nextNumber, answer);
+      }
     }
   }
 
-  private void passBarrier(long reservedCount) {
-    reservedCountAtBarrier = reservedCount;
-    for (SequenceSorter sorter : sorters) {
-      sorter.drainToBarrier(sortedDecisionChecker);
+  private void checkUnservedDay(PartitionDay answered, long number) {
+    ControlLog log = controls.get(answered.partition);
+    if (!(answered.reason == Reason.DAY_EXPIRED ? log.mayHaveDropped(answered.day) : log.hasDayBefore(answered.day))) {
+      throw new PromiseViolationException(
+          Kind.INCONSISTENT_RETRY,
+          "%s got %s, but its date %d accepted requests during the whole run"
+              .formatted(request.moveTo(number), answered.reason, answered.day));
     }
-    history.releaseNumbers(nextNumberAtBarrier);
-    nextNumberAtBarrier = nextNumber;
+  }
+
+  /** Returns false if a barrier waits for a control log. */
+  private boolean passDueBarriers() {
+    while (nextNumber >= reservedCountAtBarrier && history.getReleasedCount() < nextNumber) {
+      for (int partition = 0; partition < sorters.length; partition++) {
+        if (controls.get(partition).getKnownSequence() < sorters[partition].getBarrierSequence()) {
+          return false;
+        }
+      }
+      reservedCountAtBarrier = lastReservedCount;
+      for (SequenceSorter sorter : sorters) {
+        sorter.drainToBarrier(sortedDecisionChecker);
+      }
+      history.releaseNumbers(nextNumberAtBarrier);
+      nextNumberAtBarrier = nextNumber;
+    }
+    return true;
   }
 
   private void checkSortedDecision(long number) {
     loadRequest(number);
-    retries.checkEarlierUses(request, answer);
+    if (!answer.isRecorded()) {
+      retries.checkUnrecordedRejection(request, answer);
+    }
     if (answer.getReason() != Reason.ID_CONFLICT) {
       model.checkDecision(request, answer);
     }
+  }
+
+  private int getPartition() {
+    return Partitions.getPartition(request.getAccount(), sorters.length);
   }
 
   private void loadRequest(long number) {

@@ -13,8 +13,20 @@ final class ModelAccount {
   long openOrderCount;
   int massCancelCount;
 
-  /** Set if a request may have been applied but its decision could not be learned. */
-  boolean isIndeterminate;
+  /** The sequence number of the query that found the state before the run. */
+  long initialSequence;
+
+  /** False if the partition held its limit of accounts when the run funded this one. */
+  boolean isFunded;
+
+  void setInitialState(long sequence, AccountSnapshot state) {
+    initialSequence = sequence;
+    balance = state.balance();
+    exposure = state.exposure();
+    filledExposure = state.filledExposure();
+    openOrderCount = state.openOrderCount();
+    isFunded = balance != 0;
+  }
 
   Reason applyDeposit(long amount) {
     if (balance > Long.MAX_VALUE - amount) {
@@ -39,11 +51,6 @@ final class ModelAccount {
     filledExposure -= amount;
     exposure -= amount;
     return Reason.OK;
-  }
-
-  void closeAllOrders() {
-    exposure = filledExposure;
-    openOrderCount = 0;
   }
 
   AccountSnapshot toSnapshot() {

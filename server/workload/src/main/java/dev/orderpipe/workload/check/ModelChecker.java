@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.workload.generator.RequestDays;
+import java.util.List;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
@@ -20,33 +22,25 @@ final class ModelChecker {
   private final PartitionModel[] partitions;
   private final int[] upcomingAccounts = new int[PREFETCH_BATCH_SIZE];
   private int upcomingCount;
-  private long uncheckedCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private long prefetchSink;
 
-  ModelChecker(Workload workload, ClusterRules rules) {
+  ModelChecker(Workload workload, RequestDays days, ClusterRules rules, List<ControlLog> controls) {
     accountRange = workload.getAccounts();
     accounts = new ModelAccount[accountRange.getCount()];
     Arrays.setAll(accounts, _ -> new ModelAccount());
     partitions = new PartitionModel[rules.partitionCount()];
-    Arrays.setAll(partitions, _ -> new PartitionModel(rules.maxOpenOrders()));
-    if (accountRange.getCount() < rules.accountCount()) {
-      Arrays.stream(partitions).forEach(PartitionModel::markOpenOrderCountInexact);
-    }
+    boolean seesAllAccounts = accountRange.getCount() >= rules.accountCount();
+    Arrays.setAll(partitions, index -> new PartitionModel(workload, days, controls.get(index), new PartitionLimits(rules, seesAllAccounts)));
   }
 
-  void setInitialState(int account, int tradingDay, AccountSnapshot state) {
-    getPartition(account).advanceTradingDay(tradingDay);
-    getPartition(account).addAccount(getAccount(account), state);
+  void setInitialState(int account, long sequence, AccountSnapshot state) {
+    getPartition(account).addAccount(getAccount(account), sequence, state);
   }
 
-  void setMemoryLimit(int partition, long maxOpenOrders) {
-    partitions[partition].setMemoryLimit(maxOpenOrders);
-  }
-
-  void observeOpenOrderLimit(int partition, long limit) {
-    partitions[partition].observeOpenOrderLimit(limit);
+  PartitionLimits getLimits(int partition) {
+    return partitions[partition].getLimits();
   }
 
   /** Loads accounts into the cache in batches, so that their cache misses overlap. */
@@ -70,45 +64,25 @@ final class ModelChecker {
       throw new PromiseViolationException(
           Kind.WRONG_DECISION, request + " got " + answer + ", expected " + expected);
     }
-    if ((account != null && account.isIndeterminate)
-        || (expected == Reason.TOO_MANY_OPEN_ORDERS
-            && getPartition(accountNumber).isLimitUnverified())) {
-      uncheckedCount++;
-    }
   }
 
-  /** Excludes {@code account} from now on, because a request may or may not have changed it. */
-  void markIndeterminate(long account) {
-    uncheckedCount++;
-    if (accountRange.contains(account)) {
-      getAccount(account).isIndeterminate = true;
-      getPartition(account).markOpenOrderCountInexact();
-    }
+  /** Returns whether no control entry can lie between the model's state and {@code sequence}. */
+  boolean isCurrentAt(int account, long sequence) {
+    return getPartition(account).isCurrentAt(sequence);
   }
 
-  void checkFinalState(int account, int earliestDay, int latestDay, AccountSnapshot state) {
-    PartitionModel partition = getPartition(account);
-    if (partition.getTradingDay() > latestDay) {
-      throw new PromiseViolationException(
-          Kind.WRONG_DECISION,
-          "an answer treated the open trading day " + latestDay + " as closed");
-    }
-    boolean showsExpiry = state.openOrderCount() != getAccount(account).openOrderCount;
-    partition.advanceTradingDay(showsExpiry ? latestDay : earliestDay);
+  void checkFinalState(int account, long sequence, AccountSnapshot state) {
+    getPartition(account).applyControlsBefore(sequence);
     AccountSnapshot expected = getAccount(account).toSnapshot();
-    if (!getAccount(account).isIndeterminate && !state.equals(expected)) {
+    if (!state.equals(expected)) {
       throw new PromiseViolationException(
           Kind.WRONG_ACCOUNT_STATE,
           "account " + account + " is " + state + ", expected " + expected);
     }
   }
 
-  boolean hasOpenOrders(int account) {
-    return getAccount(account).openOrderCount > 0;
-  }
-
   long getUncheckedCount() {
-    return uncheckedCount;
+    return Arrays.stream(partitions).mapToLong(PartitionModel::getUncheckedCount).sum();
   }
 
   private ModelAccount getAccount(long account) {

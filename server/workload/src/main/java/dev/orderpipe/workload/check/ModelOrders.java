@@ -12,22 +12,6 @@ final class ModelOrders {
   private final Long2LongHashMap filledQuantities = new Long2LongHashMap(0);
   private final Long2LongHashMap massCancelCounts = new Long2LongHashMap(0);
 
-  // By key: the last two days that decided an order whose ID can be used on several days.
-  private final Long2LongHashMap lastDays = new Long2LongHashMap(0);
-  private final Long2LongHashMap earlierDays = new Long2LongHashMap(0);
-
-  void recordUseOfId(long key, int day) {
-    long lastDay = lastDays.put(key, day);
-    if (lastDay != 0) {
-      earlierDays.put(key, lastDay);
-    }
-  }
-
-  /** Returns the day of the use of an order ID before its last one, or 0. */
-  long getEarlierDayOfId(long key) {
-    return earlierDays.get(key);
-  }
-
   void addOrder(long key, ModelAccount account) {
     keys.add(key);
     if (account.massCancelCount > 0) {
@@ -44,7 +28,9 @@ final class ModelOrders {
   }
 
   void addPartialFill(long key, long quantity) {
-    filledQuantities.put(key, filledQuantities.get(key) + quantity);
+    if (quantity > 0) {
+      filledQuantities.put(key, filledQuantities.get(key) + quantity);
+    }
   }
 
   void removeOrder(long key) {

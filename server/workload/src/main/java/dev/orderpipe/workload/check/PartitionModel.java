@@ -1,8 +1,11 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.workload.check.PromiseViolationException.Kind;
+import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.RequestDays;
+import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,119 +13,102 @@ import org.jspecify.annotations.Nullable;
 
 /** The business rules, applied to one partition. Shares no code with the stages. */
 final class PartitionModel {
+  /** An accepted order whose date was later than the current one. */
+  private record EarlyOrder(GeneratedRequest request, ModelAccount account) {}
 
   private final List<ModelAccount> accounts = new ArrayList<>();
-
   private final ModelOrders openOrders = new ModelOrders();
 
-  /** Fits the memory below which a risk replica refuses to start, beside as many accounts. */
-  private static final long MIN_MEMORY_LIMIT = 200_000;
+  /** Since the last change of {@link #currentDay}. They outlast an end of day. */
+  private final List<EarlyOrder> earlyOrders = new ArrayList<>();
 
-  private final long configuredLimit;
-
-  /** The limit that the replicas' memory gives, or 0 if that memory is unknown. */
-  private long expectedLimit;
-
-  // The range of the limits of open orders that were in effect during the run.
-  private long lowestLimit;
-  private long highestLimit;
-  private boolean hasObservedLimit;
-
+  private final KeySet recordedUndatedOrders = new KeySet();
+  private final Workload workload;
+  private final RequestDays days;
+  private final ControlLog controls;
+  private final PartitionLimits limits;
+  private int nextControlIndex;
+  private int currentDay;
   private long openOrderCount;
-  private boolean isOpenOrderCountExact = true;
-  private int tradingDay;
+  private long uncheckedCount;
 
-  PartitionModel(long maxOpenOrders) {
-    configuredLimit = maxOpenOrders;
-    lowestLimit = maxOpenOrders;
-    highestLimit = maxOpenOrders;
+  PartitionModel(Workload workload, RequestDays days, ControlLog controls, PartitionLimits limits) {
+    this.workload = workload;
+    this.days = days;
+    this.controls = controls;
+    this.limits = limits;
   }
 
-  void setMemoryLimit(long maxOpenOrders) {
-    expectedLimit = Math.min(configuredLimit, maxOpenOrders);
+  PartitionLimits getLimits() {
+    return limits;
   }
 
-  /**
-   * Returns whether only the cluster's own limit justifies a TOO_MANY_OPEN_ORDERS at this point.
-   */
-  boolean isLimitUnverified() {
-    return expectedLimit == 0 && lowestLimit < configuredLimit;
+  /** Returns the number of rejections that a limit permits, but the history does not prove. */
+  long getUncheckedCount() {
+    return uncheckedCount;
   }
 
-  /** The first logged limit replaces the configured one, and later ones widen the range. */
-  void observeOpenOrderLimit(long limit) {
-    if (expectedLimit != 0 && limit != expectedLimit && limit != configuredLimit) {
-      throw new PromiseViolationException(
-          Kind.WRONG_DECISION,
-          "the limit of open orders is %d, expected %d".formatted(limit, expectedLimit));
-    }
-    long minValidLimit = Math.min(configuredLimit, MIN_MEMORY_LIMIT);
-    if (limit < minValidLimit) {
-      throw new PromiseViolationException(
-          Kind.WRONG_DECISION,
-          "the limit of open orders is %d, expected at least %d".formatted(limit, minValidLimit));
-    }
-    lowestLimit = hasObservedLimit ? Math.min(lowestLimit, limit) : limit;
-    highestLimit = hasObservedLimit ? Math.max(highestLimit, limit) : limit;
-    hasObservedLimit = true;
-  }
-
-  void addAccount(ModelAccount account, AccountSnapshot state) {
-    account.balance = state.balance();
-    account.exposure = state.exposure();
-    account.filledExposure = state.filledExposure();
-    account.openOrderCount = state.openOrderCount();
+  /** Takes the {@code state} that a query found at {@code sequence}, after the funding. */
+  void addAccount(ModelAccount account, long sequence, AccountSnapshot state) {
+    account.setInitialState(sequence, state);
     accounts.add(account);
     openOrderCount += state.openOrderCount();
+    if (account.isFunded) {
+      limits.countFundedAccount();
+    }
   }
 
-  /** Declares that the partition may hold open orders that this model does not see. */
-  void markOpenOrderCountInexact() {
-    isOpenOrderCountExact = false;
+  /** Returns whether the accounts' present states are also those at {@code sequence}. */
+  boolean isCurrentAt(long sequence) {
+    return sequence <= controls.getKnownSequence()
+        && sequence < controls.getSequence(nextControlIndex);
   }
 
-  int getTradingDay() {
-    return tradingDay;
-  }
-
-  /** Expires all open orders if {@code day} is later than the current day. */
-  void advanceTradingDay(int day) {
-    if (day > tradingDay) {
-      tradingDay = day;
-      openOrderCount = 0;
-      openOrders.clear();
-      accounts.forEach(ModelAccount::closeAllOrders);
+  void applyControlsBefore(long sequence) {
+    while (controls.getSequence(nextControlIndex) < sequence) {
+      ControlLog.Entry entry = controls.getEntry(nextControlIndex++);
+      if (entry.isEndOfDay()) {
+        expireOrders(entry.sequence());
+      } else {
+        currentDay = entry.newDay();
+        earlyOrders.clear();
+      }
     }
   }
 
   /**
-   * Applies a request whose ID is new, and returns the correct reason.
-   *
-   * <p>A history does not contain the command that closed a day. But each answer proves whether its
-   * request's day was still open, and answers that contradict each other on that are found.
+   * Applies a request whose key is new, and returns the correct reason.
    *
    * @param account null if the account does not exist
    */
   Reason applyRequest(GeneratedRequest request, @Nullable ModelAccount account, Answer answer) {
-    int requestDay = answer.getTradingDay();
-    if (answer.getReason() == Reason.AMBIGUOUS_DAY) {
-      // This answer names the previous day.
-      advanceTradingDay(requestDay + 1);
-      return requestDay + 1 == tradingDay ? Reason.AMBIGUOUS_DAY : Reason.DAY_EXPIRED;
+    applyControlsBefore(answer.getSequence());
+    RequestType type = request.getType();
+    int day = days.getTradingDay(request);
+    if (answer.getReason() == Reason.ORDER_DAY_REQUIRED && mayNeedOrderDay(request)) {
+      uncheckedCount++;
+      return Reason.ORDER_DAY_REQUIRED;
     }
-    advanceTradingDay(answer.getReason() == Reason.DAY_CLOSED ? requestDay + 1 : requestDay);
-    if (requestDay < tradingDay) {
+    if (day == Request.UNDATED && isUndatedIndexFull(type, answer)) {
+      return Reason.DAY_REQUIRED;
+    }
+    limits.countRecordedId(day == Request.UNDATED);
+    if (type == RequestType.ORDER && day == Request.UNDATED) {
+      recordedUndatedOrders.add(request.getKey());
+    } else if (type == RequestType.ORDER && day < currentDay) {
       return Reason.DAY_CLOSED;
     }
     if (account == null) {
       return Reason.UNKNOWN_ACCOUNT;
     }
-    if (account.isIndeterminate) {
-      return answer.getReason();
+    if (!account.isFunded && (type == RequestType.DEPOSIT || type == RequestType.FILL)) {
+      limits.checkAccountLimitIsReached();
+      uncheckedCount++;
+      return Reason.TOO_MANY_ACCOUNTS;
     }
-    return switch (request.getType()) {
-      case ORDER -> applyOrder(request, account, answer);
-      case CANCEL -> applyCancel(request, account);
+    return switch (type) {
+      case ORDER -> applyOrder(request, day, account, answer);
+      case CANCEL -> applyCancel(request, day, account);
       case DEPOSIT -> account.applyDeposit(request.getAmount());
       case WITHDRAWAL -> account.applyWithdrawal(request.getAmount());
       case SETTLEMENT -> account.applySettlement(request.getAmount());
@@ -131,38 +117,60 @@ final class PartitionModel {
     };
   }
 
-  private Reason applyOrder(GeneratedRequest order, ModelAccount account, Answer answer) {
-    if (order.isUndated() && order.getRepeatableIndex() >= 0) {
-      openOrders.recordUseOfId(order.getKey(), tradingDay);
+  /** The cluster cannot exclude that an unknown order ID is that of a dropped date's open order. */
+  private boolean mayNeedOrderDay(GeneratedRequest request) {
+    return request.getType() == RequestType.FILL
+        && request.isOrderUndated()
+        && !recordedUndatedOrders.contains(request.getOrderKey());
+  }
+
+  private boolean isUndatedIndexFull(RequestType type, Answer answer) {
+    boolean mayUseReserve =
+        type == RequestType.CANCEL || type == RequestType.MASS_CANCEL || type == RequestType.FILL;
+    return isFull(
+        limits.getUndatedIdState(mayUseReserve, answer.getSequence()),
+        answer.getReason() == Reason.DAY_REQUIRED);
+  }
+
+  private boolean isFull(PartitionLimits.State state, boolean isAnsweredAsFull) {
+    if (state == PartitionLimits.State.UNKNOWN && isAnsweredAsFull) {
+      uncheckedCount++;
+      return true;
     }
+    return state == PartitionLimits.State.FULL;
+  }
+
+  private Reason applyOrder(GeneratedRequest order, int day, ModelAccount account, Answer answer) {
     long quantity = order.getQuantity();
     long price = order.getPrice();
     if (quantity > Long.MAX_VALUE / price) {
       return Reason.OVERFLOW;
     }
-    long value = quantity * price;
-    if (value > account.balance - account.exposure) {
+    if (quantity * price > account.balance - account.exposure) {
       return Reason.INSUFFICIENT_FUNDS;
     }
-    boolean isLimitKnown = openOrderCount < lowestLimit || openOrderCount >= highestLimit;
-    boolean isFull =
-        (isOpenOrderCountExact && isLimitKnown)
-            ? openOrderCount >= highestLimit
-            : answer.getReason() == Reason.TOO_MANY_OPEN_ORDERS;
-    if (isFull) {
+    PartitionLimits.State state = limits.getOpenOrderState(openOrderCount);
+    if (state == PartitionLimits.State.FULL && limits.isOpenOrderLimitUnverified()) {
+      uncheckedCount++;
+    }
+    if (isFull(state, answer.getReason() == Reason.TOO_MANY_OPEN_ORDERS)) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    openOrders.addOrder(order.getKey(), account);
-    account.exposure += value;
-    account.openOrderCount++;
-    openOrderCount++;
+    openOrder(order.getKey(), account, quantity * price);
+    if (day > currentDay) {
+      earlyOrders.add(
+          new EarlyOrder(new GeneratedRequest(workload).moveTo(order.getNumber()), account));
+    }
     return Reason.OK;
   }
 
-  private Reason applyCancel(GeneratedRequest cancel, ModelAccount account) {
+  private Reason applyCancel(GeneratedRequest cancel, int day, ModelAccount account) {
     long openQuantity = openOrders.getOpenQuantity(cancel, account);
     if (openQuantity == 0) {
       openOrders.removeOrder(cancel.getOrderKey());
+      return Reason.UNKNOWN_ORDER;
+    }
+    if (day != Request.UNDATED && days.getOrderDay(cancel) > day) {
       return Reason.UNKNOWN_ORDER;
     }
     if (cancel.hasWrongSymbol()) {
@@ -173,12 +181,9 @@ final class PartitionModel {
     return Reason.OK;
   }
 
-  /** Generated fills are too small to overflow. */
+  /** Generated fills name their order's day as it was sent, and are too small to overflow. */
   private Reason applyFill(GeneratedRequest fill, ModelAccount account) {
     long openQuantity = openOrders.getOpenQuantity(fill, account);
-    if (openOrders.getEarlierDayOfId(fill.getOrderKey()) != 0) {
-      openQuantity = 0;
-    }
     long releasedQuantity = Math.min(fill.getFillQuantity(), openQuantity);
     long value = fill.getFillQuantity() * fill.getFillPrice();
     account.filledExposure += value;
@@ -195,15 +200,46 @@ final class PartitionModel {
   }
 
   private Reason applyMassCancel(ModelAccount account) {
-    openOrderCount -= account.openOrderCount;
-    account.closeAllOrders();
+    closeAllOrders(account);
     account.massCancelCount++;
     return Reason.OK;
+  }
+
+  private void expireOrders(long sequence) {
+    long[] openQuantities =
+        earlyOrders.stream()
+            .mapToLong(order -> openOrders.getOpenQuantity(order.request, order.account))
+            .toArray();
+    openOrders.clear();
+    accounts.stream()
+        .filter(account -> account.initialSequence < sequence)
+        .forEach(this::closeAllOrders);
+    for (int index = 0; index < openQuantities.length; index++) {
+      GeneratedRequest order = earlyOrders.get(index).request;
+      if (openQuantities[index] > 0) {
+        openOrder(
+            order.getKey(), earlyOrders.get(index).account, openQuantities[index] * order.getPrice());
+        openOrders.addPartialFill(order.getKey(), order.getQuantity() - openQuantities[index]);
+      }
+    }
+  }
+
+  private void openOrder(long key, ModelAccount account, long value) {
+    openOrders.addOrder(key, account);
+    account.exposure += value;
+    account.openOrderCount++;
+    openOrderCount++;
   }
 
   private void closeOrder(long key, ModelAccount account) {
     openOrders.removeOrder(key);
     account.openOrderCount--;
     openOrderCount--;
+  }
+
+  private void closeAllOrders(ModelAccount account) {
+    openOrderCount -= account.openOrderCount;
+    account.exposure = account.filledExposure;
+    account.openOrderCount = 0;
   }
 }

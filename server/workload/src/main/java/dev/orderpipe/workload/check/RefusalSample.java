@@ -8,21 +8,18 @@ public final class RefusalSample {
 
   private final SplittableRandom random;
   private final long[] numbers;
-  private final int[] tradingDays;
   private long refusedCount;
 
   RefusalSample(long seed, long requestCount) {
     random = new SplittableRandom(seed);
     numbers = new long[(int) Math.min(MAX_SIZE, requestCount)];
-    tradingDays = new int[numbers.length];
   }
 
-  void addRefusal(long number, int tradingDay) {
+  void addRefusal(long number) {
     long index = refusedCount < numbers.length ? refusedCount : random.nextLong(refusedCount + 1);
     refusedCount++;
     if (index < numbers.length) {
       numbers[(int) index] = number;
-      tradingDays[(int) index] = tradingDay;
     }
   }
 
@@ -32,9 +29,5 @@ public final class RefusalSample {
 
   public long getNumber(int index) {
     return numbers[index];
-  }
-
-  public int getTradingDay(int index) {
-    return tradingDays[index];
   }
 }

@@ -31,6 +31,10 @@ final class SequenceSorter {
     drainedSequence = highestSequence;
   }
 
+  long getBarrierSequence() {
+    return barrierSequence;
+  }
+
   void addDecision(long number, long sequence) {
     if (sequence <= drainedSequence || sequence - drainedSequence > MAX_CAPACITY) {
       throw createViolation(

@@ -4,7 +4,7 @@ import dev.orderpipe.protocol.Ranges;
 
 /**
  * The shares of the requests that routers and back offices send. Unless it is {@link #NONE},
- * requests also name clients, cancels name symbols, and some retries are undated.
+ * requests also name clients, cancels name symbols, and some symbols are long.
  *
  * @param massCancelInterval in one of this many blocks of 100 requests, a settlement is replaced by
  *     a mass cancel

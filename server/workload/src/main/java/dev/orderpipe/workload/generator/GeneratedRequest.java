@@ -22,12 +22,13 @@ public final class GeneratedRequest {
     "AAPL", "MSFT", "NVDA", "AMZN", "BRK.B", "F", "GE", "JPM", "7203.T", "SAP.DE", "00700.HK"
   };
 
+  private static final String OPTION_SYMBOL = "AAPL  270115C00150000";
   private static final String[] CLIENTS = {"desk-a", "desk-b", "router"};
 
   // The bits of Workload.drawVariant.
   private static final long CLIENT_MASK = 0b11;
   private static final long OTHER_CLIENT_BIT = 1 << 2;
-  private static final long UNDATED_BIT = 1 << 3;
+  private static final long OPTION_SYMBOL_BIT = 1 << 3;
   private static final long CANCEL_SYMBOL_BIT = 1 << 4;
   private static final long DEFECT_MASK = 0b1111 << 5;
 
@@ -81,9 +82,13 @@ public final class GeneratedRequest {
         && workload.draw(Draw.ALTERATION, number, 8) == 0;
   }
 
-  /** Returns whether the attempts of this ID lack their original's trading day. */
+  /** Returns whether the attempts of this ID have no trading day. */
   public boolean isUndated() {
-    return (workload.drawVariant(key) & UNDATED_BIT) != 0;
+    return workload.drawIsUndated(key);
+  }
+
+  public boolean isOrderUndated() {
+    return workload.drawIsUndated(orderKey);
   }
 
   /**
@@ -122,7 +127,7 @@ public final class GeneratedRequest {
   }
 
   public String getSymbol() {
-    return SYMBOLS[workload.draw(Draw.SYMBOL, orderKey, SYMBOLS.length)];
+    return (workload.drawVariant(orderKey) & OPTION_SYMBOL_BIT) != 0 ? OPTION_SYMBOL : SYMBOLS[workload.draw(Draw.SYMBOL, orderKey, SYMBOLS.length)];
   }
 
   /** Returns the symbol that a cancel expects its order to have. */
@@ -184,10 +189,14 @@ public final class GeneratedRequest {
     return isExcessOrder && workload.draw(defect, key, 16) == 0;
   }
 
+  public String formatId() {
+    return new RequestId(workload).moveTo(key).toString();
+  }
+
   @Override
   public String toString() {
     return "request %d (%s, gateway %d, account %d, ID %s)"
         .formatted(
-            number, getType(), getGatewayId(), getAccount(), new RequestId(workload).moveTo(key));
+            number, getType(), getGatewayId(), getAccount(), formatId());
   }
 }

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Ranges;
  * @param longIdPercent the share of IDs with 64 characters; the rest are counters and UUIDs
  * @param coldRetries whether the last gateway sends all retries and nothing else, and they repeat
  *     requests from the older half of the run
+ * @param undatedPercent the share of IDs that are sent without a trading day
  */
 public record Traffic(
     RequestMix mix,
@@ -16,7 +17,8 @@ public record Traffic(
     int longIdPercent,
     Bursts bursts,
     Storms storms,
-    boolean coldRetries) {
+    boolean coldRetries,
+    int undatedPercent) {
   public static final Traffic STANDARD =
       new Traffic(new RequestMix(52, 45, 2, 1, 100, 3_000_000), 0, 5, new Bursts(100, 1, 4));
 
@@ -27,37 +29,42 @@ public record Traffic(
           "hotAccountPercent=%d and longIdPercent=%d must be between 0 and 100"
               .formatted(hotAccountPercent, longIdPercent));
     }
+    Ranges.checkRange("undatedPercent", undatedPercent, 0, 100);
     int maxStormPercent =
         storms.kind() == Storms.Kind.CANCELS ? mix.cancelPercent() : mix.retryPercent();
     Ranges.checkRange("the storms' percent", storms.percent(), 0, maxStormPercent);
   }
 
   public Traffic(RequestMix mix, int hotAccountPercent, int longIdPercent, Bursts bursts) {
-    this(mix, hotAccountPercent, longIdPercent, bursts, Storms.NONE, /* coldRetries= */ false);
+    this(mix, hotAccountPercent, longIdPercent, bursts, Storms.NONE, /* coldRetries= */ false, /* undatedPercent= */ 0);
   }
 
   public Traffic withMix(RequestMix newMix) {
-    return new Traffic(newMix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries);
+    return new Traffic(newMix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, undatedPercent);
   }
 
   public Traffic withStorms(Storms newStorms) {
-    return new Traffic(mix, hotAccountPercent, longIdPercent, bursts, newStorms, coldRetries);
+    return new Traffic(mix, hotAccountPercent, longIdPercent, bursts, newStorms, coldRetries, undatedPercent);
+  }
+
+  public Traffic withUndatedPercent(int percent) {
+    return new Traffic(mix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, percent);
   }
 
   Traffic withHotAccountPercent(int percent) {
-    return new Traffic(mix, percent, longIdPercent, bursts, storms, coldRetries);
+    return new Traffic(mix, percent, longIdPercent, bursts, storms, coldRetries, undatedPercent);
   }
 
   Traffic withLongIdPercent(int percent) {
-    return new Traffic(mix, hotAccountPercent, percent, bursts, storms, coldRetries);
+    return new Traffic(mix, hotAccountPercent, percent, bursts, storms, coldRetries, undatedPercent);
   }
 
   Traffic withBursts(Bursts newBursts) {
-    return new Traffic(mix, hotAccountPercent, longIdPercent, newBursts, storms, coldRetries);
+    return new Traffic(mix, hotAccountPercent, longIdPercent, newBursts, storms, coldRetries, undatedPercent);
   }
 
   Traffic withColdRetries() {
     return new Traffic(
-        mix, hotAccountPercent, longIdPercent, bursts, storms, /* coldRetries= */ true);
+        mix, hotAccountPercent, longIdPercent, bursts, storms, /* coldRetries= */ true, undatedPercent);
   }
 }

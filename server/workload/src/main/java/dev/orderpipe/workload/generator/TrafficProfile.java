@@ -9,6 +9,7 @@ public enum TrafficProfile {
   STANDARD,
   HOT_ACCOUNT,
   LONG_IDS,
+  UNDATED,
   BURSTS,
   REJECTIONS,
   CANCELS,
@@ -34,6 +35,7 @@ public enum TrafficProfile {
       case STANDARD -> standard;
       case HOT_ACCOUNT -> standard.withHotAccountPercent(80);
       case LONG_IDS -> standard.withLongIdPercent(100);
+      case UNDATED -> standard.withUndatedPercent(100);
       case BURSTS -> standard.withBursts(new Bursts(250, 5, 10));
       case REJECTIONS -> standard.withMix(new RequestMix(92, 5, 2, 1, 100, 3_000_000));
       case CANCELS -> standard.withMix(new RequestMix(10, 87, 2, 1, 100, 3_000_000));
@@ -57,7 +59,7 @@ public enum TrafficProfile {
           standard.withMix(new RequestMix(42, 36, 2, 20, 100, 3_000_000)).withColdRetries();
       case ALL_TYPES ->
           standard.withMix(
-              new RequestMix(46, 40, 2, 1, 100, 3_000_000, new BackOfficeMix(8, 1, 2, 100)));
+              new RequestMix(46, 40, 2, 1, 100, 3_000_000, new BackOfficeMix(8, 1, 2, 100))).withUndatedPercent(10);
       case SILENCE, SIMULTANEOUS_BURSTS ->
           standard.withBursts(new Bursts(1000, 1, 10, /* aligned= */ true));
     };

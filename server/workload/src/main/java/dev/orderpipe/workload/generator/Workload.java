@@ -103,6 +103,11 @@ public final class Workload {
     return hasBackOffice ? variants.getBits(key) : 0;
   }
 
+  boolean drawIsUndated(long key) {
+    return traffic.undatedPercent() > 0
+        && variants.getInt(key + Long.MIN_VALUE, 100) < traffic.undatedPercent();
+  }
+
   int drawAccount(long key) {
     return accountDistribution.sampleValue(drawBits(Draw.ACCOUNT, key));
   }

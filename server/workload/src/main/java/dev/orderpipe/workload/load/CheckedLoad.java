@@ -1,5 +1,9 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.workload.check.ControlLog;
+import dev.orderpipe.workload.check.DecisionLookup;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
@@ -35,6 +39,7 @@ final class CheckedLoad {
 
   private final Range accounts;
   private final HistoryChecker checker;
+  private final FinalStateAudit finalStates;
   private final LatencyRecorder latencies;
 
   /** For the gateway that sends only cold retries, whose latency is reported apart. */
@@ -44,7 +49,7 @@ final class CheckedLoad {
   private final RequestFactory factory;
   private final HistoryChecker.AnswerListener latencyListener = this::recordLatency;
 
-  CheckedLoad(LoadState state, ClusterConfig config, LatencyRecorder latencies) {
+  CheckedLoad(LoadState state, ClusterConfig config, LatencyRecorder latencies, List<ControlLog> controls, DecisionLookup lostDecisions) {
     this.state = state;
     this.latencies = latencies;
     coldLatencies = state.workload().getColdGatewayId() == 0 ? null : latencies.createEmptyCopy();
@@ -53,11 +58,12 @@ final class CheckedLoad {
         state.history().holdsAllRequests()
             && state.history().getRequestCount() >= MIN_DEFERRED_REQUESTS;
     accounts = state.workload().getAccounts();
-    factory = new RequestFactory(state.workload());
+    factory = new RequestFactory(state.workload(), state.days());
     ClusterRules rules =
         new ClusterRules(
             config.getPartitionCount(), config.accountCount(), config.limits().maxOpenOrders());
-    checker = new HistoryChecker(state.workload(), rules, state.history());
+    checker = new HistoryChecker(state.workload(), state.days(), state.history(), rules, controls, lostDecisions);
+    finalStates = checker.createFinalAudit();
   }
 
   void setMemoryLimit(int partition, long maxOpenOrders) {
@@ -68,14 +74,18 @@ final class CheckedLoad {
   List<BulkRequests> createSetup(GatewayGroup gateways) {
     return List.of(
         new BulkRequests(
-            gateways, () -> 1, _ -> createSeedQuery(), (_, result) -> checkSeedIsUnused(result)),
-        sendPerAccount(gateways, factory::createFunding, (_, _) -> {}),
+            gateways, () -> 1, _ -> createSeedQuery(), (_, result) -> {
+ checkSeedIsUnused(result);
+ state.days().assignFirstDay(gateways.findCurrentDay(accounts.first()));
+}),
+ new BulkRequests(gateways, () -> 1, _ -> factory.createSeedMarker(), (_, _) -> {}),
+        sendPerAccount(gateways, factory::createFunding, CheckedLoad::checkFunding),
         sendPerAccount(
             gateways,
             factory::createAccountQuery,
             (result, account) ->
                 checker.setInitialState(
-                    account, result.getSequence(), result.getTradingDay(), toSnapshot(result))));
+                    account, result.getSequence(), toSnapshot(result))));
   }
 
   /**
@@ -85,10 +95,7 @@ final class CheckedLoad {
   int checkAnswers(GatewayGroup gateways) {
     int count = checker.collectAnswers(latencyListener);
     for (int partition = 0; count > 0 && partition < gateways.getPartitionCount(); partition++) {
-      long limit = gateways.getOpenOrderLimit(partition);
-      if (limit > 0) {
-        checker.observeOpenOrderLimit(partition, limit);
-      }
+      observeLimits(gateways.getFirstGateway(), partition);
     }
     if (!defersCheck || checker.hasCollectedAllAnswers()) {
       checker.checkCollectedAnswers();
@@ -101,13 +108,7 @@ final class CheckedLoad {
     RefusalSample refusals = checker.getRefusalSample();
     GeneratedRequest refused = new GeneratedRequest(state.workload());
     IntFunction<Request> refusalQueries =
-        index ->
-            factory
-                .createDecisionQuery(refused.moveTo(refusals.getNumber(index)))
-                .setTradingDay(refusals.getTradingDay(index));
-    FinalStateAudit finalStates =
-        new FinalStateAudit(
-            checker, account -> gateways.getTradingDay(gateways.selectGateway(), account));
+        index -> factory.createDecisionQuery(refused.moveTo(refusals.getNumber(index)));
     return List.of(
         new BulkRequests(
             gateways,
@@ -119,8 +120,16 @@ final class CheckedLoad {
             gateways,
             factory::createAccountQuery,
             (result, account) ->
-                finalStates.checkAccount(account, result.getTradingDay(), toSnapshot(result))),
-        createDayProbes(gateways, finalStates));
+                finalStates.checkAccount(account, result.getSequence(), toSnapshot(result))));
+  }
+
+  /** Returns false until the control logs are known through the last answer of the audit. */
+  boolean tryFinishAudit() {
+    return finalStates.tryFinishAudit();
+  }
+
+  boolean hasCollectedAllAnswers() {
+    return checker.hasCollectedAllAnswers();
   }
 
   LoadResult finishRun() {
@@ -130,17 +139,20 @@ final class CheckedLoad {
         checker.finishCheck());
   }
 
-  /** A probe cancels an order that never existed. */
-  private BulkRequests createDayProbes(GatewayGroup gateways, FinalStateAudit finalStates) {
-    String probeId = "day-probe-" + state.workload().getSeed();
-    return new BulkRequests(
-        gateways,
-        finalStates::getDeferredCount,
-        index ->
-            new Request().setCancel(finalStates.getDeferredAccount(index), probeId, "no-order"),
-        (index, probe) ->
-            finalStates.checkDeferredAccount(
-                (int) index, probe.getTradingDay(), probe.getReason()));
+  private void observeLimits(Gateway gateway, int partition) {
+    if (gateway.getOpenOrderLimit(partition) > 0) {
+      checker.observeOpenOrderLimit(partition, gateway.getOpenOrderLimit(partition));
+    }
+    if (gateway.getUndatedIdLimit(partition) > 0) {
+      checker.observeUndatedIdLimit(partition, gateway.getUndatedIdLimit(partition));
+    }
+  }
+
+  /** The model takes an account without a balance for one that the limit of accounts excludes. */
+  private static void checkFunding(Result result, int account) {
+    if (!List.of(Reason.OK, Reason.OVERFLOW, Reason.TOO_MANY_ACCOUNTS).contains(result.getReason())) {
+      throw new UncheckedIOException(new IOException("the funding of account " + account + " got " + result));
+    }
   }
 
   private static AccountSnapshot toSnapshot(Result result) {
@@ -161,17 +173,16 @@ final class CheckedLoad {
   }
 
   Request createSeedQuery() {
-    return factory.createFundingQuery(accounts.first());
+    return factory.createSeedMarkerQuery();
   }
 
-  void checkSeedIsUnused(Result fundingDecision) {
-    if (fundingDecision.isDuplicate()) {
+  void checkSeedIsUnused(Result markerDecision) {
+    if (markerDecision.isDuplicate()) {
       throw new UncheckedIOException(
           new IOException(
               "seed "
                   + state.workload().getSeed()
-                  + " was already used on this cluster today or yesterday, so its request IDs are"
-                  + " taken"));
+                  + " was already used on this cluster, so its request IDs are taken"));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.workload.check.ControlLog;
+import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Agent;
@@ -30,21 +32,24 @@ public final class LoadAgent implements Agent {
   private boolean isAuditStarted;
   private @Nullable LoadResult result;
 
-  /** {@code accesses} are those of the gateways from 1, in order. */
+  /**
+   * @param accesses those of the gateways from 1, in order
+   * @param controls one per partition, which the caller extends as entries are committed
+   */
   public LoadAgent(
       Environment environment,
       List<ClusterAccess> accesses,
       GatewaySettings settings,
-      LoadPlan plan)
+      LoadPlan plan, Range accounts, List<ControlLog> controls, DecisionLookup lostDecisions)
       throws IOException {
     ClusterConfig config = accesses.getFirst().config();
     gateways = new GatewayGroup(environment, accesses, settings, plan.tick(), plan.sharesSockets());
     state =
         LoadState.create(
-            plan, new Range(1, accesses.size()), new Range(1, (int) config.accountCount()));
+            plan, new Range(1, accesses.size()), accounts);
     load =
         new CheckedLoad(
-            state, config, new LatencyRecorder(plan.warmUpSeconds(), plan.timeout(), _ -> {}));
+            state, config, new LatencyRecorder(plan.warmUpSeconds(), plan.timeout(), _ -> {}), controls, lostDecisions);
     steps.addAll(load.createSetup(gateways));
   }
 
@@ -106,6 +111,9 @@ public final class LoadAgent implements Agent {
     } else if (!state.history().isComplete() || result != null) {
       return false;
     } else if (isAuditStarted) {
+      if (!load.tryFinishAudit()) {
+ return false;
+}
       result = load.finishRun();
     } else {
       isAuditStarted = true;

@@ -29,7 +29,7 @@ public record LoadResult(
             ? ""
             : ", apart from "
                 + check.uncheckedCount()
-                + " that an expired day or a memory limit left unverifiable");
+                + " rejections at a limit that a client cannot verify");
   }
 
   public String formatKeyValues() {

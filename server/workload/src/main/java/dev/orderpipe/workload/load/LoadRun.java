@@ -1,5 +1,9 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.workload.check.DecisionLookup;
+import dev.orderpipe.client.Gateway;
+import java.util.function.BooleanSupplier;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
@@ -44,6 +48,7 @@ public final class LoadRun {
   private @Nullable Instant commonStartTime;
   private Instant measurementStartTime = Instant.EPOCH;
   private boolean takeOver;
+  private long observationCount;
 
   /** Creates a run that uses all gateways and accounts. */
   public LoadRun(ClusterDirectory directory, LoadPlan plan, LoadListener listener)
@@ -74,13 +79,16 @@ public final class LoadRun {
    * @throws IOException if the cluster does not answer, so that the check cannot be completed
    */
   public LoadResult execute() throws IOException {
-    CheckedLoad load = new CheckedLoad(state, directory.readConfig(), latencies);
+    ClusterConfig config = directory.readConfig();
+    CalendarObserver calendars = new CalendarObserver(config.getPartitionCount());
+    CheckedLoad load = new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
     try {
       checkPreconditions(load);
       connectGateways();
-      runSteps(load.createSetup(loops.getFirst().getGateways()));
-      sendAndCheck(load);
-      runSteps(load.createAudit(loops.getFirst().getGateways()));
+      runSteps(load.createSetup(loops.getFirst().getGateways()), calendars);
+      sendAndCheck(load, calendars);
+      runSteps(load.createAudit(loops.getFirst().getGateways()), calendars);
+      pollCalendarsUntil(load::tryFinishAudit, calendars);
       return load.finishRun();
     } finally {
       loops.forEach(GatewayLoop::close);
@@ -158,12 +166,13 @@ public final class LoadRun {
     }
   }
 
-  private void sendAndCheck(CheckedLoad load) throws IOException {
+  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars) throws IOException {
     long measurementStartNs = startSenders() + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
     measurementStartTime = Instant.now().plusNanos(measurementStartNs - clock.getMonotonicNs());
     ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
     long answeredCount = 0;
-    while (!state.history().isComplete()) {
+    while (!load.hasCollectedAllAnswers()) {
+ observeCalendars(calendars);
       if (clock.getMonotonicNs() >= measurementStartNs) {
         measurementStartNs = Long.MAX_VALUE;
         listener.onMeasurementStart();
@@ -179,6 +188,32 @@ public final class LoadRun {
       }
     }
     loops.forEach(GatewayLoop::awaitBackgroundRun);
+    pollCalendarsUntil(
+        () -> {
+          load.checkAnswers(loops.getFirst().getGateways());
+          return state.history().isComplete();
+        },
+        calendars);
+  }
+
+  /** Takes the gateways in turn, because any one of them may be fenced or cut off. */
+  private void observeCalendars(CalendarObserver calendars) throws IOException {
+    List<Gateway> gateways = loops.get((int) (observationCount % loops.size())).getGateways().getAll();
+    calendars.observeCalendars(gateways.get((int) (observationCount++ / loops.size() % gateways.size())));
+  }
+
+  /** Requires that no sender runs in the background. */
+  private void pollCalendarsUntil(BooleanSupplier condition, CalendarObserver calendars) throws IOException {
+    ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
+    while (!condition.getAsBoolean()) {
+      if (progress.hasTimedOut(0)) {
+        throw createStallError("no sequencer has reported the last decision as committed");
+      }
+      loops.getFirst().runCycle();
+      for (Gateway gateway : loops.getFirst().getGateways().getAll()) {
+        calendars.observeCalendars(gateway);
+      }
+    }
   }
 
   /** Returns the time from which the schedule counts. */
@@ -204,13 +239,14 @@ public final class LoadRun {
     return clock.getMonotonicNs() + delay.toNanos();
   }
 
-  private void runSteps(List<BulkRequests> steps) throws IOException {
+  private void runSteps(List<BulkRequests> steps, CalendarObserver calendars) throws IOException {
     GatewayLoop loop = loops.getFirst();
     for (BulkRequests step : steps) {
       ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
       loop.getGateways().setSource(step);
       while (!step.isFinished()) {
         loop.runCycle();
+        observeCalendars(calendars);
         if (progress.hasTimedOut(step.getAnsweredCount())) {
           throw createStallError("the last reason was " + step.getLastFailure());
         }

@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.protocol.Outcome;
+import java.util.List;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
@@ -18,9 +20,14 @@ import org.agrona.collections.LongArrayQueue;
  * Sends the generated requests of one {@link GatewayGroup} on schedule, and records their answers.
  * It does not resubmit a refused request. It resubmits one with an unknown outcome until the
  * cluster answers, because the checker needs every decision that may have been made.
+ *
+ * <p>An unrecorded answer does not exclude that a lost attempt is still executed. Each gateway
+ * therefore confirms it in turn, because a gateway's requests are applied in order.
  */
 final class LoadSender implements RequestSource {
-  /** A tag is the request number, with this bit set on a resubmission. */
+  // A tag holds the request number, a count of confirmations, and a flag for a resubmission.
+  private static final int CONFIRMATION_SHIFT = 48;
+  private static final long NUMBER_MASK = (1L << CONFIRMATION_SHIFT) - 1;
   private static final long RESUBMITTED_BIT = 1L << 62;
 
   private static final int MAX_RESUBMISSIONS_PER_INTERVAL = 1024;
@@ -34,11 +41,11 @@ final class LoadSender implements RequestSource {
   private final AtomicLong decidedCount = new AtomicLong();
   private final AtomicLong refusedCount = new AtomicLong();
 
-  /** Pairs of request number and trading day. The history's window bounds their count. */
+  /** The tags of the next resubmissions. The history's window bounds their count. */
   private final LongArrayQueue unknownRequests = new LongArrayQueue();
 
-  /** The trading day of each unresolved resubmission, by request number. */
-  private final Long2LongHashMap resubmittedDays = new Long2LongHashMap(Long.MIN_VALUE);
+  /** The latest date that a gateway knew. A new session has none until its first status. */
+  private int currentDay;
 
   private long nextNumber;
   private long reconnectNumber;
@@ -51,7 +58,8 @@ final class LoadSender implements RequestSource {
     this.gateways = gateways;
     this.startNs = startNs;
     generated = new GeneratedRequest(state.workload());
-    factory = new RequestFactory(state.workload());
+    factory = new RequestFactory(state.workload(), state.days());
+    currentDay = state.days().getFirstDay();
     reconnectNumber = state.workload().getTraffic().storms().findNextReconnect(0);
   }
 
@@ -77,28 +85,19 @@ final class LoadSender implements RequestSource {
   }
 
   @Override
-  public void onResult(long tag, Result reportedResult, long nowNs) {
-    // The checker needs each day's decision, and the model knows that the next day may differ.
-    Result result = reportedResult;
-    long number = tag & ~RESUBMITTED_BIT;
-    boolean resubmitted = number != tag;
-    boolean isFinal =
-        switch (result.getOutcome()) {
-          case ACCEPTED, REJECTED -> true;
-          case REFUSED -> !resubmitted && !isReconnecting;
-          case UNKNOWN -> result.getReason().isFromCluster();
-        };
-    if (isFinal) {
-      answer.setResult(result.getReason(), result.getSequence(), result.isDuplicate(), resubmitted);
-      if (resubmitted && -resubmittedDays.remove(number) == result.getTradingDay() - 1) {
-        answer.markAsOfNextDay();
-      }
-      if (reportedResult.getReason() == Reason.DAY_CHANGED) {
-        answer.markAsDayChange();
-      }
-      recordAnswer(number, Math.abs(result.getTradingDay()), nowNs);
+  public void onResult(long tag, Result result, long nowNs) {
+    boolean isResubmitted = (tag & RESUBMITTED_BIT) != 0;
+    answer.setResult(result.getReason(), result.getSequence(), result.isDuplicate(), isResubmitted);
+    if (!result.getReason().isFromCluster()
+        && (result.getOutcome() == Outcome.UNKNOWN || isResubmitted || isReconnecting)) {
+      unknownRequests.addLong(tag | RESUBMITTED_BIT);
+    } else if (isResubmitted
+        && !answer.isRecorded()
+        && result.getReason() != Reason.ID_CONFLICT
+        && getConfirmationCount(tag) < gateways.getAll().size()) {
+      unknownRequests.addLong(tag + (1L << CONFIRMATION_SHIFT));
     } else {
-      addUnknownRequest(number, result.getTradingDay());
+      recordAnswer(tag & NUMBER_MASK, nowNs);
     }
   }
 
@@ -150,52 +149,47 @@ final class LoadSender implements RequestSource {
   }
 
   private void submitFirstAttempt(Gateway gateway, long nowNs) {
-    int day = Request.CURRENT_TRADING_DAY;
-    int repeatableIndex = generated.isUndated() ? -1 : generated.getRepeatableIndex();
-    if (repeatableIndex >= 0) {
-      day =
-          state.fixTradingDay(
-              repeatableIndex, gateways.getTradingDay(gateway, generated.getAccount()));
+    if (!state.days().hasDays(generated)) {
+      int day = gateway.getCurrentDay(generated.getAccount());
+      currentDay = day == Request.UNDATED ? currentDay : day;
+      state.days().assignDays(generated, currentDay);
     }
     unresolvedCount++;
-    Reason refusal =
-        gateway.submit(factory.createRequest(generated).setTradingDay(day), nextNumber);
+    Reason refusal = gateway.submit(factory.createRequest(generated), nextNumber);
     if (refusal != null) {
       answer.setRefusal(refusal);
-      recordAnswer(
-          nextNumber,
-          repeatableIndex >= 0 ? day : gateways.getTradingDay(gateway, generated.getAccount()),
-          nowNs);
+      recordAnswer(nextNumber, nowNs);
     }
   }
 
   private void resubmitUnknownRequests(long nowNs) {
     resubmitTimeNs = nowNs + BulkRequests.RETRY_INTERVAL_NS;
-    Gateway gateway = gateways.selectGateway();
+    Gateway availableGateway = gateways.selectGateway();
+    List<Gateway> allGateways = gateways.getAll();
     for (int count = 0;
         count < MAX_RESUBMISSIONS_PER_INTERVAL && !unknownRequests.isEmpty();
         count++) {
-      long number = unknownRequests.removeLong();
-      int tradingDay = (int) unknownRequests.removeLong();
-      Request request = factory.createRequest(generated.moveTo(number)).setTradingDay(tradingDay);
-      if (gateway.submit(request, number | RESUBMITTED_BIT) != null) {
-        addUnknownRequest(number, tradingDay);
+      long tag = unknownRequests.removeLong();
+      int index = getConfirmationCount(tag) - 1;
+      // A fenced session executes nothing more, so any gateway may confirm for it.
+      Gateway gateway =
+          index < 0 || allGateways.get(index).isFenced() ? availableGateway : allGateways.get(index);
+      if (gateway.submit(factory.createRequest(generated.moveTo(tag & NUMBER_MASK)), tag) != null) {
+        unknownRequests.addLong(tag);
         return;
       }
     }
   }
 
-  private void addUnknownRequest(long number, int tradingDay) {
-    unknownRequests.addLong(number);
-    unknownRequests.addLong(tradingDay);
-    resubmittedDays.put(number, tradingDay);
+  private static int getConfirmationCount(long tag) {
+    return (int) ((tag & ~RESUBMITTED_BIT) >>> CONFIRMATION_SHIFT);
   }
 
-  private void recordAnswer(long number, int tradingDay, long nowNs) {
+  private void recordAnswer(long number, long nowNs) {
     unresolvedCount--;
-    state.history().recordAnswer(number, answer.setTimes(tradingDay, nowNs - startNs));
+    state.history().recordAnswer(number, answer.setTimeNs(nowNs - startNs));
     Reason reason = answer.getReason();
-    if (reason != Reason.DAY_EXPIRED) {
+    if (reason.outcome() != Outcome.UNKNOWN) {
       AtomicLong count = reason.hasSequence() ? decidedCount : refusedCount;
       count.setRelease(count.getPlain() + 1);
     }

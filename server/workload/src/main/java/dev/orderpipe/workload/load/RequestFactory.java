@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.load;
 
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.record.Side;
@@ -11,18 +12,19 @@ import dev.orderpipe.workload.generator.Workload;
 final class RequestFactory {
   private final Request request = new Request();
   private final Workload workload;
-
+  private final RequestDays days;
   private final RequestId ids;
   private final RequestId orderIds;
   private final String fundingId;
+  private final String markerId;
 
-  RequestFactory(Workload workload) {
-
+  RequestFactory(Workload workload, RequestDays days) {
     this.workload = workload;
-
+    this.days = days;
     ids = new RequestId(workload);
     orderIds = new RequestId(workload);
     fundingId = "funding-" + workload.getSeed();
+    markerId = "seed-" + workload.getSeed();
   }
 
   Request createRequest(GeneratedRequest source) {
@@ -48,26 +50,34 @@ final class RequestFactory {
                   id,
                   orderIds.moveTo(source.getOrderKey()),
                   source.getFillQuantity(),
-                  source.getFillPrice());
+                  source.getFillPrice(), days.getOrderDay(source));
           case DEPOSIT -> request.setDeposit(account, id, source.getAmount());
           case WITHDRAWAL -> request.setWithdrawal(account, id, source.getAmount());
           case SETTLEMENT -> request.setSettlement(account, id, source.getAmount());
           case MASS_CANCEL -> request.setMassCancel(account, id);
         };
+    content.setTradingDay(days.getTradingDay(source));
     String client = source.getClient();
     return client == null ? content : content.setClient(client);
   }
 
   Request createDecisionQuery(GeneratedRequest source) {
-    return request.setDecisionQuery(source.getAccount(), ids.moveTo(source.getKey()));
+    return request.setDecisionQuery(source.getAccount(), ids.moveTo(source.getKey())).setTradingDay(days.getTradingDay(source));
   }
 
   Request createFunding(int account) {
-    return request.setDeposit(account, fundingId, workload.getFunding(account));
+    return request.setDeposit(account, fundingId, workload.getFunding(account)).setTradingDay(days.getFirstDay());
   }
 
-  Request createFundingQuery(int account) {
-    return request.setDecisionQuery(account, fundingId);
+  /** Returns a request without effect, whose ID is kept as long as any other ID of the run. */
+  Request createSeedMarker() {
+    return request
+        .setCancel(workload.getAccounts().first(), markerId, markerId)
+        .setTradingDay(workload.getTraffic().undatedPercent() > 0 ? Request.UNDATED : days.getFirstDay());
+  }
+
+  Request createSeedMarkerQuery() {
+    return request.setDecisionQuery(workload.getAccounts().first(), markerId);
   }
 
   Request createAccountQuery(int account) {

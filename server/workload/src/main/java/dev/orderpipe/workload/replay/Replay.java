@@ -144,7 +144,7 @@ public final class Replay implements AutoCloseable {
         row.decodeFrom(rows.readNext());
         row.toRequest(request);
         answer.setResult(Reason.OK, number, number % 2 == 0, /* resubmitted= */ false);
-        writer.writeResult(row, 0, answer.setTimes(1, (row.timeMicros + number) * 1000));
+        writer.writeResult(row, 0, answer.setTimeNs((row.timeMicros + number) * 1000));
       }
     }
   }

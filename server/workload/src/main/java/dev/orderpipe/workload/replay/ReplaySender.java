@@ -59,7 +59,7 @@ final class ReplaySender implements RequestSource {
       }
       if (refusal != null) {
         answer.setRefusal(refusal);
-        recordAnswer(nextNumber, gateways.getTradingDay(gateway, row.account), nowNs);
+        recordAnswer(nextNumber, nowNs);
       }
       readNextRow();
     }
@@ -70,7 +70,7 @@ final class ReplaySender implements RequestSource {
   public void onResult(long number, Result result, long nowNs) {
     answer.setResult(
         result.getReason(), result.getSequence(), result.isDuplicate(), /* resubmitted= */ false);
-    recordAnswer(number, Math.abs(result.getTradingDay()), nowNs);
+    recordAnswer(number, nowNs);
   }
 
   @Override
@@ -83,8 +83,8 @@ final class ReplaySender implements RequestSource {
     return answeredCount == history.getRequestCount();
   }
 
-  private void recordAnswer(long number, int tradingDay, long nowNs) {
-    history.recordAnswer(number, answer.setTimes(tradingDay, nowNs - startNs));
+  private void recordAnswer(long number, long nowNs) {
+    history.recordAnswer(number, answer.setTimeNs(nowNs - startNs));
     answeredCount++;
   }
 

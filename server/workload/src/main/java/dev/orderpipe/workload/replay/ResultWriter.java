@@ -72,23 +72,7 @@ final class ResultWriter implements Closeable {
     }
     line.append(',').append(answer.isDuplicate());
     line.append(',').append(answer.getTimeNs() / 1000 - row.timeMicros);
-    line.append(',');
-    int tradingDay = selectRetryDay(row, answer);
-    if (tradingDay != 0) {
-      line.append(tradingDay);
-    }
-    line.append('\n');
-  }
-
-  /** Returns the library's signed day: unless the cluster named it, it may be only assumed. */
-  private static int selectRetryDay(RequestRow row, Answer answer) {
-    Reason reason = answer.getReason();
-    if (reason.isFromCluster()) {
-      return answer.getTradingDay();
-    }
-    return row.tradingDay == Request.CURRENT_TRADING_DAY || reason == Reason.DAY_CHANGED
-        ? -answer.getTradingDay()
-        : row.tradingDay;
+    line.append(',').append(row.tradingDay).append('\n');
   }
 
   private void writeLine(ByteBuffer bytes) throws IOException {

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.replay;
 
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.record.Side;
@@ -65,7 +66,7 @@ final class RowParser {
     row.account = cells.parseInteger(Column.ACCOUNT, Long.MIN_VALUE, Long.MAX_VALUE);
     row.id = cells.parseId(Column.ID);
     row.tradingDay =
-        cells.isBlank(Column.TRADING_DAY) ? Request.CURRENT_TRADING_DAY : parseTradingDay();
+        cells.isBlank(Column.TRADING_DAY) ? Request.UNDATED : parseDay(Column.TRADING_DAY);
     parseTypeSpecificCells(row, row.type);
   }
 
@@ -85,7 +86,7 @@ final class RowParser {
     long price = !isCancel && hasValue(type, Column.PRICE) ? cells.parseMoney(Column.PRICE) : 0;
     row.money = hasValue(type, Column.AMOUNT) ? cells.parseMoney(Column.AMOUNT) : price;
     row.orderId = hasValue(type, Column.ORDER_ID) ? cells.parseId(Column.ORDER_ID) : "";
-    row.orderDay = hasValue(type, Column.ORDER_DAY) ? parseDay(Column.ORDER_DAY, 1) : 0;
+    row.orderDay = hasValue(type, Column.ORDER_DAY) ? parseDay(Column.ORDER_DAY) : Request.UNDATED;
   }
 
   /** Rejects a stray value, which usually means that an unquoted comma has shifted the cells. */
@@ -110,15 +111,11 @@ final class RowParser {
     return symbol;
   }
 
-  private int parseTradingDay() throws MalformedFileException {
-    int day = parseDay(Column.TRADING_DAY, 0);
-    if (day == 0) {
-      throw cells.createError(Column.TRADING_DAY, "at least 1, or the negative day of a result");
+  private int parseDay(Column column) throws MalformedFileException {
+    long day = cells.parseInteger(column, Long.MIN_VALUE, Long.MAX_VALUE);
+    if (day != Request.UNDATED && !TradingDays.isDate(day)) {
+      throw cells.createError(column, TradingDays.RULE + ", or 0 for none");
     }
-    return day;
-  }
-
-  private int parseDay(Column column, int min) throws MalformedFileException {
-    return (int) cells.parseInteger(column, min, Integer.MAX_VALUE);
+    return (int) day;
   }
 }

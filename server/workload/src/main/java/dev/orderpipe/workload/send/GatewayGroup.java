@@ -34,7 +34,6 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   private final List<GatewayConnection> connectionsByIndex = new ArrayList<>();
   private final boolean sharesSockets;
   private final int[] indexesById = new int[Limits.MAX_GATEWAY_ID + 1];
-  private final int[] tradingDays;
   private @Nullable RequestSource source;
   private long lastWorkNs;
   private long resultTimeNs;
@@ -58,7 +57,6 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     this.accesses = List.copyOf(accesses);
     this.settings = settings;
     tickNs = tick.toNanos();
-    tradingDays = new int[accesses.getFirst().config().getPartitionCount()];
     Arrays.fill(indexesById, -1);
     this.sharesSockets = sharesSockets;
     List<List<ClusterAccess>> ranges =
@@ -88,14 +86,15 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   }
 
   public int getPartitionCount() {
-    return tradingDays.length;
+    return accesses.getFirst().config().getPartitionCount();
   }
 
-  /** See {@link Gateway#getOpenOrderLimit}. Thread-safe. */
-  public long getOpenOrderLimit(int partition) {
-    return gateways.getFirst().getOpenOrderLimit(partition);
+  /** Thread-safe. */
+  public Gateway getFirstGateway() {
+    return gateways.getFirst();
   }
 
+  /** Thread-safe. */
   public List<Gateway> getAll() {
     return List.copyOf(gateways);
   }
@@ -105,14 +104,9 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     return gateways.stream().filter(Gateway::isAvailable).findFirst().orElse(gateways.getFirst());
   }
 
-  /**
-   * Returns the latest day of the account's partition that was seen here or by {@code gateway}, or
-   * 0.
-   */
-  public int getTradingDay(Gateway gateway, long account) {
-    int partition = gateway.getPartition(account);
-    tradingDays[partition] = Math.max(tradingDays[partition], gateway.getTradingDay(partition));
-    return tradingDays[partition];
+  /** Returns the latest {@link Gateway#getCurrentDay} of all gateways. */
+  public int findCurrentDay(long account) {
+    return gateways.stream().mapToInt(gateway -> gateway.getCurrentDay(account)).max().orElseThrow();
   }
 
   /** See {@link Gateway#finishConnect}. */

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.check;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,64 +19,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Histories with every request type, named clients and undated retries, over several days. */
 class BackOfficeHistoryTest {
-  private static final Traffic TRAFFIC =
-      Traffic.STANDARD.withMix(
-          new RequestMix(42, 36, 2, 8, 100, 2000, new BackOfficeMix(8, 2, 2, 3)));
-
-  private static final int SHORT_DAY_REQUESTS = 100;
-
-  private final RecordedRun run = new RecordedRun(1, 2, Long.MAX_VALUE, TRAFFIC);
+  private final RecordedRun run = new RecordedRun(1, 2, Long.MAX_VALUE, RecordedRun.ALL_TYPES);
 
   @Test
   void acceptsACorrectHistory() {
-    recordAnswers(run.cluster::submitUndated);
+    recordAnswers(run::submit);
 
     assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
-  }
-
-  @Test
-  void acceptsAConflictWithTheClosedDay() {
-    recordAnswers(request -> run.cluster.submitConflictAcrossClose(request, Reason.ID_CONFLICT));
-
-    assertThat(run.checkHistory().getCheckedCount()).isEqualTo(RecordedRun.REQUEST_COUNT);
-  }
-
-  @Test
-  void findsDayClosedForAnUndatedIdThatTheClosedDayHasWithOtherFields() {
-    recordAnswers(request -> run.cluster.submitConflictAcrossClose(request, Reason.DAY_CLOSED));
-
-    assertThatThrownBy(run::checkHistory)
-        .hasMessageContainingAll("INCONSISTENT_RETRY", "day_closed");
-  }
-
-  @Test
-  void acceptsDayExpiredForAnUndatedRequestOfAnEarlierDay() {
-    recordAnswers(SHORT_DAY_REQUESTS, run.cluster::submitUndated);
-
-    assertThat(IntStream.range(0, RecordedRun.REQUEST_COUNT))
-        .anyMatch(
-            number ->
-                run.getRequest(number).isUndated()
-                    && run.answers[number].getReason() == Reason.DAY_EXPIRED);
-    assertThat(run.checkHistory().uncheckedCount()).isZero();
-  }
-
-  @Test
-  void findsMoneyThatMovesAgainAfterTwoCloses() {
-    recordAnswers(SHORT_DAY_REQUESTS, run.cluster::submitWithinTwoDays);
-
-    assertThatThrownBy(run::checkHistory).hasMessageContaining("and was executed on day");
-  }
-
-  @Test
-  void findsDayExpiredForANewUndatedRequest() {
-    recordAnswers(
-        request ->
-            run.cluster.getTradingDay() == 4 && request.getRepeatableIndex() >= 0
-                ? new Answer().setTimes(1, 0).setResult(Reason.DAY_EXPIRED, 0, false, false)
-                : run.cluster.submitUndated(request));
-
-    assertThatThrownBy(run::checkHistory).hasMessageContaining("not executed on trading day 1");
   }
 
   @ParameterizedTest
@@ -89,11 +39,11 @@ class BackOfficeHistoryTest {
     "SETTLEMENT, OK, EXCESS_SETTLEMENT",
     "MASS_CANCEL, OK, UNKNOWN_ORDER",
     "CANCEL, ID_CONFLICT, UNKNOWN_ORDER",
-    "ORDER, AMBIGUOUS_DAY, DAY_CLOSED",
-    "DEPOSIT, OK, AMBIGUOUS_DAY"
+    "ORDER, DAY_CLOSED, OK",
+    "FILL, OK, ORDER_DAY_REQUIRED"
   })
   void findsOneWrongReason(RequestType type, Reason correctReason, Reason wrongReason) {
-    recordAnswers(run.cluster::submitUndated);
+    recordAnswers(run::submit);
     Answer answer =
         run.answers[
             run.findNumber(
@@ -106,51 +56,50 @@ class BackOfficeHistoryTest {
   }
 
   @Test
-  void findsAnUndatedRequestThatIsExecutedOnTwoDays() {
-    recordAnswers(request -> run.cluster.submit(request, run.cluster.getTradingDay(), false));
+  void findsAnUndatedRequestThatIsExecutedAgainOnALaterDate() {
+    recordAnswers(
+        number -> {
+          int day = run.assignTradingDay(number);
+          return run.cluster.submit(run.getRequest(number), day == 0 ? run.cluster.getTradingDay() : day, false);
+        });
 
-    assertThatThrownBy(run::checkHistory).hasMessageContaining("was executed on the previous day");
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("INCONSISTENT_RETRY");
   }
 
   @Test
-  void findsAnUndatedRequestThatGetsThePreviousDaysDecision() {
-    recordAnswers(
-        request -> {
-          Answer answer = run.cluster.submitUndated(request);
-          return answer.getReason() == Reason.AMBIGUOUS_DAY
-              ? run.cluster.submit(request, answer.getTradingDay(), false)
-              : answer;
-        });
+  void findsDayExpiredForAnUndatedRequest() {
+    recordAnswers(run::submit);
+    run.answers[run.findNumber(number -> run.getRequest(number).isUndated())].setResult(Reason.DAY_EXPIRED, 0, false, false);
 
-    assertThatThrownBy(run::checkHistory).hasMessageContaining("got a closed day's");
+    assertThatThrownBy(run::checkHistory).hasMessageContaining("it is undated");
   }
 
   @Test
-  void findsAnUndatedIdThatIsDecidedWithDifferentFieldsOnOneDay() {
-    recordAnswers(
-        request -> {
-          Answer answer = run.cluster.submitUndated(request);
-          return answer.getReason() == Reason.ID_CONFLICT
-              ? answer.setResult(Reason.OK, answer.getSequence(), false, false)
-              : answer;
-        });
-
-    assertThatThrownBy(run::checkHistory).hasMessageContaining("also decided with other fields");
-  }
-
-  private void recordAnswers(Function<GeneratedRequest, Answer> undatedGateway) {
-    recordAnswers(2500, undatedGateway);
-  }
-
-  private void recordAnswers(
-      int requestsPerDay, Function<GeneratedRequest, Answer> undatedGateway) {
+  void acceptsThatOrdersOfTheNextDateOutlastAnEndOfDay() {
     run.recordAnswers(
         number -> {
-          if (number % requestsPerDay == requestsPerDay - 1) {
-            run.cluster.closeDay();
+          run.days.assignDays(run.getRequest(number), ReferenceCluster.FIRST_DAY + (number < 3000 ? 0 : 1));
+          switch (number) {
+            case 4000, 5000, 7000 -> run.cluster.expireOrders();
+            case 6000 -> run.cluster.changeDay(ReferenceCluster.FIRST_DAY + 1);
+            default -> {}
           }
-          GeneratedRequest request = run.getRequest(number);
-          return request.isUndated() ? undatedGateway.apply(request) : run.submit(number);
+          return run.submit(number);
+        });
+
+    assertThat(run.checkHistory().uncheckedCount()).isZero();
+  }
+
+  private void recordAnswers(IntFunction<Answer> gateway) {
+    run.recordAnswers(
+        number -> {
+          run.assignTradingDay(number);
+          if (number % 1500 == 700) {
+            run.cluster.expireOrders();
+          } else if (number % 1000 == 950) {
+            run.cluster.changeDay(run.cluster.getTradingDay() + 1);
+          }
+          return gateway.apply(number);
         });
   }
 }

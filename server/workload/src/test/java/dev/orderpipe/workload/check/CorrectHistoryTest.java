@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.workload.RequestType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Outcome;
@@ -38,15 +40,17 @@ class CorrectHistoryTest {
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void acceptsRefusalsResubmissionsAndDayChanges(long seed) {
     RecordedRun run = new RecordedRun(seed, 2, 150);
+    run.lostDecisions = run.cluster::findDecision;
     SplittableRandom random = new SplittableRandom(seed);
     run.recordAnswers(
         number -> {
-          int tradingDay = run.getTradingDay(number);
+          run.assignTradingDay(number);
           if (number % 1500 == 0) {
-            run.cluster.closeDay();
+            run.cluster.expireOrders();
+            run.cluster.changeDay(run.cluster.getTradingDay() + 1);
           }
           return switch (random.nextInt(10)) {
-            case 0 -> new Answer().setRefusal(Reason.OVERLOADED).setTimes(tradingDay, 0);
+            case 0 -> new Answer().setRefusal(Reason.OVERLOADED);
             case 1 -> run.resubmit(number);
             case 2 -> {
               run.submit(number);
@@ -65,19 +69,27 @@ class CorrectHistoryTest {
   }
 
   @Test
-  void reportsDecisionsAsUncheckedAfterAnUnknownOutcomeHasExpired() {
+  void lostDecisionOfADroppedDateIsLookedUpOrEndsTheCheck() {
+    RecordedRun run = recordLostDecision();
+    run.lostDecisions = run.cluster::findDecision;
+
+    assertThat(run.checkHistory().uncheckedCount()).isZero();
+    assertThatThrownBy(recordLostDecision()::checkHistory).hasMessageContaining("cannot be checked");
+  }
+
+  private static RecordedRun recordLostDecision() {
     RecordedRun run = new RecordedRun(1, 1, Long.MAX_VALUE);
+    int deposit = run.findNumber(number -> number > 5000 && run.getRequest(number).getType() == RequestType.DEPOSIT && run.getRequest(number).getRepeatableIndex() < 0);
     run.recordAnswers(
         number -> {
           Answer answer = run.submit(number);
-          if (number != 5000) {
+          if (number != deposit) {
             return answer;
           }
-          run.cluster.closeDay();
-          run.cluster.closeDay();
+          run.cluster.changeDay(ReferenceCluster.FIRST_DAY + 1);
+          run.cluster.changeDay(ReferenceCluster.FIRST_DAY + 2);
           return run.resubmit(number);
         });
-
-    assertThat(run.checkHistory().uncheckedCount()).isGreaterThan(1);
+    return run;
   }
 }

@@ -33,6 +33,10 @@ class CorruptedHistoryTest {
     "CANCEL, OK, UNKNOWN_ORDER",
     "CANCEL, UNKNOWN_ORDER, OK",
     "DEPOSIT, OK, OVERFLOW",
+    "ORDER, OK, DAY_CLOSED",
+    "ORDER, OK, ID_IN_USE",
+    "ORDER, OK, DAY_REQUIRED",
+    "DEPOSIT, OK, TOO_MANY_ACCOUNTS",
     "DEPOSIT, OK, DAY_CLOSED"
   })
   void findsOneWrongDecision(RequestType type, Reason correctReason, Reason wrongReason) {
@@ -133,15 +137,15 @@ class CorruptedHistoryTest {
 
   @Test
   void findsDepositThatWasAppliedTwice() {
-    run.cluster.closeDay();
-    run.cluster.submit(run.getRequest(findUniqueRequest(RequestType.DEPOSIT, Reason.OK)), 2, false);
+    run.cluster.submit(run.getRequest(findUniqueRequest(RequestType.DEPOSIT, Reason.OK)), ReferenceCluster.FIRST_DAY + 1, false);
 
     assertViolation(Kind.WRONG_ACCOUNT_STATE);
   }
 
-  @Test
-  void findsIdThatWasForgottenEarly() {
-    setResult(findDuplicate(), Reason.DAY_EXPIRED, 0, false);
+  @ParameterizedTest
+  @CsvSource({"DAY_EXPIRED", "DAY_NOT_STARTED"})
+  void findsThatTheCurrentDateWasNotServed(Reason reason) {
+    setResult(findDuplicate(), reason, 0, false);
 
     assertViolation(Kind.INCONSISTENT_RETRY);
   }
@@ -159,20 +163,15 @@ class CorruptedHistoryTest {
   @Test
   void countsRejectionsByAnUnverifiedLimitAsUnchecked() {
     RecordedRun limitedRun = new RecordedRun(1, 1, Long.MAX_VALUE);
-    GeneratedRequest order =
-        limitedRun.getRequest(
-            limitedRun.findNumber(
-                number ->
-                    limitedRun.getRequest(number).getType() == RequestType.ORDER
-                        && limitedRun.submit(number).getReason() == Reason.OK));
+    int number = limitedRun.findNumber(candidate -> limitedRun.getRequest(candidate).getType() == RequestType.ORDER && limitedRun.submit(candidate).getReason() == Reason.OK);
+    GeneratedRequest order = limitedRun.getRequest(number);
     ModelChecker model =
-        new ModelChecker(limitedRun.workload, new ClusterRules(1, 30, Long.MAX_VALUE));
+        new ModelChecker(limitedRun.workload, limitedRun.days, new ClusterRules(1, 30, Long.MAX_VALUE), limitedRun.cluster.controls);
     model.setInitialState(
         (int) order.getAccount(), 1, new AccountSnapshot(Long.MAX_VALUE, 0, 0, 300_000));
-    model.observeOpenOrderLimit(0, 300_000);
+    model.getLimits(0).observeOpenOrderLimit(300_000);
 
-    model.checkDecision(
-        order, new Answer().setTimes(1, 0).setResult(Reason.TOO_MANY_OPEN_ORDERS, 1, false, false));
+    model.checkDecision(order, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
 
     assertThat(model.getUncheckedCount()).isOne();
   }

@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.workload.generator.RequestDays;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,65 +18,44 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FinalStateAuditTest {
   private static final int ACCOUNT = 1;
-  private static final int FIRST_DAY = 1;
+  private static final long INITIAL_SEQUENCE = 10;
   private static final AccountSnapshot WITH_ORDERS = new AccountSnapshot(100, 40, 0, 2);
   private static final AccountSnapshot WITHOUT_ORDERS = new AccountSnapshot(100, 0, 0, 0);
 
+  private final ControlLog controls = new ControlLog();
   private final FinalStateAudit audit;
-  private int knownDay = FIRST_DAY;
 
   FinalStateAuditTest() {
     Workload workload = new Workload(1, Traffic.STANDARD, new Range(1, 1), new Range(1, 30));
     HistoryChecker checker =
-        new HistoryChecker(workload, new ClusterRules(1, 30, 10), new History(1, 1));
-    checker.setInitialState(ACCOUNT, 1, FIRST_DAY, WITH_ORDERS);
-    audit = new FinalStateAudit(checker, _ -> knownDay);
+        new HistoryChecker(workload, new RequestDays(workload, 1), new History(1, 1), new ClusterRules(1, 30, 10), List.of(controls), DecisionLookup.NONE);
+    checker.setInitialState(ACCOUNT, INITIAL_SEQUENCE, WITH_ORDERS);
+    audit = checker.createFinalAudit();
   }
 
   @Test
-  void checksAStateWithOpenOrdersAtOnce() {
-    audit.checkAccount(ACCOUNT, FIRST_DAY, WITH_ORDERS);
+  void waitsForTheControlLogAndOrdersTheAnswersAroundAnEndOfDay() {
+    audit.checkAccount(ACCOUNT, 22, WITHOUT_ORDERS);
+    audit.checkAccount(ACCOUNT, 20, WITH_ORDERS);
+    assertThat(audit.tryFinishAudit()).isFalse();
 
-    assertThat(audit.getDeferredCount()).isZero();
-    assertWrongState(
-        () -> audit.checkAccount(ACCOUNT, FIRST_DAY, new AccountSnapshot(100, 20, 0, 1)));
+    controls.addEndOfDay(21);
+    controls.advanceKnownSequence(22);
+
+    assertThat(audit.tryFinishAudit()).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource(
-      useHeadersInDisplayName = true,
-      textBlock =
-          """
-          gatewayDay, probeDay, probeReason
-          1,          1,        DAY_CLOSED
-          1,          1,        DAY_EXPIRED
-          1,          2,        UNKNOWN_ORDER
-          2,          1,        UNKNOWN_ORDER
-          """)
-  void acceptsExpiredOrdersOnceALaterDayIsProven(int gatewayDay, int probeDay, Reason probeReason) {
-    audit.checkAccount(ACCOUNT, FIRST_DAY, WITHOUT_ORDERS);
-    knownDay = gatewayDay;
+  @CsvSource({
+    // endOfDaySequence, balance, exposure, openOrderCount
+    "9, 100, 0, 0", "21, 100, 0, 0", "19, 100, 40, 2", "19, 99, 0, 0"
+  })
+  void findsAWrongStateAtSequence20(long endOfDaySequence, long balance, long exposure, long openOrderCount) {
+    controls.addEndOfDay(endOfDaySequence);
+    controls.advanceKnownSequence(21);
+    audit.checkAccount(ACCOUNT, 20, new AccountSnapshot(balance, exposure, 0, openOrderCount));
 
-    assertThat(audit.getDeferredAccount(0)).isEqualTo(ACCOUNT);
-    assertThatNoException().isThrownBy(() -> audit.checkDeferredAccount(0, probeDay, probeReason));
-  }
-
-  @Test
-  void detectsOrdersThatWereLostWhileTheDayWasOpen() {
-    audit.checkAccount(ACCOUNT, FIRST_DAY, WITHOUT_ORDERS);
-
-    assertWrongState(() -> audit.checkDeferredAccount(0, FIRST_DAY, Reason.UNKNOWN_ORDER));
-  }
-
-  @Test
-  void detectsAWrongBalanceAfterTheDayHasClosed() {
-    audit.checkAccount(ACCOUNT, FIRST_DAY, new AccountSnapshot(99, 0, 0, 0));
-
-    assertWrongState(() -> audit.checkDeferredAccount(0, FIRST_DAY, Reason.DAY_CLOSED));
-  }
-
-  private static void assertWrongState(ThrowingCallable check) {
-    assertThatThrownBy(check)
+    assertThatThrownBy(audit::tryFinishAudit)
         .isInstanceOf(PromiseViolationException.class)
         .hasMessageContaining("account " + ACCOUNT + " is");
   }

@@ -1,5 +1,8 @@
 package dev.orderpipe.workload.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.orderpipe.workload.generator.BackOfficeMix;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.generator.RequestMix;
@@ -21,7 +24,11 @@ final class RecordedRun {
   /** The requests of one round are concurrent, and are applied gateway by gateway. */
   static final int ROUND_SIZE = 200;
 
-  private static final int ACCOUNT_COUNT = 30;
+  static final int ACCOUNT_COUNT = 30;
+  static final Traffic ALL_TYPES =
+      Traffic.STANDARD
+          .withMix(new RequestMix(42, 36, 2, 8, 100, 2000, new BackOfficeMix(8, 2, 2, 3)))
+          .withUndatedPercent(30);
   private static final Traffic TRAFFIC =
       Traffic.STANDARD.withMix(new RequestMix(48, 42, 2, 8, 100, 2000));
 
@@ -30,19 +37,24 @@ final class RecordedRun {
   final History history = new History(REQUEST_COUNT, 4 * ROUND_SIZE);
   final Workload workload;
   final HistoryChecker checker;
-  private final Map<Long, Integer> tradingDaysByKey = new HashMap<>();
+  final RequestDays days;
+  DecisionLookup lostDecisions = DecisionLookup.NONE;
 
   RecordedRun(long seed, int partitionCount, long maxOpenOrders) {
     this(seed, partitionCount, maxOpenOrders, TRAFFIC);
   }
 
   RecordedRun(long seed, int partitionCount, long maxOpenOrders, Traffic traffic) {
+    this(seed, new ClusterRules(partitionCount, ACCOUNT_COUNT, maxOpenOrders), traffic, ACCOUNT_COUNT);
+  }
+
+  RecordedRun(long seed, ClusterRules rules, Traffic traffic, int fundedCount) {
     workload = new Workload(seed, traffic, new Range(1, 4), new Range(1, ACCOUNT_COUNT));
-    ClusterRules rules = new ClusterRules(partitionCount, ACCOUNT_COUNT, maxOpenOrders);
-    cluster = new ReferenceCluster(workload, rules);
-    checker = new HistoryChecker(workload, rules, history);
+    days = new RequestDays(workload, REQUEST_COUNT);
+    cluster = new ReferenceCluster(workload, days, rules, fundedCount);
+    checker = new HistoryChecker(workload, days, history, rules, cluster.controls, (request, day) -> lostDecisions.findDecision(request, day));
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
-      checker.setInitialState(account, 1, cluster.getTradingDay(), cluster.queryAccount(account));
+      checker.setInitialState(account, cluster.takeQuerySequence(account), cluster.queryAccount(account));
     }
   }
 
@@ -50,17 +62,18 @@ final class RecordedRun {
     return new GeneratedRequest(workload).moveTo(number);
   }
 
-  int getTradingDay(int number) {
-    return tradingDaysByKey.computeIfAbsent(
-        getRequest(number).getKey(), _ -> cluster.getTradingDay());
+  /** Dates the request on the current day, unless its ID has a day. */
+  int assignTradingDay(int number) {
+    days.assignDays(getRequest(number), cluster.getTradingDay());
+    return days.getTradingDay(getRequest(number));
   }
 
   Answer submit(int number) {
-    return cluster.submit(getRequest(number), getTradingDay(number), false);
+    return cluster.submit(getRequest(number), assignTradingDay(number), false);
   }
 
   Answer resubmit(int number) {
-    return cluster.submit(getRequest(number), getTradingDay(number), true);
+    return cluster.submit(getRequest(number), assignTradingDay(number), true);
   }
 
   void recordAnswers(IntFunction<Answer> gateway) {
@@ -86,12 +99,13 @@ final class RecordedRun {
     for (int index = 0; index < refusals.size(); index++) {
       int number = (int) refusals.getNumber(index);
       checker.checkRefusal(
-          number, cluster.queryDecision(getRequest(number), refusals.getTradingDay(index)));
+          number, cluster.queryDecision(getRequest(number)));
     }
-    int day = cluster.getTradingDay();
+    FinalStateAudit audit = checker.createFinalAudit();
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
-      checker.checkFinalState(account, day, day, cluster.queryAccount(account));
+      audit.checkAccount(account, cluster.takeQuerySequence(account), cluster.queryAccount(account));
     }
+    assertThat(audit.tryFinishAudit()).isTrue();
     return checker.finishCheck();
   }
 }

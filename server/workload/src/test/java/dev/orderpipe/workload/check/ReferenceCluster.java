@@ -1,5 +1,10 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.workload.generator.RequestDays;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.generator.GeneratedRequest;
@@ -16,7 +21,11 @@ import java.util.Set;
 
 /** A correct cluster that knows only what a real one does: field values and string IDs. */
 final class ReferenceCluster {
+  static final int FIRST_DAY = 20270101;
+
   private record Identity(int tradingDay, long account, String id) {}
+
+  private record OrderId(long account, String id) {}
 
   private record Decision(List<Object> fields, String client, Reason reason, long sequence) {
     boolean matches(GeneratedRequest request) {
@@ -25,27 +34,33 @@ final class ReferenceCluster {
     }
   }
 
-  private record Conflict(Identity identity, List<Object> fields) {}
+  private record Order(int day, int acceptedDay, String symbol, long quantity, long price) {}
 
-  private record Order(String symbol, long quantity, long price) {}
-
+  final List<ControlLog> controls;
+  long undatedIdLimit = Long.MAX_VALUE / 2;
   private final Map<Identity, Decision> decisions = new HashMap<>();
-  private final Set<Conflict> conflicts = new HashSet<>();
-  private final Map<Identity, Order> openOrders = new HashMap<>();
+  private final Map<OrderId, Order> openOrders = new HashMap<>();
   private final Map<Long, Long> balances = new HashMap<>();
   private final Map<Long, Long> filledExposures = new HashMap<>();
   private final ClusterRules rules;
   private final RequestId ids;
+  private final RequestDays days;
   private final long[] sequences;
-  private int tradingDay = 1;
+  private final long[] undatedIdCounts;
+  private int tradingDay = FIRST_DAY - 1;
 
-  ReferenceCluster(Workload workload, ClusterRules rules) {
+  /** The accounts after {@code fundedCount} exceed the limit of funded accounts. */
+  ReferenceCluster(Workload workload, RequestDays days, ClusterRules rules, int fundedCount) {
     this.rules = rules;
+    this.days = days;
     ids = new RequestId(workload);
     sequences = new long[rules.partitionCount()];
-    for (int account = 1; account <= rules.accountCount(); account++) {
+    undatedIdCounts = new long[rules.partitionCount()];
+    controls = Stream.generate(ControlLog::new).limit(sequences.length).toList();
+    changeDay(FIRST_DAY);
+    for (int account = 1; account <= fundedCount; account++) {
       balances.put((long) account, workload.getFunding(account));
-      openOrders.put(new Identity(tradingDay, account, "earlier run"), new Order("X", 1, 1000));
+      openOrders.put(new OrderId(account, "earlier run"), new Order(0, 0, "X", 1, 1000));
     }
   }
 
@@ -53,9 +68,23 @@ final class ReferenceCluster {
     return tradingDay;
   }
 
-  void closeDay() {
-    tradingDay++;
-    openOrders.clear();
+  void changeDay(int newDay) {
+    tradingDay = newDay;
+    openOrders.replaceAll((_, order) -> new Order(order.day, 0, order.symbol, order.quantity, order.price));
+    for (int partition = 0; partition < sequences.length; partition++) {
+      controls.get(partition).addDayChange(takeSequence(partition), newDay);
+    }
+  }
+
+  void expireOrders() {
+    openOrders.values().removeIf(order -> order.acceptedDay == 0 || order.day <= order.acceptedDay);
+    for (int partition = 0; partition < sequences.length; partition++) {
+      controls.get(partition).addEndOfDay(takeSequence(partition));
+    }
+  }
+
+  long takeQuerySequence(long account) {
+    return takeSequence(getPartition(account));
   }
 
   AccountSnapshot queryAccount(long account) {
@@ -66,125 +95,75 @@ final class ReferenceCluster {
             .summaryStatistics();
     long filled = filledExposures.getOrDefault(account, 0L);
     return new AccountSnapshot(
-        balances.get(account), orders.getSum() + filled, filled, orders.getCount());
+        balances.getOrDefault(account, 0L), orders.getSum() + filled, filled, orders.getCount());
   }
 
-  Reason queryDecision(GeneratedRequest request, int day) {
-    Decision decision = findDecision(request, day);
+  /** Returns the decision of a retry, whatever its age, or null. */
+  Answer findDecision(GeneratedRequest request, int day) {
+    Decision decision = decisions.get(getIdentity(request, day));
+    return decision == null || !decision.matches(request)
+        ? null
+        : new Answer().setResult(decision.reason(), decision.sequence(), true, true);
+  }
+
+  Reason queryDecision(GeneratedRequest request) {
+    Decision decision = decisions.get(getIdentity(request, days.getTradingDay(request)));
     return decision == null ? Reason.NOT_FOUND : decision.reason();
   }
 
-  Answer submitUndated(GeneratedRequest request) {
-    Answer expiry = findExpiry(request);
-    return expiry == null ? submitWithinTwoDays(request) : expiry;
-  }
-
-  /** Forgets the days before the previous one. */
-  Answer submitWithinTwoDays(GeneratedRequest request) {
-    if (wasExecuted(request, tradingDay) || !isAmbiguous(request)) {
-      return submit(request, tradingDay, false);
-    }
-    return new Answer()
-        .setTimes(tradingDay - 1, 0)
-        .setResult(Reason.AMBIGUOUS_DAY, takeSequence(request), false, false);
-  }
-
-  /**
-   * Lets an undated request cross the close if only the closed day has its ID, with other fields.
-   */
-  Answer submitConflictAcrossClose(GeneratedRequest request, Reason reason) {
-    Decision previous = findDecision(request, tradingDay - 1);
-    if (findDecision(request, tradingDay) != null
-        || previous == null
-        || previous.matches(request)
-        || isAmbiguous(request)) {
-      return submitUndated(request);
-    }
-    return new Answer()
-        .setTimes(tradingDay - 1, 0)
-        .setResult(reason, takeSequence(request), false, false)
-        .markAsDayChange();
-  }
-
   Answer submit(GeneratedRequest request, int day, boolean resubmitted) {
-    long sequence = takeSequence(request);
-    Answer answer = new Answer().setTimes(day, 0);
-    if (day < tradingDay - 1) {
+    int partition = getPartition(request.getAccount());
+    long sequence = takeSequence(partition);
+    Answer answer = new Answer();
+    if (day != 0 && day < tradingDay - 1) {
       return answer.setResult(Reason.DAY_EXPIRED, 0, false, resubmitted);
     }
-    Identity identity = getIdentity(request, request.getKey(), day);
+    Identity identity = getIdentity(request, day);
     boolean duplicate = decisions.containsKey(identity);
+    if (day == 0 && !duplicate) {
+      boolean mayUseReserve = Set.of(RequestType.CANCEL, RequestType.MASS_CANCEL, RequestType.FILL).contains(request.getType());
+      if (undatedIdCounts[partition] >= undatedIdLimit + (mayUseReserve ? undatedIdLimit / 16 : 0)) {
+        return answer.setResult(Reason.DAY_REQUIRED, sequence, false, resubmitted);
+      }
+      undatedIdCounts[partition]++;
+    }
     Decision decision =
         decisions.computeIfAbsent(
             identity,
-            _ ->
-                new Decision(
-                    getFields(request), request.getClient(), decide(request, identity), sequence));
-    if (!decision.matches(request) && day == tradingDay) {
-      conflicts.add(new Conflict(identity, getFields(request)));
-    }
+            _ -> new Decision(getFields(request), request.getClient(), decide(request, day), sequence));
     return decision.matches(request)
         ? answer.setResult(decision.reason(), decision.sequence(), duplicate, resubmitted)
         : answer.setResult(Reason.ID_CONFLICT, sequence, false, resubmitted);
   }
 
-  private boolean wasExecuted(GeneratedRequest request, int day) {
-    Decision decision = findDecision(request, day);
-    return decision != null && decision.matches(request) && decision.reason() != Reason.DAY_CLOSED;
-  }
-
-  private boolean hasConflict(GeneratedRequest request, int day) {
-    return conflicts.contains(
-        new Conflict(getIdentity(request, request.getKey(), day), getFields(request)));
-  }
-
-  private boolean isAmbiguous(GeneratedRequest request) {
-    return wasExecuted(request, tradingDay - 1) || hasConflict(request, tradingDay - 1);
-  }
-
-  private Answer findExpiry(GeneratedRequest request) {
-    if (wasExecuted(request, tradingDay) || isAmbiguous(request)) {
-      return null;
-    }
-    for (int day = tradingDay - 2; day > 0; day--) {
-      Decision earlier = findDecision(request, day);
-      if ((earlier != null && earlier.fields().equals(getFields(request)))
-          || hasConflict(request, day)) {
-        return new Answer().setTimes(day, 0).setResult(Reason.DAY_EXPIRED, 0, false, false);
-      }
-    }
-    return null;
-  }
-
-  /** Every second sequence number stands for a control record. */
-  private long takeSequence(GeneratedRequest request) {
-    int partition = getPartition(request.getAccount());
+  /** Every second sequence number stands for a record of another client. */
+  private long takeSequence(int partition) {
     sequences[partition] += 2;
+    controls.get(partition).advanceKnownSequence(sequences[partition]);
     return sequences[partition];
-  }
-
-  private Decision findDecision(GeneratedRequest request, int day) {
-    return decisions.get(getIdentity(request, request.getKey(), day));
   }
 
   private static List<Object> getFields(GeneratedRequest request) {
     return List.of(request.getType(), request.isBuy(), request.getPrice());
   }
 
-  private Reason decide(GeneratedRequest request, Identity identity) {
-    long account = identity.account();
-    if (identity.tradingDay() < tradingDay) {
+  private Reason decide(GeneratedRequest request, int day) {
+    long account = request.getAccount();
+    if (request.getType() == RequestType.ORDER && day != 0 && day < tradingDay) {
       return Reason.DAY_CLOSED;
     }
-    if (!balances.containsKey(account)) {
+    if (account > rules.accountCount()) {
       return Reason.UNKNOWN_ACCOUNT;
     }
+    if (!balances.containsKey(account) && Set.of(RequestType.DEPOSIT, RequestType.FILL).contains(request.getType())) {
+      return Reason.TOO_MANY_ACCOUNTS;
+    }
     AccountSnapshot state = queryAccount(account);
-    Identity order = getIdentity(request, request.getOrderKey(), tradingDay);
+    OrderId order = new OrderId(account, ids.moveTo(request.getOrderKey()).toString());
     long amount = request.getAmount();
     return switch (request.getType()) {
-      case ORDER -> decideOrder(request, identity, state);
-      case CANCEL -> decideCancel(request.getCancelSymbol(), order);
+      case ORDER -> decideOrder(request, day, order, state);
+      case CANCEL -> decideCancel(request.getCancelSymbol(), day, order);
       case FILL -> decideFill(request, order);
       case DEPOSIT -> addAmount(balances, account, amount);
       case WITHDRAWAL ->
@@ -207,9 +186,9 @@ final class ReferenceCluster {
     return Reason.OK;
   }
 
-  private Reason decideCancel(String symbol, Identity identity) {
+  private Reason decideCancel(String symbol, int day, OrderId identity) {
     Order order = openOrders.get(identity);
-    if (order == null) {
+    if (order == null || (day != 0 && order.day > day)) {
       return Reason.UNKNOWN_ORDER;
     }
     if (symbol != null && !symbol.equals(order.symbol())) {
@@ -219,25 +198,19 @@ final class ReferenceCluster {
     return Reason.OK;
   }
 
-  private Reason decideFill(GeneratedRequest fill, Identity identity) {
+  private Reason decideFill(GeneratedRequest fill, OrderId identity) {
     filledExposures.merge(
         identity.account(), fill.getFillQuantity() * fill.getFillPrice(), Math::addExact);
-    for (int day = 1; day < tradingDay; day++) {
-      Decision earlier = decisions.get(new Identity(day, identity.account(), identity.id()));
-      if (earlier != null && earlier.reason() != Reason.DAY_CLOSED) {
-        return Reason.LATE_FILL;
-      }
-    }
     Order order = openOrders.remove(identity);
     if (order != null && order.quantity() > fill.getFillQuantity()) {
       openOrders.put(
           identity,
-          new Order(order.symbol(), order.quantity() - fill.getFillQuantity(), order.price()));
+          new Order(order.day, order.acceptedDay, order.symbol(), order.quantity() - fill.getFillQuantity(), order.price()));
     }
     return order == null ? Reason.LATE_FILL : Reason.OK;
   }
 
-  private Reason decideOrder(GeneratedRequest order, Identity identity, AccountSnapshot account) {
+  private Reason decideOrder(GeneratedRequest order, int day, OrderId identity, AccountSnapshot account) {
     BigInteger value =
         BigInteger.valueOf(order.getQuantity()).multiply(BigInteger.valueOf(order.getPrice()));
     if (value.bitLength() >= Long.SIZE) {
@@ -253,12 +226,12 @@ final class ReferenceCluster {
         >= rules.maxOpenOrders()) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    openOrders.put(identity, new Order(order.getSymbol(), order.getQuantity(), order.getPrice()));
+    openOrders.put(identity, new Order(day, tradingDay, order.getSymbol(), order.getQuantity(), order.getPrice()));
     return Reason.OK;
   }
 
-  private Identity getIdentity(GeneratedRequest request, long key, int day) {
-    return new Identity(day, request.getAccount(), ids.moveTo(key).toString());
+  private Identity getIdentity(GeneratedRequest request, int day) {
+    return new Identity(day, request.getAccount(), ids.moveTo(request.getKey()).toString());
   }
 
   private int getPartition(long account) {

@@ -56,7 +56,7 @@ class RequestFileTest {
     String text =
         HEADER.replace("\n", ",order_day\n")
             + """
-            0,1,fill,1,F,,,3,2,,A,7
+            0,1,fill,1,F,,,3,2,,A,20270110
             0,1,cancel,1,C,IBM,sell,,,,A
             0,1,withdrawal,1,W,,,,,4
             0,1,settlement,1,S,,,,,5
@@ -76,7 +76,7 @@ class RequestFileTest {
                         row.orderDay)
                     .toString())
         .containsExactly(
-            "[fill, , NULL_VAL, 3, 20000, A, 7]",
+            "[fill, , NULL_VAL, 3, 20000, A, 20270110]",
             "[cancel, IBM, SELL, 0, 0, A, 0]",
             "[withdrawal, , NULL_VAL, 0, 40000, , 0]",
             "[settlement, , NULL_VAL, 0, 50000, , 0]",
@@ -214,7 +214,7 @@ class RequestFileTest {
           0,1,deposit,1,a,,,,,5,000.00,                 | order_id: must be empty
           0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
           0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
-          0,1,order,1,a,abc,buy,1,1,,                   | symbol: must be 1 to 8
+          0,1,order,1,a,SYMBOL.OF.25.CHARACTERS.X,buy,1,1,, | symbol: must be 1 to 24
           0,1,order,1,a,A,hold,1,1,,                    | side: must be buy or sell
           0,1,order,1,a,A,buy,1.5,1,,                   | quantity: must be a 64-bit integer
           0,1,order,1,a,A,buy,9223372036854775808,1,,   | quantity: must be a 64-bit integer
@@ -242,7 +242,10 @@ class RequestFileTest {
         "'Title\ntime,gateway,type,account,id' | line 2, column time_us: missing",
         "'Title\ntype,account,id,amount\ndeposit,1,a,1' | line 2, column time_us: missing",
         "'time_us,gateway,type,account,id,amount,note\n0,1,deposit,1,a,1,250.00,' | one number",
-        "'time_us,gateway,type,account,id,amount,trading_day\n0,1,deposit,1,a,2,5,' | one number",
+        "'time_us,gateway,type,account,id,amount,trading_day\n"
+            + "0,1,deposit,1,a,2,5,' | must be a date",
+        "'time_us,gateway,type,account,id,amount,trading_day\n"
+            + "0,1,deposit,1,a,2,-5' | must be a date",
         "'time_us\tgateway\ttype\taccount\tid\tamount\n0\t1\tdeposit\t1\ta\t5.000' | is ambiguous",
         "'time_us,gateway,type,account,id\n0,1,mass_cancel,1,''123' | starts with an apostrophe",
         "'time_us,gateway,type,account,id,quantity,price,order_id,note\n"
@@ -308,7 +311,7 @@ class RequestFileTest {
           fill    | quantity,price,order_id,note     | 5,1,"250.75",A-1,    | 10000
           cancel  | quantity,price,order_id,note     | 10,412.50,A-1,late,  | 0
           deposit | amount,note                      | "12",50              | 120000
-          deposit | amount,trading_day,note          | 12,2                 | 120000
+          deposit | amount,trading_day,note          | 12,20270110          | 120000
           """)
   void readsARowWithOneReading(String type, String columns, String cells, long expectedMoney)
       throws IOException {

@@ -25,29 +25,10 @@ class ResultWriterTest {
         .isEqualTo(
             """
             row,outcome,reason,partition,sequence,duplicate,latency_us,trading_day
-            1,accepted,ok,0,21,true,812,7
-            2,refused,unavailable,0,,false,812,
-            3,unknown,timeout,0,,false,812,-7
+            1,accepted,ok,0,21,true,812,20270110
+            2,refused,unavailable,0,,false,812,0
+            3,unknown,timeout,0,,false,812,20270110
             """);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "0, DAY_EXPIRED, 7",
-    "-9, DAY_EXPIRED, 7",
-    "0, DAY_CHANGED, -7",
-    "-6, DAY_CHANGED, -7"
-  })
-  void writesTheDayThatTheLibraryReported(int rowDay, Reason reason, int expectedDay)
-      throws IOException {
-    RequestRow row = new RequestRow();
-    row.tradingDay = rowDay;
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (ResultWriter writer = new ResultWriter(output, /* arriveInRowOrder= */ true)) {
-      writer.writeResult(row, 0, new Answer().setResult(reason, 0, false, false).setTimes(7, 0));
-    }
-
-    assertThat(output.toString(US_ASCII)).endsWith("," + expectedDay + "\n");
   }
 
   private static void writeResult(ResultWriter writer, long rowNumber, Answer answer)
@@ -55,7 +36,7 @@ class ResultWriterTest {
     RequestRow row = new RequestRow();
     row.rowNumber = rowNumber;
     row.timeMicros = 100;
-    int tradingDay = answer.getReason() == Reason.UNAVAILABLE ? 0 : 7;
-    writer.writeResult(row, 0, answer.setTimes(tradingDay, 912_000));
+    row.tradingDay = answer.getReason() == Reason.UNAVAILABLE ? 0 : 20270110;
+    writer.writeResult(row, 0, answer.setTimeNs(912_000));
   }
 }

@@ -15,8 +15,10 @@ public final class FeedChecker {
 
   private final LogChecker log;
   private final ConfirmationChecker confirmation;
+  private final RequestChecker requests;
 
-  FeedChecker(LogChecker log, ConfirmationChecker confirmation) {
+  FeedChecker(LogChecker log, ConfirmationChecker confirmation, RequestChecker requests) {
+    this.requests = requests;
     this.log = log;
     this.confirmation = confirmation;
   }
@@ -51,8 +53,9 @@ public final class FeedChecker {
             replies.getBodyOffset(),
             ReplyDecoder.BLOCK_LENGTH,
             ReplyDecoder.SCHEMA_VERSION);
-        decisions.addLong(
-            packDecision(reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence()));
+        long originalSequence = reply.duplicate() == 0 ? 0 : reply.sequence();
+        decisions.addLong(packDecision(reply.reason(), originalSequence));
+        requests.checkReply(replies.getSequence(), reply.reason(), originalSequence);
       }
     }
   }

@@ -21,10 +21,12 @@ public final class LogChecker {
   private final BatchReader reader = new BatchReader();
   private final Set<Long> ledViews = new HashSet<>();
   private final int[] generations = new int[NodeId.COUNT];
+  private final RequestChecker requests;
   private int replacementCount;
   private long lastSequence;
 
-  LogChecker() {
+  LogChecker(RequestChecker requests) {
+    this.requests = requests;
     digests.addLong(0);
   }
 
@@ -107,6 +109,7 @@ public final class LogChecker {
         throw createFailure(
             "the log has sequence " + batch.getSequence() + " instead of " + lastSequence);
       }
+      requests.addRecord(batch);
       if (batch.getSessionId() == Sessions.SEQUENCER
           && batch.getType() == SlotReplacedDecoder.TEMPLATE_ID) {
         int nodeIndexOffset = batch.getBodyOffset() + SlotReplacedDecoder.nodeIndexEncodingOffset();

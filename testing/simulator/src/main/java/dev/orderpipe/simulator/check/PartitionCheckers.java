@@ -8,9 +8,10 @@ import java.util.Set;
 
 /** The checkers that look inside the nodes of one partition. They outlive its processes. */
 public final class PartitionCheckers {
-  private final LogChecker log = new LogChecker();
+  private final RequestChecker requests = new RequestChecker();
+  private final LogChecker log = new LogChecker(requests);
   private final ConfirmationChecker confirmation = new ConfirmationChecker();
-  private final FeedChecker feed = new FeedChecker(log, confirmation);
+  private final FeedChecker feed = new FeedChecker(log, confirmation, requests);
   private final Map<Role, DigestChecker> digestsByStage = new EnumMap<>(Role.class);
   private final Set<Long> corruptedSequences = new HashSet<>();
   private final Set<Long> taintedBatchDigests = new HashSet<>();
@@ -21,6 +22,10 @@ public final class PartitionCheckers {
 
   public ConfirmationChecker getConfirmationChecker() {
     return confirmation;
+  }
+
+  public RequestChecker getRequestChecker() {
+    return requests;
   }
 
   public FeedChecker getFeedChecker() {

@@ -1,5 +1,7 @@
 package dev.orderpipe.simulator.cluster;
 
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.node.NodeSettings;
@@ -26,11 +28,21 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The configuration of a simulated cluster, and the settings of each partition's nodes. */
-public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPartition) {
+/**
+ * The configuration of a simulated cluster, and the settings of each partition's nodes.
+ *
+ * @param undatedIdCapacity if not 0, the capacity that the order replicas report. An {@link
+ *     IdReusingClient} then has the last accounts
+ */
+public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPartition, long undatedIdCapacity) {
+  private static final int ID_REUSE_ACCOUNT_COUNT = 2;
   private static final int BASE_PORT = 9100;
   private static final int MAX_ACCOUNT_COUNT = 40;
   private static final int MAX_GATEWAY_COUNT = 3;
+
+  public ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPartition) {
+    this(config, settingsByPartition, 0);
+  }
 
   /** Returns one partition with the production defaults for an MTU of 1,500 bytes. */
   public static ClusterSpec createDefault() {
@@ -82,6 +94,10 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
 
   /** Draws sizes so small that a few thousand requests wrap every ring and reach every limit. */
   public static ClusterSpec drawTiny(RandomGenerator random) {
+    return drawTiny(random, null);
+  }
+
+  public static ClusterSpec drawTiny(RandomGenerator random, @Nullable EndOfDaySchedule schedule) {
     ResourceLimits defaults = ResourceLimits.DEFAULT;
     ResourceLimits limits =
         new ResourceLimits(
@@ -103,7 +119,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
                 Draws.drawElement(random, List.of(Limits.MIN_DATAGRAM_BYTES, 1472, 8972)))
             .withLimits(limits);
     boolean sharesCores = random.nextInt(4) == 0;
-    return createDefault(config, /* nodesPerCore= */ sharesCores ? 4 : 1).withTinySettings(random);
+    return createDefault(schedule == null ? config : config.withEndOfDay(schedule), /* nodesPerCore= */ sharesCores ? 4 : 1).withTinySettings(random);
   }
 
   /** Draws the sizes of rings, logs and indexes. */
@@ -115,7 +131,25 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
                 settings ->
                     shrinkSettings(
                         settings, Limits.getMaxPayloadBytes(config.datagramBytes()), random))
-            .toList());
+            .toList(), undatedIdCapacity);
+  }
+
+  /** Adds an {@link IdReusingClient}, unless the load would be left without an account. */
+  public ClusterSpec withIdReuse(long newUndatedIdCapacity) {
+    return config.accountCount() > ID_REUSE_ACCOUNT_COUNT ? new ClusterSpec(config, settingsByPartition, newUndatedIdCapacity) : this;
+  }
+
+  Range getLoadAccounts() {
+    return new Range(1, (int) config.accountCount() - (undatedIdCapacity == 0 ? 0 : ID_REUSE_ACCOUNT_COUNT));
+  }
+
+  NodeSettings getSettings(int partition, Role role) {
+    NodeSettings settings = settingsByPartition.get(partition);
+    if (role != Role.ORDER || undatedIdCapacity == 0) {
+      return settings;
+    }
+    ReplicaSettings replica = settings.replica();
+    return new NodeSettings(settings.log(), settings.sequencer(), replica.withMemory(replica.link(), () -> undatedIdCapacity), settings.storage(), settings.profile());
   }
 
   public ClusterSpec withSpares(int spareCount, Duration refillDelay) {
@@ -131,7 +165,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
   }
 
   private ClusterSpec withRefill(RefillConfig refill) {
-    return new ClusterSpec(config.withRefill(refill), settingsByPartition);
+    return new ClusterSpec(config.withRefill(refill), settingsByPartition, undatedIdCapacity);
   }
 
   private static ClusterConfig createConfig(
@@ -188,7 +222,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             Draws.drawLogUniform(random, 50, 2000),
             Duration.ofMillis(Draws.drawLogUniform(random, 200, 10_000)),
             sequencer.minFreeDiskBytes(),
-            null,
+            sequencer.endOfDay(),
             sequencer.sharedClock()),
         new ReplicaSettings(
             link,

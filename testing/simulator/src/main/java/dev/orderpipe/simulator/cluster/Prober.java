@@ -54,8 +54,10 @@ public final class Prober implements Agent {
   }
 
   /** Makes one attempt, which may be refused or lost. */
-  public void closeTradingDay(int partition) {
-    submitRequest(request.setEndOfDay(1, "simulator", "fault schedule").setPartition(partition));
+  public void expireOrders(int partition) {
+    TradingCalendar calendar = gateway.getCalendar(partition);
+    int number = calendar == null ? 1 : calendar.getEndOfDayCount() + 1;
+    submitRequest(request.setEndOfDay(number, "simulator", "fault schedule").setPartition(partition));
     process.wakeUp();
   }
 

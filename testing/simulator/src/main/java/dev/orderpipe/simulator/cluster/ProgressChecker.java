@@ -58,7 +58,7 @@ public final class ProgressChecker {
     cluster.getLoadProcess().wakeUp();
     awaitCondition(
         "every request is resolved", () -> load.getResult().isPresent(), SERVICE_TIMEOUT);
-    cluster.getProber().stopQueries();
+    cluster.stopOtherClients();
     awaitFullMembership();
     awaitCondition(
         "every replaced occupant has stopped",

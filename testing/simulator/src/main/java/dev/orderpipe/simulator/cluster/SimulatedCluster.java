@@ -1,5 +1,10 @@
 package dev.orderpipe.simulator.cluster;
 
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.history.Answer;
+import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.node.NodeIdentity;
@@ -39,7 +44,7 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();
   private final List<SimulatedNode> oldOccupants = new ArrayList<>();
   private final List<SimulatedHost> hosts = new ArrayList<>();
-  private final List<NodeSettings> settingsByPartition;
+  private final ClusterSpec spec;
   private final Simulation simulation;
   private final ClusterConfig config;
   private final Key nodeKey;
@@ -47,6 +52,7 @@ public final class SimulatedCluster {
   private final Prober prober;
   private final SimulatedProcess loadProcess;
   private final LoadAgent load;
+  private final List<IdReusingClient> idReusingClients = new ArrayList<>();
 
   /** Formats the disks and starts all processes. The load begins once the cluster answers. */
   public SimulatedCluster(
@@ -57,7 +63,7 @@ public final class SimulatedCluster {
     config = spec.config();
     nodeKey = Key.generate(simulation.createRandom());
     checkers = Stream.generate(PartitionCheckers::new).limit(config.getPartitionCount()).toList();
-    settingsByPartition = spec.settingsByPartition();
+    this.spec = spec;
     for (Host host : config.getHosts()) {
       hosts.add(new SimulatedHost(simulation, config, host.address(), nodeKey, this::createNode));
     }
@@ -69,16 +75,22 @@ public final class SimulatedCluster {
     counts.addSource(loadProcess.getMetrics());
     List<ClusterAccess> accesses =
         IntStream.rangeClosed(1, config.gatewayCount()).mapToObj(this::createAccess).toList();
-    load = new LoadAgent(loadProcess, accesses, gatewaySettings, plan);
+    load = new LoadAgent(loadProcess, accesses, gatewaySettings, plan, spec.getLoadAccounts(), checkers.stream().map(partition -> partition.getRequestChecker().getControlLog()).toList(), this::findDecision);
     for (int partition = 0; partition < config.getPartitionCount(); partition++) {
       load.setMemoryLimit(partition, computeMemoryLimit(partition));
     }
     loadProcess.start(load);
+    if (spec.undatedIdCapacity() != 0) {
+      SimulatedProcess process = simulation.createProcess("id-reuse");
+      Range accounts = new Range(spec.getLoadAccounts().last() + 1, (int) config.accountCount());
+      idReusingClients.add(new IdReusingClient(process, createAccess(Principals.OPERATOR), accounts));
+      process.start(idReusingClients.getFirst());
+    }
   }
 
   /** Returns the open orders that fit beside the accounts, by the rule of docs/storage.md. */
   private long computeMemoryLimit(int partition) {
-    long capacity = settingsByPartition.get(partition).replica().openOrderCapacity().getAsLong();
+    long capacity = spec.getSettings(partition, Role.RISK).replica().openOrderCapacity().getAsLong();
     long accountRows = config.accountCount() / config.getPartitionCount() + 100_000;
     return capacity == 0 ? Long.MAX_VALUE : capacity - 2 * Math.min(accountRows, capacity / 4);
   }
@@ -179,6 +191,19 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Stops the clients other than the load. */
+  void stopOtherClients() {
+    prober.stopQueries();
+    idReusingClients.forEach(IdReusingClient::stopRequests);
+  }
+
+  private @Nullable Answer findDecision(GeneratedRequest request, int tradingDay) {
+    return checkers
+        .get(Partitions.getPartition(request.getAccount(), checkers.size()))
+        .getRequestChecker()
+        .findDecision(request, tradingDay);
+  }
+
   private SimulatedNode createNode(ClusterConfig hostConfig, NodeConfig node, SimulatedCore core) {
     NodeIdentity identity = new NodeIdentity(hostConfig, node, nodeKey, /* pid= */ 1);
     int partition = node.partition();
@@ -188,7 +213,7 @@ public final class SimulatedCluster {
               simulation,
               core,
               identity,
-              settingsByPartition.get(partition),
+spec.getSettings(partition, node.id().role()),
               checkers.get(partition),
               counts);
       nodesByName.merge(node.name(), created, this::selectNewerOccupant);

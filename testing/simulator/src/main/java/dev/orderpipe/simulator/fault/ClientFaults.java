@@ -32,9 +32,9 @@ record ClientFaults(SimulatedCluster cluster, RandomGenerator random) {
         });
   }
 
-  Fault closeTradingDay() {
+  Fault expireOrders() {
     int partition = random.nextInt(cluster.getConfig().getPartitionCount());
-    cluster.getProber().closeTradingDay(partition);
+    cluster.getProber().expireOrders(partition);
     return new Fault("partition " + partition, () -> {});
   }
 

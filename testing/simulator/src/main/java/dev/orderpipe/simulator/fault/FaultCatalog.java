@@ -64,7 +64,7 @@ final class FaultCatalog {
         new FaultKind("failing_sync", disks::failSyncs),
         new FaultKind("gateway_restart", clients::restartGateway),
         new FaultKind("duplicate_gateway", clients::duplicateGateway),
-        new FaultKind("end_of_day", clients::closeTradingDay));
+        new FaultKind("end_of_day", clients::expireOrders));
   }
 
   void refreshBackup() {

@@ -1,0 +1,63 @@
+package dev.orderpipe.workload.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The entries of one partition's log that change decisions but are not requests of the run. The
+ * checker waits until this log is known through the sequence number of a decision.
+ */
+public final class ControlLog {
+  /** A change of the current date to {@code newDay}, or an expiry of orders if that is 0. */
+  record Entry(long sequence, int newDay) {
+    boolean isEndOfDay() {
+      return newDay == 0;
+    }
+  }
+
+  private final List<Entry> entries = new ArrayList<>();
+  private long knownSequence;
+
+  /** Entries must be added in the order of their sequence numbers. */
+  public void addDayChange(long sequence, int newDay) {
+    entries.add(new Entry(sequence, newDay));
+  }
+
+  public void addEndOfDay(long sequence) {
+    entries.add(new Entry(sequence, 0));
+  }
+
+  /** Declares that every entry through {@code sequence} has been added. */
+  public void advanceKnownSequence(long sequence) {
+    knownSequence = Math.max(knownSequence, sequence);
+  }
+
+  public long getKnownSequence() {
+    return knownSequence;
+  }
+
+  /** Returns the sequence number of the entry at {@code index}, or the maximum after the last. */
+  long getSequence(int index) {
+    return index < entries.size() ? entries.get(index).sequence() : Long.MAX_VALUE;
+  }
+
+  Entry getEntry(int index) {
+    return entries.get(index);
+  }
+
+  /** Returns whether two later dates have been current, or a clock error has been undone. */
+  boolean mayHaveDropped(int day) {
+    int[] days = streamDays().toArray();
+    return streamDays().filter(other -> other > day).distinct().count() >= 2
+        || IntStream.range(1, days.length).anyMatch(index -> days[index] < days[index - 1]);
+  }
+
+  boolean hasDayBefore(int day) {
+    return streamDays().anyMatch(other -> other < day);
+  }
+
+  private IntStream streamDays() {
+    return entries.stream().filter(entry -> !entry.isEndOfDay()).mapToInt(Entry::newDay);
+  }
+}

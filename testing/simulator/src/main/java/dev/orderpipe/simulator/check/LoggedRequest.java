@@ -1,0 +1,60 @@
+package dev.orderpipe.simulator.check;
+
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.Side;
+
+/** A committed request with an ID. Days are epoch days, and an absent value is 0 or empty. */
+record LoggedRequest(
+    long sequence,
+    RecordType type,
+    long account,
+    String id,
+    int day,
+    String orderId,
+    int orderDay,
+    String symbol,
+    Side side,
+    long quantity,
+    long priceOrAmount,
+    String client,
+    boolean isPossibleResend) {
+  static final int UNDATED = 0;
+
+  static LoggedRequest copyOf(long sequence, RequestReader request) {
+    return new LoggedRequest(
+        sequence,
+        request.getType(),
+        request.getAccount(),
+        request.getId(),
+        request.getEpochDay(),
+        request.getOrderId(),
+        request.getOrderEpochDay(),
+        request.getSymbol().toString(),
+        request.getSide(),
+        request.getQuantity(),
+        request.getPriceOrAmount(),
+        request.getClient(),
+        request.isPossibleResend());
+  }
+
+  /** A client, and a cancel's symbol and side, are compared only if both requests have them. */
+  boolean hasEqualValues(LoggedRequest other) {
+    return type == other.type
+        && orderId.equals(other.orderId)
+        && orderDay == other.orderDay
+        && quantity == other.quantity
+        && priceOrAmount == other.priceOrAmount
+        && matchesInstrument(other.symbol, other.side)
+        && matchesClient(other.client);
+  }
+
+  boolean matchesInstrument(String otherSymbol, Side otherSide) {
+    return (symbol.isEmpty() || otherSymbol.isEmpty() || symbol.equals(otherSymbol))
+        && (side == Side.NULL_VAL || otherSide == Side.NULL_VAL || side == otherSide);
+  }
+
+  boolean matchesClient(String otherClient) {
+    return client.isEmpty() || otherClient.isEmpty() || client.equals(otherClient);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.orderpipe.simulator.check;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
+import dev.orderpipe.simulator.check.IdentityModel.Reply;
+import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.workload.check.ControlLog;
+import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.history.Answer;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the reply to every committed request of one partition, whoever sent it and whether or not
+ * the answer arrived, against the {@link IdentityModel} and the {@link OpenOrderModel}.
+ */
+public final class RequestChecker {
+  private static final int VERSION = EndOfDayDecoder.SCHEMA_VERSION;
+
+  /** For each committed record without a reply so far: what to do with that reply. */
+  private final Queue<Consumer<Reply>> pendingChecks = new ArrayDeque<>();
+
+  private final Map<Reason, Long> reasonCounts = new EnumMap<>(Reason.class);
+  private final RequestReader reader = new RequestReader();
+  private final ControlLog controls = new ControlLog();
+  private final DateModel dates = new DateModel();
+  private final OpenOrderModel openOrders = new OpenOrderModel();
+  private final IdentityModel identities = new IdentityModel(dates, openOrders);
+  private int endOfDayCount;
+
+  /** Returns the entries that the load's checker needs. */
+  public ControlLog getControlLog() {
+    return controls;
+  }
+
+  /** Returns how many requests got each reason, duplicates included. */
+  public Map<Reason, Long> getReasonCounts() {
+    return reasonCounts;
+  }
+
+  /** Returns what a retry of a dated request would get if its date were kept for good. */
+  public @Nullable Answer findDecision(GeneratedRequest request, int tradingDay) {
+    IdentityModel.Decision decision =
+        identities.findDatedDecision(
+            new IdentityModel.Id(request.getAccount(), request.formatId(), request.getType() == RequestType.FILL),
+            TradingDays.toEpochDay(tradingDay));
+    // The attempts of a generated ID differ at most in their side and client.
+    Side side = request.isBuy() ? Side.BUY : Side.SELL;
+    if (decision == null
+        || !decision.request().matchesInstrument("", side)
+        || !decision.request().matchesClient(Objects.requireNonNullElse(request.getClient(), ""))) {
+      return null;
+    }
+    return new Answer()
+        .setResult(decision.reason(), decision.request().sequence(), /* duplicate= */ true, /* resubmitted= */ true);
+  }
+
+  /** Takes the next committed record. */
+  void addRecord(BatchReader record) {
+    pendingChecks.add(createCheck(record));
+  }
+
+  /** Takes the reply to the next record. */
+  void checkReply(long sequence, byte reasonCode, long originalSequence) {
+    Reason reason = Objects.requireNonNullElse(Reason.fromCode(reasonCode), Reason.OK);
+    Consumer<Reply> check = pendingChecks.remove();
+    if (reason != Reason.MALFORMED && reason != Reason.NOT_PERMITTED) {
+      check.accept(new Reply(reason, originalSequence));
+    }
+    controls.advanceKnownSequence(sequence);
+  }
+
+  private Consumer<Reply> createCheck(BatchReader record) {
+    long sequence = record.getSequence();
+    RecordType type = RecordType.fromCode(record.getType());
+    Buffer buffer = record.getBuffer();
+    int offset = record.getBodyOffset();
+    if (type.hasRequestId() && reader.wrap(record).isValid()) {
+      LoggedRequest request = LoggedRequest.copyOf(sequence, reader);
+      return reply -> checkRequest(request, reply);
+    } else if (type == RecordType.END_OF_DAY && record.getBodyLength() >= EndOfDayDecoder.BLOCK_LENGTH) {
+      int number = new EndOfDayDecoder().wrap(buffer, offset, EndOfDayDecoder.BLOCK_LENGTH, VERSION).number();
+      return _ -> applyEndOfDay(sequence, number);
+    } else if (type == RecordType.TRADING_DAY_CHANGED && record.getSessionId() == Sessions.SEQUENCER) {
+      TradingDayChangedDecoder days =
+          new TradingDayChangedDecoder().wrap(buffer, offset, TradingDayChangedDecoder.BLOCK_LENGTH, VERSION);
+      int currentDay = days.currentDay();
+      int latestDay = days.latestDay();
+      return _ -> changeDays(sequence, currentDay, latestDay);
+    } else if (type == RecordType.UNDATED_ID_LIMIT && record.getSessionId() == Sessions.SEQUENCER) {
+      long limit = new UndatedIdLimitDecoder().wrap(buffer, offset, UndatedIdLimitDecoder.BLOCK_LENGTH, VERSION).maxUndatedIds();
+      return _ -> identities.setUndatedIdLimit(limit);
+    }
+    return _ -> {};
+  }
+
+  private void checkRequest(LoggedRequest request, Reply reply) {
+    reasonCounts.merge(reply.reason(), 1L, Long::sum);
+    if (request.type() == RecordType.DECISION_QUERY) {
+      identities.checkDecisionQuery(request, reply);
+    } else if (request.type() != RecordType.ORDER_STATUS_QUERY && identities.checkRequest(request, reply)) {
+      openOrders.checkDecision(request, reply.reason());
+    }
+  }
+
+  private void applyEndOfDay(long sequence, int number) {
+    if (number == endOfDayCount + 1) {
+      endOfDayCount = number;
+      openOrders.expireOrders();
+      controls.addEndOfDay(sequence);
+    }
+  }
+
+  private void changeDays(long sequence, int currentDay, int latestDay) {
+    if (currentDay != dates.getCurrentDay()) {
+      controls.addDayChange(sequence, TradingDays.fromEpochDay(currentDay));
+    }
+    dates.changeDays(currentDay, latestDay);
+    openOrders.changeDay(currentDay);
+  }
+}

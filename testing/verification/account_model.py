@@ -7,22 +7,21 @@ from request_fields import Request
 class AccountModel:
     def __init__(self, exists: bool) -> None:
         self.exists = exists
-        self.day = 1
         self.balance = 0
         self.exposure = 0
         self.filled_exposure = 0
         # By order ID. The quantity is the part that is not filled.
         self.open_orders: dict[str, Request] = {}
 
-    def advance_day(self, day: int) -> None:
-        if day > self.day:
-            self.day = day
-            self._cancel_all_orders()
+    def expire_orders(self, current_day: float) -> None:
+        for order in list(self.open_orders.values()):
+            if order.trading_day <= current_day:
+                self._release_quantity(order, order.quantity)
 
     def apply_request(self, request: Request, control_reason: str = "ok") -> str:
-        """Applies a request with an unused ID, and returns the expected reason.
+        """Applies a request with an unused key, and returns the expected reason.
 
-        `control_reason` is the verdict of the kill switches and limits, if `request` is an order.
+        `control_reason` is the result of the kill switches and limits, if `request` is an order.
         """
         if not self.exists:
             return "unknown_account"
@@ -45,6 +44,8 @@ class AccountModel:
 
     def _apply_order(self, order: Request, control_reason: str) -> str:
         value = order.quantity * order.price
+        if order.id in self.open_orders:
+            return "id_in_use"
         if value > MAX_INT64:
             return "overflow"
         if control_reason != "ok":
@@ -57,7 +58,8 @@ class AccountModel:
 
     def _apply_cancel(self, cancel: Request) -> str:
         order = self.open_orders.get(cancel.order_id)
-        if order is None:
+        latest_day = cancel.order_day or cancel.trading_day
+        if order is None or 0 < latest_day < order.trading_day:
             return "unknown_order"
         if cancel.symbol not in ("", order.symbol) or cancel.side not in ("", order.side):
             return "order_mismatch"
@@ -70,7 +72,9 @@ class AccountModel:
         return "ok"
 
     def _apply_fill(self, fill: Request) -> str:
-        order = self.open_orders.get(fill.order_id) if fill.order_day in (0, self.day) else None
+        order = self.open_orders.get(fill.order_id)
+        if order and order.trading_day != fill.order_day:
+            order = None
         released_value = min(fill.quantity, order.quantity) * order.price if order else 0
         value = fill.quantity * fill.price
         if self.exposure - released_value + value > MAX_INT64:

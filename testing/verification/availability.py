@@ -47,10 +47,9 @@ class Fault:
     ejections: set = dataclasses.field(default_factory=set)
 
     def add_attempt(self, send_time, attempt):
-        has_missed_close = attempt.reason in ("ambiguous_day", "day_changed")  # It has an answer.
-        self.outcomes["rejected" if has_missed_close else attempt.outcome] += 1
+        self.outcomes[attempt.outcome] += 1
         delay = attempt.latency_us / 1e6
-        if attempt.sequence is not None or has_missed_close:
+        if attempt.sequence is not None:
             self.max_delay_seconds = max(self.max_delay_seconds, delay)
             self.answers_during_fault += (
                 send_time > self.start_time + TIME_MARGIN_SECONDS

@@ -11,16 +11,15 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from availability import TABLE_HEADER, measure_faults
-from decisions import check_shard
+from decisions import check_shard, find_expiry_sequence
 from digests import check_digests
 from ordering import check_order
 from record_files import Violation, read_samples
-from trading_days import TradingDays
 
 
-def check_answers(executor, directory, shard_count):
+def check_answers(executor, directory, expiry_sequence, shard_count):
     order_check = executor.submit(check_order, directory)
-    check = functools.partial(check_shard, directory, TradingDays(directory), shard_count)
+    check = functools.partial(check_shard, directory, expiry_sequence, shard_count)
     shard_counts = executor.map(check, range(shard_count))
     unknown_row_count = order_check.result()
     counts = sum(shard_counts, collections.Counter())
@@ -40,7 +39,7 @@ def find_violations(directory, fault_file, shard_count):
             samples = read_samples(directory / "status.jsonl")
             if fault_file:
                 measurement = executor.submit(measure_faults, directory, fault_file, samples)
-            check_answers(executor, directory, shard_count)
+            check_answers(executor, directory, find_expiry_sequence(samples), shard_count)
             print(f"{check_digests(samples):>12,} digests compared")
         except Violation as violation:
             violations.append(str(violation))

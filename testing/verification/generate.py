@@ -6,9 +6,11 @@ import functools
 import hashlib
 import multiprocessing
 import struct
+import time
 from pathlib import Path
 
 from record_files import REQUEST_HEADER
+from request_fields import find_date
 
 ACCOUNT_COUNT = 60_000
 GATEWAY_COUNT = 20
@@ -54,20 +56,20 @@ def format_request(seed, index, numbers):
     return f"cancel,{account},{format_id(index)},,,,,,{format_id(target)}"
 
 
-def format_row(seed, rate, index):
-    """3% of the rows repeat an earlier row of any age; half of those are dated trading day 1."""
+def format_row(seed, rate, day, index):
+    """3% of the rows repeat an earlier row of any age; half of those omit its date."""
     numbers = draw_numbers(seed, index)
     prefix = f"{index * 1_000_000 // rate},{numbers[5] % GATEWAY_COUNT + 1}"
     if numbers[6] % 100 >= 3 or index == 0:
-        return f"{prefix},{format_request(seed, index, numbers)},\n"
+        return f"{prefix},{format_request(seed, index, numbers)},{day}\n"
     original = index - draw_skewed(numbers[7], index + 1)
     request = format_request(seed, original, draw_numbers(seed, original))
-    return f"{prefix},{request},{'1' if index % 2 else ''}\n"
+    return f"{prefix},{request},{'' if index % 2 else day}\n"
 
 
-def format_chunk(seed, rate, row_count, start):
+def format_chunk(seed, rate, day, row_count, start):
     indexes = range(start, min(start + CHUNK_ROW_COUNT, row_count))
-    return "".join(format_row(seed, rate, index) for index in indexes)
+    return "".join(format_row(seed, rate, day, index) for index in indexes)
 
 
 def main():
@@ -75,9 +77,14 @@ def main():
     parser.add_argument("output_file", type=Path)
     for name in ("--rate", "--seconds", "--seed"):
         parser.add_argument(name, type=int, required=True)
+    parser.add_argument(
+        "--trading-day", type=int, default=find_date(time.time()), help="by default today in UTC"
+    )
     arguments = parser.parse_args()
     row_count = arguments.rate * arguments.seconds
-    formatter = functools.partial(format_chunk, arguments.seed, arguments.rate, row_count)
+    formatter = functools.partial(
+        format_chunk, arguments.seed, arguments.rate, arguments.trading_day, row_count
+    )
     with multiprocessing.Pool() as pool, arguments.output_file.open("w") as output:
         output.write(REQUEST_HEADER)
         output.writelines(pool.imap(formatter, range(0, row_count, CHUNK_ROW_COUNT)))

@@ -7,7 +7,6 @@ import itertools
 import math
 
 from record_files import LOAD, RETRY, Attempt, Violation, read_attempts, read_samples
-from trading_days import UNEXECUTED_REASONS
 
 
 @dataclasses.dataclass
@@ -50,38 +49,17 @@ class PhaseOrder:
         heapq.heappush(pending, (attempt.time_us + attempt.latency_us, attempt.sequence))
 
 
-class ClosedDays:
-    """A `day_changed` states that its day is closed. Rows must arrive in the order of sending."""
-
-    def __init__(self):
-        self.first_answers = {}
-
-    def add_day_change(self, attempt):
-        first = self.first_answers.get(attempt.day, attempt)
-        self.first_answers[attempt.day] = min(first, attempt, key=Attempt.get_answer_time)
-
-    def check_decision(self, attempt):
-        first = self.first_answers.get(attempt.day)
-        if (
-            first
-            and attempt.reason not in UNEXECUTED_REASONS
-            and first.get_answer_time() < attempt.get_send_time()
-        ):
-            raise Violation(f"P2: the day of {first} was open, and executed the later {attempt}")
-
-
 def get_request(attempt):
+    """It omits the date, because an undated row also finds a dated original."""
     return attempt.account, *attempt.get_content()
 
 
-def check_phase(directory, phase, is_used, closed_days):
+def check_phase(directory, phase, is_used):
     """Marks the sequence numbers of new decisions in `is_used`, and returns the unknown rows."""
     order = PhaseOrder(answered_sequence=len(is_used) - 1)
     for attempt in read_attempts(directory, phase):
-        if attempt.outcome == "unknown" and attempt.reason != "ambiguous_day":
+        if attempt.outcome == "unknown":
             order.add_unknown(attempt)
-        if attempt.reason == "day_changed":
-            closed_days.add_day_change(attempt)
         if attempt.sequence is None or attempt.is_duplicate:
             continue
         if attempt.sequence >= len(is_used):
@@ -90,7 +68,6 @@ def check_phase(directory, phase, is_used, closed_days):
             raise Violation(f"P7: {attempt} shares its sequence with another decision")
         is_used[attempt.sequence] = True
         order.check_decision(attempt)
-        closed_days.check_decision(attempt)
     return order.unknown_rows
 
 
@@ -120,9 +97,8 @@ def check_unknown_rows(directory, unknown_rows, is_used):
 def check_order(directory):
     """Returns the number of unknown rows whose order was checked too."""
     is_used = bytearray(1)
-    closed_days = ClosedDays()
-    unknown_rows = check_phase(directory, LOAD, is_used, closed_days)
-    check_phase(directory, RETRY, is_used, closed_days)
+    unknown_rows = check_phase(directory, LOAD, is_used)
+    check_phase(directory, RETRY, is_used)
     for previous, sample in itertools.pairwise(read_samples(directory / "accounts.jsonl")):
         if sample["sequence"] <= previous["sequence"]:
             raise Violation(f"P1: the account sample {sample} is older than {previous}")

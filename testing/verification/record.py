@@ -69,11 +69,6 @@ def count_initial_lines(path):
         return file.read(1024).count("\n")
 
 
-def list_retry_days(attempt):
-    """A retry with an assumed day can return the next day's decision, so a dated one follows."""
-    return [-attempt.day, attempt.day] if attempt.has_assumed_day() else [attempt.day]
-
-
 def write_retries(directory):
     """Repeats every unknown row, and a sample of the others, through another gateway."""
     attempts = (
@@ -81,14 +76,13 @@ def write_retries(directory):
         for row, request, result in read_rows(directory, LOAD)
         if row % RETRY_ROW_INTERVAL == 0 or ",unknown," in result
     )
-    retries = ((attempt, day) for attempt in attempts for day in list_retry_days(attempt))
     with get_request_path(directory, RETRY).open("w") as output:
         output.write(REQUEST_HEADER)
-        for index, (attempt, day) in enumerate(retries):
+        for index, attempt in enumerate(attempts):
             gateway = int(attempt.gateway) - 1 or 2
             output.write(
                 f"{index * RETRY_INTERVAL_US},{gateway},{attempt.request_type},{attempt.account},"
-                f"{attempt.request_id},{attempt.values},{day or ''}\n"
+                f"{attempt.request_id},{attempt.values},{attempt.day or ''}\n"
             )
 
 

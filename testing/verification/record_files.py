@@ -17,7 +17,7 @@ class Violation(Exception):
 class Attempt(NamedTuple):
     """One row of a request file with its result. `sequence` is None unless it was decided.
 
-    `requested_day` is 0 for an undated row, and negative for an assumed day. `day` has no sign.
+    `day` is 0 for an undated row.
     """
 
     row: int
@@ -33,22 +33,10 @@ class Attempt(NamedTuple):
     is_duplicate: bool
     latency_us: int
     day: int
-    requested_day: int
     phase: str
 
-    def get_send_time(self):
-        """Returns a lower bound that is comparable across phases, each of which starts at 0."""
-        return self.phase == RETRY, self.time_us
-
-    def get_answer_time(self):
-        return self.phase == RETRY, self.time_us + self.latency_us
-
     def get_content(self):
-        return self.day, self.request_id, self.request_type, self.values
-
-    def has_assumed_day(self):
-        is_answered = self.sequence is not None or self.reason == "ambiguous_day"
-        return not is_answered and self.requested_day <= 0 < self.day
+        return self.request_id, self.request_type, self.values
 
 
 def get_request_path(directory, phase):
@@ -74,12 +62,6 @@ def read_rows(directory, phase):
             raise Violation(f"record: phase {phase} has no requests or over {row} results")
 
 
-def is_possible_result_day(day, requested_day, is_decided):
-    if is_decided and requested_day <= 0:
-        return day > 0
-    return day == requested_day if requested_day else day <= 0
-
-
 def parse_attempt(row, request, result, phase=LOAD):
     if not result.startswith(f"{row},"):
         raise Violation(f"record: row {row} has the result {result!r}")
@@ -88,12 +70,12 @@ def parse_attempt(row, request, result, phase=LOAD):
     _, outcome, reason, _, sequence, duplicate, latency_us, day_text = result.rstrip().split(",")
     if bool(sequence) != (outcome in ("accepted", "rejected")):
         raise Violation(f"record: outcome and sequence contradict each other in {result!r}")
+    if reason in ("day_expired", "day_not_started"):
+        raise Violation(f"P5: a request of the current date has the result {result!r}")
     if (outcome == "accepted") != (reason == "ok"):
         raise Violation(f"record: outcome and reason contradict each other in {result!r}")
     requested_day, day = int(requested_day_text or 0), int(day_text or 0)
-    if reason == "day_changed":
-        day = day + 1 if requested_day <= 0 else 0  # The attempt belongs to the day that closed.
-    if not is_possible_result_day(day, requested_day, bool(sequence) or reason == "ambiguous_day"):
+    if day != requested_day:
         raise Violation(f"P2: a request of trading day {requested_day} has the result {result!r}")
     return Attempt(
         row,
@@ -108,8 +90,7 @@ def parse_attempt(row, request, result, phase=LOAD):
         int(sequence) if sequence else None,
         duplicate == "true",
         int(latency_us),
-        abs(day),
-        requested_day,
+        day,
         phase,
     )
 

@@ -1,5 +1,6 @@
 """A request, and its fields as request files, HTTP bodies and the audit name them."""
 
+from datetime import datetime, timedelta, timezone
 from typing import Any, NamedTuple
 
 Fields = dict[str, Any]
@@ -21,6 +22,16 @@ class Request(NamedTuple):
     order_id: str = ""
     order_day: int = 0
     client: str = ""
+    trading_day: int = 0
+
+
+def find_date(unix_time: float) -> int:
+    """Returns the UTC date as yyyymmdd."""
+    return int(f"{datetime.fromtimestamp(unix_time, timezone.utc):%Y%m%d}")
+
+
+def add_days(date: int, day_count: int) -> int:
+    return int(f"{datetime.strptime(str(date), '%Y%m%d') + timedelta(day_count):%Y%m%d}")
 
 
 def parse_money(text: str) -> int:

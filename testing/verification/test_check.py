@@ -4,8 +4,8 @@ import contextlib
 import io
 import itertools
 import json
+import math
 import tempfile
-import types
 import unittest
 from pathlib import Path
 
@@ -13,8 +13,8 @@ from check import find_violations
 from decisions import check_account
 from record import write_retries
 from record_files import REQUEST_HEADER, Violation, parse_attempt
-from trading_days import TradingDays
 
+DAY = 20270110
 RESULT_HEADER = "row,outcome,reason,partition,sequence,duplicate,latency_us,trading_day\n"
 
 
@@ -31,7 +31,8 @@ def format_status(time, state, ejection_cause, digest):
     }
     faulty = healthy | {"name": "risk-2", "host": "b"}
     faulty |= {"state": state, "ejection_cause": ejection_cause}
-    return json.dumps({"time": time, "nodes": [healthy, faulty]}) + "\n"
+    partition = {"trading_day": DAY, "end_of_day_sequence": 75 if time > 1025 else 0}
+    return json.dumps({"time": time, "nodes": [healthy, faulty], "partitions": [partition]}) + "\n"
 
 
 CORRECT_RECORD = {
@@ -46,29 +47,27 @@ CORRECT_RECORD = {
     + "10500000,1,deposit,9,F,,,,,5,,\n"
     + "13000000,1,cancel,9,H,,,,,,F,\n"
     + "21000000,1,order,7,G,X,buy,9,10,,,\n"
-    + "22000000,1,order,7,A,X,buy,10,10,,,\n",
+    + "22000000,1,order,7,I,X,buy,10,10,,,\n",
     "load-results.csv": RESULT_HEADER
-    + "1,accepted,ok,0,10,false,900,1\n"
-    + "2,accepted,ok,0,20,false,900,1\n"
-    + "3,rejected,insufficient_funds,0,30,false,900,1\n"
-    + "4,accepted,ok,0,20,true,900,1\n"
-    + "5,rejected,id_conflict,0,40,false,900,1\n"
-    + "6,accepted,ok,0,50,false,901,1\n"
-    + "7,unknown,timeout,0,,false,3000000,-1\n"
-    + "8,refused,unavailable,0,,false,5,-1\n"
-    + "9,refused,unavailable,0,,false,6,-1\n"
-    + "10,accepted,ok,0,70,false,902,1\n"
-    + "11,accepted,ok,0,80,false,900,2\n",
+    + "1,accepted,ok,0,10,false,900,0\n"
+    + "2,accepted,ok,0,20,false,900,0\n"
+    + "3,rejected,insufficient_funds,0,30,false,900,0\n"
+    + "4,accepted,ok,0,20,true,900,0\n"
+    + "5,rejected,id_conflict,0,40,false,900,0\n"
+    + "6,accepted,ok,0,50,false,901,0\n"
+    + "7,unknown,timeout,0,,false,3000000,0\n"
+    + "8,refused,unavailable,0,,false,5,0\n"
+    + "9,refused,unavailable,0,,false,6,0\n"
+    + "10,accepted,ok,0,70,false,902,0\n"
+    + "11,accepted,ok,0,80,false,900,0\n",
     "retry-requests.csv": REQUEST_HEADER
-    + "0,2,cancel,7,C,,,,,,A,1\n"
-    + "1,2,deposit,9,F,,,,,5,,1\n"
-    + "2,2,deposit,8,E,,,,,1,,1\n"
-    + "3,2,deposit,9,Z,,,,,5,,-1\n",
+    + "0,2,cancel,7,C,,,,,,A,\n"
+    + "1,2,deposit,9,F,,,,,5,,\n"
+    + "2,2,deposit,8,E,,,,,1,,\n",
     "retry-results.csv": RESULT_HEADER
-    + "1,accepted,ok,0,60,true,900,1\n"
-    + "2,rejected,day_closed,0,90,false,900,1\n"
-    + "3,accepted,ok,0,50,true,900,1\n"
-    + "4,unknown,day_changed,0,,false,900,-2\n",
+    + "1,accepted,ok,0,60,true,900,0\n"
+    + "2,accepted,ok,0,90,false,900,0\n"
+    + "3,accepted,ok,0,50,true,900,0\n",
     "accounts.jsonl": (
         '{"account": 7, "balance": "100.0", "exposure": "60.0", "open_orders": 1, "sequence": 45}\n'
         '{"account": 6, "balance": "0.0", "exposure": "0.0", "open_orders": 0, "sequence": 46}\n'
@@ -89,43 +88,28 @@ CORRUPTIONS = {
     "overdraft": ("load-results.csv", "3,rejected,insufficient_funds", "3,accepted,ok", "P5"),
     "false rejection": ("load-results.csv", "10,accepted,ok", "10,rejected,overflow", "P5"),
     "early day_closed": ("load-results.csv", "11,accepted,ok", "11,rejected,day_closed", "P5"),
-    "ambiguous but executed": ("load-requests.csv", "buy,10,10,,,", "buy,6,10,,,", "P5"),
-    "not ambiguous": ("load-results.csv", "11,accepted,ok", "11,rejected,ambiguous_day", "P5"),
-    "closed day executed": ("retry-results.csv", "rejected,day_closed", "accepted,ok", "P5"),
+    "undated ID reused": ("load-requests.csv", "7,I,X,buy,10,", "7,A,X,buy,6,", "P2"),
     "retry executed again": ("load-results.csv", "20,true", "35,false", "P2"),
     "retry renumbered": ("load-results.csv", "20,true", "21,true", "P2"),
     "conflict accepted": ("load-results.csv", "rejected,id_conflict", "accepted,ok", "P2"),
     "decision lost": (
         "retry-results.csv",
         "accepted,ok,0,50,true",
-        "rejected,day_closed,0,95,false",
+        "accepted,ok,0,95,false",
         "P2",
     ),
     "refused but applied": ("retry-results.csv", "90,false", "65,true", "refusal"),
-    "decision withheld": ("retry-requests.csv", "9,Z,,,,,5,,-1", "8,E,,,,,1,,-1", "P2"),
-    "day_changed before the close": (
-        "load-results.csv",
-        "9,refused,unavailable,0,,false,6,-1",
-        "9,unknown,day_changed,0,,false,6,-2",
-        "P2",
-    ),
-    "next day's decision withheld": (
-        "retry-requests.csv",
-        "deposit,9,Z,,,,,5,,-1",
-        "order,7,A,X,buy,10,10,,,-1",
-        "P2",
-    ),
-    "next day not assumed": ("retry-results.csv", "900,-2", "900,2", "P2"),
+    "decision withheld": ("load-results.csv", "unknown,timeout", "unknown,day_expired", "P5"),
     "gateway order": ("load-results.csv", "0,10,false", "0,25,false", "P4"),
     "real-time order": ("load-results.csv", "0,50,false", "0,5,false", "P1"),
     "shared sequence": ("load-results.csv", "0,30,false", "0,20,false", "P7"),
     "wrong exposure": ("accounts.jsonl", '"60.0"', '"0.0"', "P5"),
     "diverged digest": ("status.jsonl", '"bb"', '"bc"', "P3"),
     "ejected as diverged": ("status.jsonl", "inbound_loss", "digest_mismatch", "P3"),
-    "executed on another day": ("load-requests.csv", "buy,10,10,,,", "buy,10,10,,,1", "P2"),
-    "assumed day stated as certain": ("load-results.csv", "3000000,-1", "3000000,1", "P2"),
-    "decision with an assumed day": ("load-results.csv", "40,false,900,1", "40,false,900,-1", "P2"),
-    "missing result": ("load-results.csv", "11,accepted,ok,0,80,false,900,2\n", "", "record"),
+    "result with another date": ("load-results.csv", "3000000,0", f"3000000,{DAY}", "P2"),
+    "early expiry": ("status.jsonl", '_sequence": 75', '_sequence": 85', "P5"),
+    "two dates": ("status.jsonl", str(DAY), str(DAY + 1), "record"),
+    "missing result": ("load-results.csv", "11,accepted,ok,0,80,false,900,0\n", "", "record"),
     "unresolved": ("retry-results.csv", "accepted,ok,0,50", "unknown,timeout,0,", "record"),
     "pause": ("load-results.csv", ",901,", ",200000,", "P6"),
     "slow failover": ("load-results.csv", ",902,", ",1000001,", "P5"),
@@ -143,75 +127,45 @@ CORRUPTIONS = {
 }
 
 
-# Day 1 closes between sequence numbers 20 and 30. (ID, amount, day, sequence) of accepted deposits:
-DEPOSITS = [("A", 1, 1, 10), ("B", 1, 1, 20), ("B", 2, 2, 30), ("C", 1, 2, 40)]
+# (ID, amount, date, sequence) of accepted deposits:
+DEPOSITS = [("A", 1, DAY, 10), ("B", 1, "", 20), ("B", 2, DAY, 30)]
 
-# (ID, amount, requested day, sequence) of one more deposit: all its correct results.
-# A result is (reason, sequence, day), and is a duplicate if it has another sequence number.
-RESULTS_AROUND_CLOSE = {
-    ("A", 9, "", 15): {("id_conflict", 15, 1)},
-    ("A", 9, "", 25): {("id_conflict", 25, 1), ("ok", 25, 2)},
-    ("A", 9, "", 50): {("ok", 50, 2)},
-    ("A", 9, 1, 50): {("id_conflict", 50, 1)},
-    ("A", 9, -1, 50): set(),
-    ("B", 9, "", 50): {("id_conflict", 50, 2)},
-    # A duplicate's own sequence number is not reported, so it may have preceded the close.
-    ("B", 1, "", 50): {("ambiguous_day", 50, 1), ("ok", 20, 1)},
-    ("A", 1, -1, 50): {("ok", 10, 1)},
-    ("A", 1, -2, 50): {("ambiguous_day", 50, 1)},
-    ("B", 2, -1, 50): {("ok", 30, 2)},
-    ("C", 1, -1, 50): {("ok", 40, 2)},
-    ("C", 9, 1, 50): {("day_closed", 50, 1)},
-    ("C", 9, -1, 50): set(),
-    ("D", 1, 1, 50): {("day_closed", 50, 1)},
-    ("D", 1, -1, 50): set(),
-    ("D", 1, -2, 50): {("ok", 50, 2)},
+# (ID, amount, date) of one more deposit at sequence number 50: its only correct reason and sequence.
+RESULTS_BY_KEY = {
+    ("A", 1, DAY): ("ok", 10),
+    ("A", 1, ""): ("ok", 10),
+    ("A", 9, DAY): ("id_conflict", 50),
+    ("A", 9, ""): ("id_conflict", 50),
+    ("B", 1, ""): ("ok", 20),
+    ("B", 1, DAY): ("id_conflict", 50),
+    ("B", 2, ""): ("id_conflict", 50),
+    ("B", 2, DAY): ("ok", 30),
+    ("C", 1, ""): ("ok", 50),
+    ("C", 1, DAY): ("ok", 50),
 }
 
 
-def format_deposit(row, request, result):
-    """Returns the lines of the request file and the result file."""
-    request_id, amount, requested_day, own_sequence = request
-    reason, sequence, day = result
+def create_deposit(row, request, result):
+    request_id, amount, day, own_sequence = request
+    reason, sequence = result
     outcome = "accepted" if reason == "ok" else "rejected"
     duplicate = str(sequence != own_sequence).lower()
-    if reason == "ambiguous_day":
-        outcome, sequence = "unknown", ""
-    return (
-        f"0,1,deposit,7,{request_id},,,,,{amount},,{requested_day}\n",
-        f"{row},{outcome},{reason},0,{sequence},{duplicate},900,{day}\n",
+    return parse_attempt(
+        row,
+        f"0,1,deposit,7,{request_id},,,,,{amount},,{day}\n",
+        f"{row},{outcome},{reason},0,{sequence},{duplicate},900,{day or 0}\n",
     )
 
 
 def accepts_deposit_result(request, result):
-    deposits = [(deposit, ("ok", deposit[3], deposit[2])) for deposit in DEPOSITS]
-    deposits.append((request, result))
-    lines = [format_deposit(row, *deposit) for row, deposit in enumerate(deposits, 1)]
-    with tempfile.TemporaryDirectory() as path:
-        results = "".join(result_line for _, result_line in lines)
-        Path(path, "load-results.csv").write_text(RESULT_HEADER + results)
-        Path(path, "retry-results.csv").write_text(RESULT_HEADER)
-        days = TradingDays(Path(path))
+    deposits = [(deposit, ("ok", deposit[3])) for deposit in DEPOSITS]
+    deposits.append(((*request, 50), result))
+    attempts = [create_deposit(row, *deposit) for row, deposit in enumerate(deposits, 1)]
     try:
-        attempts = [parse_attempt(row, *pair) for row, pair in enumerate(lines, 1)]
-        check_account(7, attempts, [], days)
+        check_account(7, attempts, [], math.inf)
     except Violation:
         return False
     return True
-
-
-def insert_load_row(request, result):
-    """Returns the load files with one more row, in time order. `result` has no row number."""
-    requests = CORRECT_RECORD["load-requests.csv"].splitlines(keepends=True)[1:]
-    requests = sorted([*requests, request], key=lambda line: int(line.partition(",")[0]))
-    lines = CORRECT_RECORD["load-results.csv"].splitlines(keepends=True)[1:]
-    results = [line.partition(",")[2] for line in lines]
-    results.insert(requests.index(request), result)
-    return {
-        "load-requests.csv": REQUEST_HEADER + "".join(requests),
-        "load-results.csv": RESULT_HEADER
-        + "".join(f"{row},{line}" for row, line in enumerate(results, 1)),
-    }
 
 
 def check_files(files):
@@ -236,49 +190,20 @@ class CheckTest(unittest.TestCase):
                 content = CORRECT_RECORD[file].replace(correct, corrupt, 1)
                 self.assert_violation({file: content}, expected_prefix)
 
-    def test_accepts_only_the_correct_results_around_a_close(self):
-        reasons = ("ok", "id_conflict", "day_closed", "ambiguous_day")
-        for request, expected in RESULTS_AROUND_CLOSE.items():
+    def test_accepts_only_the_correct_result_of_each_key(self):
+        for request, expected in RESULTS_BY_KEY.items():
             with self.subTest(request):
-                sequences = [deposit[3] for deposit in (*DEPOSITS, request)]
-                results = itertools.product(reasons, sequences, (1, 2))
+                results = itertools.product(("ok", "id_conflict", "day_closed"), (10, 20, 30, 50))
                 accepted = {result for result in results if accepts_deposit_result(request, result)}
-                self.assertEqual(expected, accepted)
+                self.assertEqual({expected}, accepted)
 
-    def test_accepts_day_change_only_while_concurrent(self):
-        # Day 1 executes a row sent at 21000000. Day 2 answers the equal request at 22000900.
-        for time_us, latency_us, expected in (
-            (20999000, 999, ["P2"]),
-            (20999000, 1000, []),
-            (22000900, 900, []),
-            (22000901, 900, ["P2"]),
-        ):
-            with self.subTest(time_us=time_us, latency_us=latency_us):
-                files = insert_load_row(
-                    f"{time_us},2,order,7,A,X,buy,10,10,,,-1\n",
-                    f"unknown,day_changed,0,,false,{latency_us},-2\n",
-                )
-                violations = check_files(CORRECT_RECORD | files)
-                self.assertEqual(expected, [text.split(":")[0] for text in violations])
-
-    def test_accepts_ambiguous_day_only_after_its_original_was_sent(self):
-        for original_time_us, is_accepted in ((900, True), (901, False)):
-            with self.subTest(original_time_us):
-                request, result = format_deposit(1, ("A", 1, 1, 10), ("ok", 10, 1))
-                original = parse_attempt(1, request, result)._replace(time_us=original_time_us)
-                request, result = format_deposit(2, ("A", 1, "", 50), ("ambiguous_day", 50, 1))
-                attempts = [original, parse_attempt(2, request, result)]
-                days = types.SimpleNamespace(get_possible_days=lambda _: (1, 1))
-                with contextlib.nullcontext() if is_accepted else self.assertRaises(Violation):
-                    check_account(7, attempts, [], days)
-
-    def test_retries_an_unknown_row_with_its_assumed_day_and_then_dated(self):
+    def test_retries_an_unknown_row_unchanged(self):
         with tempfile.TemporaryDirectory() as path:
             for name in ("load-requests.csv", "load-results.csv"):
                 Path(path, name).write_text(CORRECT_RECORD[name])
             write_retries(Path(path))
             self.assertEqual(
-                REQUEST_HEADER + "0,2,cancel,7,C,,,,,,A,-1\n20,2,cancel,7,C,,,,,,A,1\n",
+                REQUEST_HEADER + "0,2,cancel,7,C,,,,,,A,\n",
                 Path(path, "retry-requests.csv").read_text(),
             )
 

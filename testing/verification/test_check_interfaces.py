@@ -7,10 +7,12 @@ import unittest
 from pathlib import Path
 
 from check_interfaces import check_directory
+from interfaces.checking.partition_model import OUTCOMES
 from interfaces.checking.promises import check_promises
 from interfaces.observations import (
     Answer,
     Command,
+    DateChange,
     Message,
     Query,
     Reading,
@@ -21,13 +23,35 @@ from interfaces.observations import (
 )
 from request_fields import Request, format_fields
 
+DAYS = 20270110, 20270111, 20270112
 DEPOSIT = Request("deposit", 7, "D", amount=1_000_000)
-ORDER = Request("order", 7, "A", "X", "buy", 6, 100_000, client="desk-a")
-FILL = Request("fill", 7, "F", quantity=2, price=90_000, order_id="A")
+ORDER = Request("order", 7, "A", "X", "buy", 6, 100_000, client="desk-a", trading_day=DAYS[0])
+FILL = Request("fill", 7, "F", quantity=2, price=90_000, order_id="A", order_day=DAYS[0])
 CANCEL = Request("cancel", 7, "C", "Y", "buy", order_id="A", client="desk-b")
 NODE = {"partition": 0, "role": "risk", "ejection_cause": None, "digests": {"1": "aa"}}
 BACKUP_SEQUENCE = 14
-DAY_UNPROVEN = Answer("unknown", "day_unproven")
+REASONS = (
+    "ok late_fill kill_switch id_conflict day_closed day_expired day_not_started"
+    " possible_duplicate order_day_required"
+).split()
+SECOND, THIRD = (ORDER._replace(id="E", trading_day=day) for day in DAYS[1:])
+# Name: (request, whether it is a flagged FIX resend, its reason if it is no duplicate).
+REASONS_ON_THIRD_DAY = {
+    "dropped date": (ORDER, False, "day_expired"),
+    "future date": (THIRD._replace(trading_day=DAYS[2] + 1), False, "day_not_started"),
+    "order of an ended date": (SECOND._replace(id="G"), False, "day_closed"),
+    "deposit of an ended date": (DEPOSIT._replace(id="G", trading_day=DAYS[1]), False, "ok"),
+    "reused ID": (THIRD, False, "kill_switch"),
+    "resend with a new time": (THIRD, True, "possible_duplicate"),
+    "undated ID of a kept date": (SECOND._replace(quantity=1, trading_day=0), False, "id_conflict"),
+    "undated ID": (DEPOSIT._replace(amount=1), False, "id_conflict"),
+    "fill with a request's ID": (FILL._replace(id="D"), False, "late_fill"),
+    "fill without day": (
+        FILL._replace(id="G", order_id="E", order_day=0),
+        False,
+        "order_day_required",
+    ),
+}
 
 
 def add_row(record, sequence, fields, partition=0):
@@ -36,19 +60,18 @@ def add_row(record, sequence, fields, partition=0):
     record.audit.append(row | fields)
 
 
-def add_decision(record, sequence, request, reason="ok", interface="http", day=1, original=None):
-    outcome = {"ok": "accepted", "ambiguous_day": "unknown"}.get(reason, "rejected")
-    decision = {"outcome": outcome, "reason": reason}
-    fields = format_fields(request) | {"gateway": 1, "trading_day": day} | decision
+def add_decision(record, sequence, request, reason="ok", interface="http", original=None):
+    decision = {"outcome": OUTCOMES.get(reason, "rejected"), "reason": reason}
+    fields = format_fields(request) | {"gateway": 1} | decision
     add_row(record, sequence, fields | ({"duplicate_of": original} if original else {}))
-    answer_day = day - 1 if reason == "ambiguous_day" else day
-    answer = Answer(*decision.values(), 0, original or sequence, bool(original), answer_day)
+    answer = Answer(
+        *decision.values(), 0, original or sequence, bool(original), request.trading_day
+    )
     add_submission(record, sequence, request, answer, interface)
 
 
 def add_submission(record, time, request, answer, interface="http"):
-    message = Message(request, creation_time=time)
-    record.submissions.append(Submission(interface, 1, time, time + 0.5, message, answer))
+    record.submissions.append(Submission(interface, 1, time, time + 0.5, Message(request), answer))
 
 
 def add_command(record, sequence, effect, fields):
@@ -60,6 +83,7 @@ def add_command(record, sequence, effect, fields):
 def create_original():
     nodes = [NODE | {"name": name} for name in ("risk-1", "risk-2")]
     record = Record(status=[{"nodes": nodes, "partitions": []}])
+    record.date_changes.append(DateChange(DAYS[0], 0, 0, 0, []))
     add_decision(record, 1, DEPOSIT, interface="replay")
     add_decision(record, 2, Request("withdrawal", 7, "W", amount=10_000), interface="replay")
     add_decision(record, 3, ORDER, interface="fix")
@@ -76,14 +100,11 @@ def create_original():
         add_command(record, sequence, setting, {"type": command, "setting": setting})
         add_decision(record, sequence + 1, ORDER._replace(id=command), reason)
     record.commands.append(Command("backup", BACKUP_SEQUENCE, BACKUP_SEQUENCE + 0.5))
-    close_day(record, 15, day=1)
-    add_decision(record, 16, DEPOSIT, "ambiguous_day", "replay", day=2)
-    add_decision(record, 17, ORDER, interface="fix", original=3)
-    record.submissions[-1] = record.submissions[-1]._replace(message=Message(ORDER, 0, 2.9, True))
-    add_decision(record, 18, DEPOSIT, day=2)
-    record.submissions[-1] = record.submissions[-1]._replace(
-        message=Message(DEPOSIT, day=2), answer=Answer("unknown", "timeout")
-    )
+    change_date(record, 15, DAYS[1])
+    add_decision(record, 17, DEPOSIT._replace(amount=1), "id_conflict", "replay")
+    add_decision(record, 18, DEPOSIT._replace(trading_day=DAYS[1]))
+    replace_last_submission(record, answer=Answer("unknown", "timeout"))
+    add_decision(record, 19, ORDER, interface="fix", original=3)
     add_submission(record, 19, FILL._replace(client="desk-a"), Answer("forbidden", "no fills"))
     controls = {"firm": [False, 5, None], "client desk-a": [True, None, None]}
     record.readings = [
@@ -101,6 +122,7 @@ def create_restored(original):
     rows = [row for row in original.audit if row["sequence"] <= BACKUP_SEQUENCE]
     sequences = [BACKUP_SEQUENCE] * 2
     record = Record(audit=rows, feed=rows, status=original.status, restored_sequences=sequences)
+    record.date_changes = original.date_changes[:1]
     add_decision(record, 30, ORDER, original=3)
     return record
 
@@ -120,15 +142,14 @@ CORRUPTIONS = {
     "kill switch ignored": accept_instead("kill_switch"),
     "retry executed again": ("audit", ', "duplicate_of": 3', "", "decision"),
     "repeated sequence": ("audit", '"sequence": 2,', '"sequence": 1,', "P7"),
-    "undated deposit credited twice": ("submissions", ', "day": 2', "", "refusal"),
-    "assumed day not searched": ("submissions", '"day": 2', '"day": -2', "refusal"),
+    "undated deposit credited twice": ("submissions", ', "trading_day": 20270111', "", "refusal"),
     "refused but applied": ("submissions", '"unknown"', '"refused"', "refusal"),
     "other values executed": ("submissions", '"amount": 10000}', '"amount": 10001}', "P1"),
     "other client recorded": ("submissions", '"desk-a"', '"desk-b"', "P1"),
     "retry reported as new": ("submissions", '"duplicate": true', '"duplicate": false', "P1"),
-    "answer renumbered": ("submissions", '"sequence": 16,', '"sequence": 15,', "P1"),
+    "answer renumbered": ("submissions", '"sequence": 9,', '"sequence": 8,', "P1"),
     "real-time order": ("submissions", '"end_time": 2.5', '"end_time": 0.5', "P1"),
-    "decision of an earlier day": ("submissions", '_time": 2.9', '_time": 17', "FIX day"),
+    "decision of another date": ("submissions", "20270110}", "20270111}", "P1"),
     "permission ignored": ("submissions", '"forbidden"', '"refused"', "permissions"),
     "permission denied": ("submissions", '"unknown"', '"forbidden"', "permissions"),
     "wrong clock": ("audit", "01T00:00:07", "03T00:00:07", "P13"),
@@ -139,12 +160,18 @@ CORRUPTIONS = {
     "state from the past": ("readings", '6.6, "end_time": 8.7', '20, "end_time": 21', "reading"),
     "decision not found": ("readings", "insufficient_funds", "not_found", "reading"),
     "wrong export": ("readings", "199.0000", "99.0000", "reading"),
-    "stale export": ("readings", '"sequence": 19', '"sequence": 15', "stale reading"),
+    "stale export": ("readings", '"sequence": 19', '"sequence": 5', "stale reading"),
     "hidden kill switch": ("readings", "[true", "[false", "reading"),
-    "close without a command": ("commands", "close 1", "backup", "operator command: no"),
-    "command without effect": ("commands", '"backup"', '"close 2"', "operator command: Command"),
+    "expiry without a cause": ("date_changes", "[16, 16]", "[14, 14]", "operator command: no"),
+    "date changed late": ("date_changes", "[16, 16]", "[19, 19]", "schedule"),
+    "command without effect": (
+        "commands",
+        '"backup"',
+        '"firm: engaged"',
+        "operator command: Command",
+    ),
     "feed differs": ("feed", '"sequence": 2,', '"sequence": 1,', "feed"),
-    "backup omits a decision": ("commands", '"start_time": 14', '"start_time": 17', "backup"),
+    "backup omits a decision": ("commands", '"start_time": 14', '"start_time": 18', "backup"),
     "restored history differs": ("*", '"id": "W"', '"id": "V"', "backup"),
     "diverged digest": ("status", '"aa"', '"ab"', "P3"),
     "incident": ("incidents", "", '"privacy: a leak"', "privacy"),
@@ -173,12 +200,26 @@ def replace_last_submission(record, **fields):
     record.submissions[-1] = record.submissions[-1]._replace(**fields)
 
 
-def close_day(record, sequence, day):
-    add_command(record, sequence, f"close {day}", {"type": "end_of_day", "trading_day": day})
+def change_date(record, sequence, day):
+    """The orders expire at `sequence`, and `day` begins at the next one."""
+    expiry = {"type": "end_of_day", "outcome": "accepted", "trading_day": day - 1}
+    for partition in (0, 1):
+        add_row(record, sequence, expiry, partition)
+    record.date_changes.append(DateChange(day, sequence, sequence + 1.5, 0, [sequence + 1] * 2))
 
 
 def list_violation_kinds(original):
     return [text.partition(":")[0] for text in check_promises(original, create_restored(original))]
+
+
+def accepts_reason(request, is_resend, reason):
+    original = create_original()
+    add_decision(original, 22, SECOND, "kill_switch")
+    change_date(original, 23, DAYS[2])
+    add_decision(original, 25, THIRD._replace(id="H"), "kill_switch")
+    add_decision(original, 26, request, reason, "fix")
+    replace_last_submission(original, message=Message(request, is_resend=is_resend))
+    return not list_violation_kinds(original)
 
 
 class CheckInterfacesTest(unittest.TestCase):
@@ -196,7 +237,7 @@ class CheckInterfacesTest(unittest.TestCase):
                 )
 
     def test_rejects_each_empty_file(self):
-        for name in ("submissions", "commands", "audit", "feed", "status"):
+        for name in ("submissions", "commands", "date_changes", "audit", "feed", "status"):
             with self.subTest(name):
                 self.assertNotEqual([], find_violations(name, lambda _: ""))
 
@@ -213,53 +254,26 @@ class CheckInterfacesTest(unittest.TestCase):
     def test_matches_a_retry_with_its_own_row_after_a_timeout(self):
         original = create_original()
         request = DEPOSIT._replace(id="E")
-        add_decision(original, 22, request, day=2)
-        add_decision(original, 23, request, day=2, original=22)
+        add_decision(original, 22, request)
+        add_decision(original, 23, request, original=22)
         replace_last_submission(original, answer=Answer("unknown", "timeout"))
-        add_decision(original, 28, request, day=2, original=22)
+        add_decision(original, 28, request, original=22)
         self.assertEqual([], list_violation_kinds(original))
         original.audit.pop()
         self.assertEqual(["P13"], list_violation_kinds(original))
 
-    def test_rejects_rejection_by_an_assumed_day(self):
-        original = create_original()
-        add_decision(original, 22, DEPOSIT._replace(id="E"), "day_closed", "replay")
-        self.assertIn("P1, P2 (replay)", list_violation_kinds(original))
-        day_change = Answer("unknown", "day_changed", 0, None, False, -2)
-        replace_last_submission(original, answer=day_change)
-        self.assertEqual([], list_violation_kinds(original))
-
-    def test_rejects_unproven_day_before_day_3(self):
-        for time, expected in ((22, ["FIX day"]), (26, [])):
-            with self.subTest(time=time):
-                original = create_original()
-                close_day(original, 25, day=2)
-                add_submission(original, time, ORDER._replace(id="E"), DAY_UNPROVEN, "fix")
-                self.assertEqual(expected, list_violation_kinds(original))
-
-    def test_rejects_execution_with_unproven_day(self):
-        original = create_original()
-        close_day(original, 22, day=2)
-        add_decision(original, 24, ORDER._replace(id="E"), "kill_switch", "fix", day=3)
-        self.assertEqual([], list_violation_kinds(original))
-        replace_last_submission(original, answer=DAY_UNPROVEN)
-        self.assertEqual(["refusal"], list_violation_kinds(original))
-
-    def test_rejects_unproven_day_if_a_kept_day_has_the_decision(self):
-        previous, current = ORDER._replace(id="E"), ORDER._replace(id="G")
-        for name, time, request, expected in (
-            ("previous day", 28, previous, ["FIX day"]),
-            ("current day", 28, current, ["FIX day"]),
-            ("concurrent decision", 26, current, []),
-            ("other values", 28, current._replace(quantity=1), []),
-            ("expired day", 28, ORDER, []),
-        ):
+    def test_accepts_only_the_correct_reason_of_each_key(self):
+        for name, (request, is_resend, expected) in REASONS_ON_THIRD_DAY.items():
             with self.subTest(name):
+                accepted = [item for item in REASONS if accepts_reason(request, is_resend, item)]
+                self.assertEqual([expected], accepted)
+
+    def test_accepts_a_gateways_own_answer_only_for_a_date_that_has_not_begun(self):
+        for day, expected in ((DAYS[1], ["P1, P2 (fix)"]), (DAYS[2], [])):
+            with self.subTest(day):
                 original = create_original()
-                add_decision(original, 22, previous, "kill_switch", day=2)
-                close_day(original, 23, day=2)
-                add_decision(original, 26, current, "kill_switch", day=3)
-                add_submission(original, time, request, DAY_UNPROVEN, "fix")
+                answer = Answer("unknown", "day_not_started")
+                add_submission(original, 22, ORDER._replace(trading_day=day), answer, "fix")
                 self.assertEqual(expected, list_violation_kinds(original))
 
     def test_rejects_record_without_readings(self):

@@ -204,7 +204,7 @@ class FaultInjector:
     def _close_day(self, kill_count, duration_seconds):
         """The kills can make the cluster refuse the command, so it is repeated."""
         gateway = self.gateway
-        command = [gateway.launcher, "end-of-day", gateway.cluster_directory, "--trading-day", "1"]
+        command = [gateway.launcher, "end-of-day", gateway.cluster_directory]
         attempt_count = 20 if kill_count else 1
         retry_script = f'for attempt in $(seq {attempt_count}); do "$@" && break; done'
         self.close_processes.append(gateway.start_process("sh", "-c", retry_script, "sh", *command))

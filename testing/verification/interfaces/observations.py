@@ -9,10 +9,9 @@ from request_fields import Fields, Request
 
 
 class Message(NamedTuple):
-    """A request as a client sends it. FIX dates it by `creation_time`, the others by `day`."""
+    """A request as a client sends it. `creation_time` is its TransactTime over FIX."""
 
     request: Request
-    day: int = 0
     creation_time: float = 0
     is_resend: bool = False
 
@@ -40,13 +39,17 @@ class Submission(NamedTuple):
 
 
 class Query(NamedTuple):
-    """`subject` is account, order, decision or controls. Only the last has a `partition`."""
+    """`subject` is account, order, decision or controls. Only the last has a `partition`.
+
+    The report of a repeated acceptance describes no order that follows its `max_sequence`.
+    """
 
     subject: str
     account: int = 0
     id: str = ""
     day: int = 0
     partition: int = 0
+    max_sequence: int = 0
 
 
 class Reading(NamedTuple):
@@ -61,11 +64,21 @@ class Reading(NamedTuple):
 
 
 class Command(NamedTuple):
-    """A successful operator command. `effect` is an audit row's setting, `close N` or `backup`."""
+    """A successful operator command. `effect` is an audit row's setting, `expire` or `backup`."""
 
     effect: str
     start_time: float
     end_time: float
+
+
+class DateChange(NamedTuple):
+    """All clocks moved to `clock_offset`, and `day` began at `sequences`, by partition."""
+
+    day: int
+    start_time: float
+    end_time: float
+    clock_offset: int
+    sequences: list[int]
 
 
 @dataclasses.dataclass
@@ -75,6 +88,8 @@ class Record:
     submissions: list[Submission] = dataclasses.field(default_factory=list)
     readings: list[Reading] = dataclasses.field(default_factory=list)
     commands: list[Command] = dataclasses.field(default_factory=list)
+    # The first one is the start of the cluster.
+    date_changes: list[DateChange] = dataclasses.field(default_factory=list)
     audit: list[Fields] = dataclasses.field(default_factory=list)
     feed: list[Fields] = dataclasses.field(default_factory=list)
     status: list[Fields] = dataclasses.field(default_factory=list)

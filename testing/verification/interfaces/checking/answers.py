@@ -1,82 +1,40 @@
 """Matches the clients' answers with the audit's rows, in both directions."""
 
-import bisect
 import collections
+import math
 from collections.abc import Iterator
 
-from interfaces.checking.partition_model import (
-    UNEXECUTED_REASONS,
-    Entry,
-    PartitionModel,
-    is_executed,
-    is_retry,
-)
+from interfaces.checking.partition_model import Entry
 from interfaces.checking.timeline import Timeline, get_row_time
-from interfaces.observations import Answer, Record, Submission
+from interfaces.observations import Record, Submission
 from interfaces.settings import is_permitted
 from request_fields import Request
 
 # Two sequencers' clocks count as agreeing within this tolerance.
 CLOCK_TOLERANCE_SECONDS = 1
-# The decisions of the current and the previous day are kept.
-DECISION_DAY_COUNT = 2
-# The recorder shares the gateways' clock, and answers their TestRequests within this time.
-MAX_CLIENT_CLOCK_ERROR_SECONDS = 15
+DATE_REASONS = ("day_expired", "day_not_started")
 
 
 def is_definite(submission: Submission) -> bool:
     answer = submission.answer
-    if answer.reason in ("ambiguous_day", "day_changed"):
-        return submission.interface != "fix"  # FIX also reports them after a query.
-    return answer.outcome in ("accepted", "rejected") or answer.reason == "day_expired"
+    return answer.outcome in ("accepted", "rejected") or answer.reason in DATE_REASONS
 
 
-def has_time_of(entry: Entry, submission: Submission) -> bool:
-    tolerance, row_time = CLOCK_TOLERANCE_SECONDS, get_row_time(entry.row)
-    return submission.start_time - tolerance <= row_time <= submission.end_time + tolerance
-
-
-def list_reports(submission: Submission, entry: Entry, answer: Answer) -> list[Answer]:
-    """Returns what the interface of `submission` may report for the cluster's `answer`."""
-    day = answer.trading_day or 0
-    is_assumed = submission.interface in ("submit", "replay") and submission.message.day <= 0
-    if not is_assumed or answer.reason not in ("day_closed", "id_conflict") or day == entry.day:
-        return [answer]
-    return [Answer("unknown", "day_changed", answer.partition, None, False, -(day + 1))]
-
-
-def get_expected_answers(submission: Submission, entry: Entry) -> list[Answer]:
-    """Returns the answers that are right if `submission` caused `entry`; none if it cannot have."""
-    message, dated, undated = submission.message, entry.dated_answer, entry.undated_answer
-    if submission.interface == "fix":
-        # The gateway chooses the day. It must search both days before it executes a resend.
-        is_executed_resend = message.is_resend and is_executed(entry.row)
-        answers = [undated] if is_executed_resend else [dated, undated, entry.assumed_day_answer]
-    elif message.day == 0:
-        answers = [undated]
-    elif abs(message.day) == entry.row["trading_day"]:
-        answers = [dated if message.day > 0 else entry.assumed_day_answer]
-    else:
-        answers = []
-    return [
-        report for answer in answers if answer for report in list_reports(submission, entry, answer)
-    ]
+def has_flag_of(entry: Entry, submission: Submission) -> bool:
+    return (submission.interface == "fix" and submission.message.is_resend) in entry.resend_flags
 
 
 class AnswerChecker:
     def __init__(self, record: Record, timeline: Timeline) -> None:
         self._timeline = timeline
-        self._close_times: list[float] = []
+        self._changes = record.date_changes
         # By request and gateway.
         self._unmatched: dict[tuple[Request, int], list[Entry]] = collections.defaultdict(list)
-        model = PartitionModel(timeline.partition)
-        self._originals = model.originals
-        for row in timeline.rows:
+        model = timeline.create_model()
+        for row in timeline.model_rows:
             entry = model.apply_row(row)
             if entry and not record.is_restored(row):
                 self._unmatched[entry.request, row.get("gateway", 0)].append(entry)
-            if model.day > len(self._close_times) + 1:
-                self._close_times.append(get_row_time(row))
 
     def check_submissions(self) -> Iterator[str]:
         attempts = collections.defaultdict(list)
@@ -86,10 +44,6 @@ class AnswerChecker:
             attempts[key].append(submission)
             if is_definite(submission):
                 yield from self._match_answer(submission, self._unmatched[key])
-            elif submission.answer.reason == "day_unproven":
-                yield from self._check_unproven_day(submission)
-            elif submission.message.day <= 0 < (submission.answer.trading_day or 0):
-                yield f"assumed day: a retry with the day of {submission} could be executed twice"
         for key, entries in self._unmatched.items():
             for entry in entries:
                 if not any(self._can_cause(submission, entry) for submission in attempts[key]):
@@ -97,59 +51,54 @@ class AnswerChecker:
 
     def _match_answer(self, submission: Submission, entries: list[Entry]) -> Iterator[str]:
         # An attempt that timed out can have left an equal row within the same sequence bounds.
-        for entry in sorted(entries, key=lambda item: not has_time_of(item, submission)):
-            for expected in get_expected_answers(submission, entry):
-                pairs = zip(submission.answer, expected)
-                is_equal = all(actual in (None, value) for actual, value in pairs)
-                if is_equal and self._timeline.is_during(entry.row, submission):
-                    entries.remove(entry)
-                    yield from self._check_times(submission, entry, expected)
-                    return
-        yield f"P1, P2 ({submission.interface}): {submission} matches none of {entries}"
-
-    def _check_times(self, submission: Submission, entry: Entry, answer: Answer) -> Iterator[str]:
-        tolerance = CLOCK_TOLERANCE_SECONDS
-        if not has_time_of(entry, submission):
-            yield f"P13: the time of {entry.row} is outside {submission}"
-        if submission.interface == "fix" and answer.reason not in UNEXECUTED_REASONS:
-            creation_time, day = submission.message.creation_time, answer.trading_day or 0
-            if day < self._find_day(creation_time - tolerance):
-                yield f"FIX day: {submission} got the decision of a day before its TransactTime"
-            if is_executed(entry.row) and day > self._find_day(creation_time + tolerance) + 1:
-                yield f"FIX day: {submission} was executed after its day had expired"
-
-    def _check_unproven_day(self, submission: Submission) -> Iterator[str]:
-        """The gateway states that an expired day may have the decision, and no kept day has it."""
-        latest_day = self._find_day(submission.end_time + CLOCK_TOLERANCE_SECONDS)
-        earliest_time = submission.message.creation_time - MAX_CLIENT_CLOCK_ERROR_SECONDS
-        if latest_day - self._find_day(earliest_time) < DECISION_DAY_COUNT:
-            yield f"FIX day: no day that can have it had expired at {submission}"
-        request = submission.message.request
-        lower_bound, _ = self._timeline.get_bounds(submission)
-        for day in range(latest_day, latest_day - DECISION_DAY_COUNT, -1):
-            original = self._originals.get((day, request.account, request.id))
+        for entry in sorted(entries, key=lambda item: not self._has_time_of(item, submission)):
+            pairs = zip(submission.answer, entry.answer)
             if (
-                original
-                and original.answer.reason != "day_closed"
-                and (original.answer.sequence or 0) <= lower_bound
-                and is_retry(original.request, request, day)
+                all(actual in (None, value) for actual, value in pairs)
+                and has_flag_of(entry, submission)
+                and self._timeline.is_during(entry.row, submission)
             ):
-                yield f"FIX day: {submission} must have the decision {original.answer}"
+                if self._has_time_of(entry, submission):
+                    entries.remove(entry)
+                    return
+                if not self._is_outside_calendar(submission):
+                    entries.remove(entry)
+                    yield f"P13: the time of {entry.row} is outside {submission}"
+                    return
+        if not self._is_outside_calendar(submission):
+            yield f"P1, P2 ({submission.interface}): {submission} matches none of {entries}"
 
-    def _find_day(self, time: float) -> int:
-        return 1 + bisect.bisect(self._close_times, time)
+    def _is_outside_calendar(self, submission: Submission) -> bool:
+        """A FIX gateway answers by itself for a date whose boundaries it has not received."""
+        day = submission.message.request.trading_day
+        start_time = next((item.end_time for item in self._changes if item.day == day), math.inf)
+        return (
+            submission.interface == "fix"
+            and submission.answer.reason == "day_not_started"
+            and day > self._changes[0].day
+            and submission.start_time < start_time
+        )
+
+    def _has_time_of(self, entry: Entry, submission: Submission) -> bool:
+        """While the clocks move, either offset is right."""
+        start_time = submission.start_time - CLOCK_TOLERANCE_SECONDS
+        end_time = submission.end_time + CLOCK_TOLERANCE_SECONDS
+        end_times = [*(change.end_time for change in self._changes[1:]), math.inf]
+        return any(
+            start_time <= get_row_time(entry.row) - change.clock_offset <= end_time
+            for change, offset_end_time in zip(self._changes, end_times)
+            if change.start_time <= end_time and start_time <= offset_end_time
+        )
 
     def _can_cause(self, submission: Submission, entry: Entry) -> bool:
-        """A gateway's search for the trading day adds rows, of which only one can execute."""
         lower_bound, _ = self._timeline.get_bounds(submission)
-        if entry.row["sequence"] <= lower_bound or not is_permitted(entry.request):
-            return False
-        if submission.interface in ("fix", "http") and not is_executed(entry.row):
-            return True
-        if submission.answer.reason == "day_unproven":
-            return False
-        is_unknown = submission.answer.outcome == "unknown" and not is_definite(submission)
-        return is_unknown and bool(get_expected_answers(submission, entry))
+        return (
+            entry.row["sequence"] > lower_bound
+            and is_permitted(entry.request)
+            and submission.answer.outcome == "unknown"
+            and not is_definite(submission)
+            and has_flag_of(entry, submission)
+        )
 
 
 def check_permissions(timeline: Timeline) -> Iterator[str]:
@@ -165,7 +114,7 @@ def check_batch_order(timeline: Timeline) -> Iterator[str]:
     last_sequences: dict[tuple[int, str, float], int] = {}
     for submission in timeline.submissions:
         answer = submission.answer
-        if answer.sequence and not answer.duplicate and answer.reason not in UNEXECUTED_REASONS:
+        if answer.sequence and not answer.duplicate:
             batch = submission.gateway, submission.message.request.client, submission.start_time
             if answer.sequence <= last_sequences.get(batch, 0):
                 yield f"P4: {submission} precedes an earlier request of its batch"

@@ -8,8 +8,8 @@ from interfaces.settings import REQUEST_TYPES
 
 REASONS = (
     "late_fill insufficient_funds overflow unknown_account unknown_order order_mismatch"
-    " excess_settlement id_conflict ambiguous_day day_closed day_expired malformed kill_switch"
-    " quantity_limit value_limit"
+    " excess_settlement id_conflict id_in_use day_closed day_expired day_not_started kill_switch"
+    " order_day_required possible_duplicate quantity_limit value_limit"
 ).split()
 ORDER_STATUSES = ("open", "partially_filled", "filled", "cancelled", "rejected", "closed")
 RESTORED_CASES = (
@@ -24,6 +24,7 @@ ORIGINAL_CASES = (
     *(f"outcome {outcome}" for outcome in ("refused", "unknown", "forbidden")),
     *(f"order status {status}" for status in ORDER_STATUSES),
     *(f"day {day} over {interface}" for day in (1, 2, 3) for interface in ("fix", "http")),
+    "undated over http",
     "answer over submit",
     "reading over submit",
     "retry over replay",
@@ -32,6 +33,7 @@ ORIGINAL_CASES = (
 
 
 def list_cases(record: Record) -> Iterator[str]:
+    day_names = {item.day: f"day {index}" for index, item in enumerate(record.date_changes, 1)}
     for submission in record.submissions:
         answer, interface = submission.answer, submission.interface
         yield f"outcome {answer.outcome}"
@@ -43,7 +45,8 @@ def list_cases(record: Record) -> Iterator[str]:
             yield f"retry over {interface}"
         elif answer.outcome == "accepted":
             yield f"accepted {submission.message.request.type}"
-            yield f"day {answer.trading_day} over {interface}"
+            day = submission.message.request.trading_day
+            yield f"{day_names.get(day, 'undated' if day == 0 else 'unused day')} over {interface}"
     for reading in record.readings:
         yield f"reading over {reading.interface}"
         if "status" in reading.fields:

@@ -10,11 +10,11 @@ from request_fields import Fields
 
 
 def get_effect(row: Fields) -> str:
-    return f"close {row['trading_day']}" if row["type"] == "end_of_day" else row.get("setting", "")
+    return "expire" if row["type"] == "end_of_day" else row.get("setting", "")
 
 
 def check_commands(record: Record, timeline: Timeline) -> Iterator[str]:
-    """Each command has its effect while it runs, and no mistake or clock (P13) has one."""
+    """Commands and date changes take effect as they run, and no mistake or wrong clock does."""
     rows = [
         row
         for row in timeline.rows
@@ -34,6 +34,18 @@ def check_commands(record: Record, timeline: Timeline) -> Iterator[str]:
         needs_row = int(target) in timeline.accounts if scope == "account" else scope != "backup"
         if needs_row and not sequences:
             yield f"operator command: {command} has no row in partition {timeline.partition}"
+    for previous, change in itertools.pairwise(record.date_changes):
+        start = {"partition": timeline.partition, "sequence": change.sequences[timeline.partition]}
+        sequences = {
+            row["sequence"]
+            for row in rows
+            if (get_effect(row), row.get("trading_day")) == ("expire", previous.day)
+            and timeline.is_during(row, change)
+            and row["sequence"] < start["sequence"]
+        }
+        explained_sequences |= sequences
+        if not record.is_restored(start) and not (sequences and timeline.is_during(start, change)):
+            yield f"schedule: partition {timeline.partition} has no expiry and start in {change}"
     for row in rows:
         if row["sequence"] not in explained_sequences:
             yield f"operator command: no running command was meant to cause {row}"

@@ -4,12 +4,13 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from interfaces.checking.partition_model import Original, PartitionModel
+from interfaces.checking.partition_model import Key, Original, PartitionModel
 from interfaces.checking.timeline import Timeline
 from interfaces.observations import Query, Reading
 from request_fields import Fields, format_fields, format_money
 
 NOT_FOUND = {"reason": "not_found"}
+EXPIRED = {"reason": "day_expired", "is_forgotten": True}
 
 
 class Window(NamedTuple):
@@ -31,52 +32,69 @@ def describe_account(model: PartitionModel, number: int) -> Fields:
         "filled_exposure": format_money(account.filled_exposure),
         "open_orders": len(account.open_orders),
         "partition": model.partition,
-        "trading_day": model.day,
     }
+
+
+def find_open_order(model: PartitionModel, query: Query) -> Original | None:
+    order = model.get_account(query.account).open_orders.get(query.id)
+    if order is None or query.day not in (0, order.trading_day):
+        return None
+    return model.originals[Key(order.trading_day, query.account, query.id)]
 
 
 def describe_order(model: PartitionModel, order: Original) -> Fields:
     request, answer = order.request, order.answer
+    open_order = model.get_account(request.account).open_orders.get(request.id)
     open_quantity = 0
     if answer.outcome == "rejected":
         status = "rejected"
-    elif answer.trading_day != model.day:
-        status = "closed"
-    elif open_order := model.get_account(request.account).open_orders.get(request.id):
+    elif open_order and open_order.trading_day == request.trading_day:
         status = "partially_filled" if order.filled_quantity else "open"
         open_quantity = open_order.quantity
+    elif order.is_filled:
+        status = "filled"
     else:
-        status = "filled" if order.is_filled else "cancelled"
-    may_be_closed = order.follows_fill and status in ("filled", "cancelled")
-    may_lack_totals = may_be_closed or status in ("rejected", "closed")
+        status = "closed" if model.expiry_sequence > (answer.sequence or 0) else "cancelled"
     return {
-        "has_quantities": {True, False} if may_lack_totals else True,
+        "has_quantities": {True, False} if status == "rejected" else True,
         **format_fields(request),
         **answer._asdict(),
-        "status": {status, "closed"} if may_be_closed else status,
+        "status": status,
         "open_quantity": open_quantity,
         "filled_quantity": order.filled_quantity,
         "filled_value": format_money(order.filled_value),
     }
 
 
-def answer_query(model: PartitionModel, query: Query) -> Fields:
-    """Returns every field that a reading may have. A set holds alternative values."""
+def list_answers(model: PartitionModel, query: Query) -> list[Fields]:
+    """Each answer has every field that a reading may have. A set holds alternative values."""
     if query.subject == "controls":
-        return {"controls": model.controls.list_controls()}
+        return [{"controls": model.controls.list_controls()}]
     if query.subject == "account":
-        return describe_account(model, query.account)
-    if 0 < query.day < model.day - 1:
-        return {"reason": "day_expired"}
-    for day in [query.day] if query.day else [model.day, model.day - 1]:
-        original = model.originals.get((day, query.account, query.id))
-        if original and not query.day and original.answer.reason == "day_closed":
-            continue
-        if original and query.subject == "decision":
-            return original.answer._replace(duplicate=True)._asdict()
-        if original and original.request.type == "order":
-            return describe_order(model, original)
-    return NOT_FOUND
+        return [describe_account(model, query.account)]
+    if query.subject == "order" and (order := find_open_order(model, query)):
+        return [describe_order(model, order)]
+    key = Key(query.day, query.account, query.id)
+    originals = model.find_originals(key)
+    if query.subject == "decision":
+        originals = originals or model.find_originals(key._replace(is_venue_event=True))
+    if not originals:
+        return [EXPIRED if model.is_expired(query.day) else NOT_FOUND]
+    original = originals[0]
+    if query.subject == "decision":
+        answer = original.answer._replace(duplicate=True, trading_day=query.day)._asdict()
+        return [answer, EXPIRED] if model.is_dropped(original) else [answer]
+    if original.request.trading_day != query.day:
+        original = next(iter(model.list_dated_originals(key)), None)
+    if original is None:
+        return [EXPIRED]
+    return [describe_order(model, original) if original.request.type == "order" else NOT_FOUND]
+
+
+def bound_answer(answer: Fields, query: Query) -> Fields:
+    """A repeated acceptance proves that its order existed, and that a later one is another."""
+    is_other = query.max_sequence and answer.get("sequence", math.inf) > query.max_sequence
+    return EXPIRED if is_other else answer
 
 
 def find_wrong_fields(fields: Fields, expected_fields: Fields) -> Iterator[str]:
@@ -101,17 +119,21 @@ def check_readings(timeline: Timeline) -> Iterator[str]:
 
 def check_windows(timeline: Timeline, windows: list[Window]) -> Iterator[str]:
     windows.sort(key=lambda window: window.first_sequence, reverse=True)
-    model = PartitionModel(timeline.partition)
+    model = timeline.create_model()
     unmatched: list[Window] = []
-    for next_row in (*timeline.rows, None):
+    for next_row in (*timeline.model_rows, None):
         next_sequence = next_row["sequence"] if next_row else math.inf
         current, unmatched = unmatched, []
         while windows and windows[-1].first_sequence < next_sequence:
             current.append(windows.pop())
         for window in current:
             reading = window.reading
-            expected = answer_query(model, reading.query)
-            names = list(find_wrong_fields(reading.fields, expected))
+            expected = [
+                bound_answer(item, reading.query) for item in list_answers(model, reading.query)
+            ]
+            names = min(
+                (list(find_wrong_fields(reading.fields, item)) for item in expected), key=len
+            )
             if names and next_row and window.last_sequence >= next_sequence:
                 unmatched.append(window)
             elif names or not reading.fields:

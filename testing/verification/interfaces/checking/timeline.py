@@ -1,11 +1,13 @@
 """Relates the clients' times to the sequence numbers of each partition."""
 
 import bisect
+import heapq
 import itertools
 import math
 from datetime import datetime, timezone
 
-from interfaces.observations import Command, Reading, Record, Submission
+from interfaces.checking.partition_model import PartitionModel
+from interfaces.observations import Command, DateChange, Reading, Record, Submission
 from interfaces.settings import PARTITIONS
 from record_files import Violation
 from request_fields import Fields
@@ -34,6 +36,14 @@ class Timeline:
         self.partition = partition
         self.accounts = {account for account in partitions if partitions[account] == partition}
         self.rows = [row for row in record.audit if row["partition"] == partition]
+        self._changes = record.date_changes
+        if not self._changes:
+            raise Violation("record: it has no date")
+        markers = [
+            {"type": "date_change", "sequence": change.sequences[partition]}
+            for change in self._changes[1:]
+        ]
+        self.model_rows = list(heapq.merge(self.rows, markers, key=lambda row: row["sequence"]))
         # Observations of an account without any row are checked in the first partition.
         self.submissions = [
             submission
@@ -58,13 +68,18 @@ class Timeline:
         minimums = itertools.accumulate((sequence for _, _, sequence in reversed(decisions)), min)
         self._upper_bounds = [math.inf, *minimums][::-1]
 
-    def get_bounds(self, call: Submission | Reading | Command) -> tuple[int, float]:
+    def create_model(self) -> PartitionModel:
+        """Returns the state before `model_rows`."""
+        openings = {change.day: self.get_bounds(change)[0] for change in self._changes}
+        return PartitionModel(self.partition, self._changes, openings)
+
+    def get_bounds(self, call: Submission | Reading | Command | DateChange) -> tuple[int, float]:
         """Returns the last sequence number answered before `call`, and the first sent after it."""
         return (
             self._lower_bounds[bisect.bisect_left(self._end_times, call.start_time)],
             self._upper_bounds[bisect.bisect_right(self._start_times, call.end_time)],
         )
 
-    def is_during(self, row: Fields, call: Submission | Command) -> bool:
+    def is_during(self, row: Fields, call: Submission | Command | DateChange) -> bool:
         lower_bound, upper_bound = self.get_bounds(call)
         return bool(lower_bound < row["sequence"] < upper_bound)

@@ -3,6 +3,7 @@
 import abc
 import time
 from random import Random
+from typing import Any
 
 from interfaces.observations import Answer, Message, Query, Reading, Submission
 from interfaces.recording.cluster import Cluster
@@ -16,8 +17,11 @@ NO_ANSWER = Answer("unknown", "no_answer")
 
 
 def format_message(message: Message) -> Fields:
-    fields = format_fields(message.request._replace(client=""))
-    return fields | {"trading_day": message.day} if message.day else fields
+    return format_fields(message.request._replace(client=""))
+
+
+def replace_fields(message: Message, **fields: Any) -> Message:
+    return message._replace(request=message.request._replace(**fields))
 
 
 class Client(abc.ABC):
@@ -45,7 +49,10 @@ class Client(abc.ABC):
 
     def adapt_messages(self, messages: list[Message]) -> list[Message]:
         """Removes what the interface cannot express."""
-        return messages
+        return [
+            replace_fields(message, order_day=0) if message.request.type == "cancel" else message
+            for message in messages
+        ]
 
     def run_step(self, workload: Workload, random: Random) -> None:
         """Sends a batch and a query. Half of the batches resend messages without a decision."""
@@ -70,8 +77,7 @@ class Client(abc.ABC):
                 Submission(self.interface, self.gateway, start_time, end_time, message, answer)
             )
             if answer.outcome in ("refused", "unknown") and not message.is_resend:
-                day = answer.trading_day or message.day
-                self._undecided_messages.append(message._replace(day=day, is_resend=True))
+                self._undecided_messages.append(message._replace(is_resend=True))
         return answers
 
     def record_reading(

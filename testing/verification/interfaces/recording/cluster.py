@@ -5,11 +5,13 @@ import os
 import re
 import shutil
 import subprocess
+import threading
 import time
 from collections.abc import Iterable
 from pathlib import Path
 
 from interfaces.observations import Record
+from interfaces.recording.calendar import Calendar
 from record import LAUNCHER
 from record_files import Violation
 from request_fields import Fields
@@ -26,7 +28,10 @@ SHARED_MEMORY = Path("/dev/shm")
 class Cluster:
     """Owns `output_directory`: the cluster directory, the processes' logs and the record."""
 
-    def __init__(self, output_directory: Path, base_port: int, faketime_library: Path) -> None:
+    def __init__(
+        self, output_directory: Path, base_port: int, faketime_library: Path, calendar: Calendar
+    ) -> None:
+        self.calendar = calendar
         self.output_directory = output_directory
         self.directory = output_directory / "cluster"
         self.log_directory = output_directory / "logs"
@@ -36,8 +41,8 @@ class Cluster:
         self.nodes: dict[str, Fields] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.log_directory.mkdir(parents=True)
-        for host in HOSTS:
-            self.set_clock_offset(host, 0)
+        self._clock_errors = dict.fromkeys(HOSTS, 0)
+        self._clock_lock = threading.Lock()
 
     def get_fix_port(self, gateway: int) -> int:
         return self.base_port + 50 + gateway
@@ -76,13 +81,20 @@ class Cluster:
             if time.monotonic() > deadline:
                 raise Violation(f"P9: {inactive} did not become active. {sample['summary']}")
 
-    def set_clock_offset(self, host: str, offset_seconds: int) -> None:
-        """Takes effect in the nodes of `host` within a second."""
+    def set_clock_error(self, host: str, error_seconds: int) -> None:
+        self._clock_errors[host] = error_seconds
+        self.update_clocks()
+
+    def update_clocks(self) -> None:
+        """Takes effect in the nodes within a second."""
         temporary_file = self.output_directory / "clock.tmp"
-        temporary_file.write_text(f"{offset_seconds:+}\n")
-        temporary_file.replace(self._get_clock_file(host))
+        with self._clock_lock:
+            for host, error_seconds in self._clock_errors.items():
+                temporary_file.write_text(f"{self.calendar.clock_offset + error_seconds:+}\n")
+                temporary_file.replace(self._get_clock_file(host))
 
     def start_all(self) -> None:
+        self.update_clocks()
         self.nodes = {node["name"]: node for node in self.sample_status()["nodes"]}
         self.start_nodes(self.nodes)
         self.wait_until_active()

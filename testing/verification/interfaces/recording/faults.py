@@ -81,10 +81,10 @@ def pause_nodes(cluster: Cluster, names: list[str], seconds: float) -> None:
 def shift_leader_clock(cluster: Cluster, random: Random) -> None:
     for offset_seconds in random.sample((CLOCK_JUMP_SECONDS, -CLOCK_JUMP_SECONDS), 2):
         host = draw_leader(cluster, random)["host"]
-        cluster.set_clock_offset(host, offset_seconds)
+        cluster.set_clock_error(host, offset_seconds)
         time.sleep(FAULT_SECONDS)
         cluster.sample_status()
-        cluster.set_clock_offset(host, 0)
+        cluster.set_clock_error(host, 0)
         # Outlasts libfaketime's cache, so that two clocks are never wrong at once.
         time.sleep(2)
 

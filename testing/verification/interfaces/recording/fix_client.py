@@ -5,18 +5,11 @@ import time
 
 from interfaces.observations import Answer, Message, Query
 from interfaces.recording import fix_messages
-from interfaces.recording.client import NO_ANSWER, RESPONSE_TIMEOUT_SECONDS, Client
+from interfaces.recording.client import NO_ANSWER, RESPONSE_TIMEOUT_SECONDS, Client, replace_fields
 from interfaces.recording.cluster import GATEWAY_HOST
 from interfaces.recording.fix_session import FixFields, FixSession, Tag
 from record_files import Violation
 from request_fields import Fields, Request
-
-
-def read_answer(report: FixFields) -> Answer:
-    """The gateway's own doubt about a day is pending, and states no answer of the cluster."""
-    if "clock does not rule out" in report.get(Tag.TEXT, ""):
-        return fix_messages.decode_answer(report)._replace(reason="day_unproven")
-    return fix_messages.decode_answer(report)
 
 
 def read_order_state(report: FixFields) -> Fields | None:
@@ -35,7 +28,10 @@ class FixClient(Client):
 
     def adapt_messages(self, messages: list[Message]) -> list[Message]:
         """Reports are matched by ClOrdID, so a batch has each ID once."""
-        return list({message.request.id: message._replace(day=0) for message in messages}.values())
+        return [
+            replace_fields(item, trading_day=self.cluster.calendar.find_day(item.creation_time))
+            for item in {message.request.id: message for message in messages}.values()
+        ]
 
     def send_messages(self, messages: list[Message]) -> list[Answer]:
         start_time = time.time()
@@ -43,7 +39,7 @@ class FixClient(Client):
         answers = []
         for request in (message.request for message in messages):
             report = reports.get(request.id)
-            answer = read_answer(report) if report else NO_ANSWER
+            answer = fix_messages.decode_answer(report) if report else NO_ANSWER
             answers.append(answer)
             if report:
                 self._record_named_order(start_time, request, answer, report)
@@ -52,25 +48,38 @@ class FixClient(Client):
     def send_query(self, query: Query) -> None:
         start_time = time.time()
         for report in self._exchange_messages([fix_messages.encode_query(query)]).values():
-            if state := read_order_state(report):
+            if report.get(Tag.TEXT) == "unknown: day_expired":
+                self.record_reading(start_time, query, {"reason": "day_expired"})
+            elif state := read_order_state(report):
                 self.record_reading(start_time, query, state)
 
     def _record_named_order(
         self, start_time: float, request: Request, answer: Answer, report: FixFields
     ) -> None:
-        """The report of a cancel or of a conflicting order also describes an earlier order."""
-        is_conflict = request.type == "order" and answer.reason == "id_conflict"
-        is_cancel = request.type == "cancel" and answer.outcome != "forbidden"
-        if (is_conflict or is_cancel) and (state := read_order_state(report)):
-            day = state.get("trading_day", 0)
-            if is_conflict and not day:
-                return  # The report does not name the day on which the ID is not an order's.
-            query = Query("order", request.account, request.order_id or request.id, day)
-            if answer.outcome == "accepted" and answer.duplicate:
-                del state["status"]  # It is that of the original decision.
-            is_first_acceptance = answer.outcome == "accepted" and not answer.duplicate
-            sequence = answer.sequence if is_first_acceptance else None
-            self.record_reading(start_time, query, state, sequence)
+        """Many reports also state the status of an earlier order."""
+        state = read_order_state(report)
+        if state is None or answer.outcome not in ("accepted", "rejected"):
+            return
+        is_accepted = answer.outcome == "accepted"
+        sequence = None
+        if request.type == "cancel":
+            day = request.order_day
+            if is_accepted and not answer.duplicate:
+                day, sequence = state["trading_day"], answer.sequence
+            elif is_accepted and state["status"] == "cancelled":
+                del state["status"]  # An expiry can have followed the cancel.
+        elif answer.reason in ("id_in_use", "possible_duplicate"):
+            day = 0
+        elif answer.reason == "id_conflict" or (is_accepted and answer.duplicate):
+            day = request.trading_day
+        else:
+            return
+        query = Query("order", request.account, request.order_id or request.id, day)
+        if is_accepted and answer.duplicate:
+            query = query._replace(max_sequence=answer.sequence or 0)
+        if state.get("has_quantities") is False and state.get("status") != "rejected":
+            state = {"is_forgotten": True}
+        self.record_reading(start_time, query, state, sequence)
 
     def _exchange_messages(self, messages: list[tuple[str, FixFields]]) -> dict[str, FixFields]:
         """Returns the reports by ClOrdID. Some are missing if the connection failed."""

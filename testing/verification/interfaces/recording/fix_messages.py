@@ -1,4 +1,4 @@
-"""Converts between observations and the FIX application messages of docs/gateway.md."""
+"""Converts between observations and the FIX application messages of docs/fix-orders.md."""
 
 import re
 from decimal import Decimal
@@ -34,11 +34,13 @@ STATUS_TEXT = re.compile(r"status: (\w+)(?:; open quantity: (\d+))?; not stored:
 def encode_message(message: Message) -> tuple[str, FixFields]:
     request = message.request
     is_order = request.type == "order"
+    order_id = f"{request.order_day}-{request.account}-{request.order_id}"
     fields = {
         Tag.POSS_RESEND: message.is_resend and "Y",
         Tag.ACCOUNT: request.account,
         Tag.CL_ORD_ID: request.id,
         Tag.ORIG_CL_ORD_ID: request.order_id,
+        Tag.ORDER_ID: request.order_day and order_id,
         Tag.SYMBOL: request.symbol,
         Tag.SIDE: SIDE_CODES.get(request.side),
         Tag.ORDER_QTY: request.quantity,
@@ -78,8 +80,8 @@ def decode_answer(report: FixFields) -> Answer:
     if match := DECISION_EXEC_ID.fullmatch(report.get(Tag.EXEC_ID, "")):
         partition, sequence = map(int, match.groups())
     is_duplicate = report.get(Tag.POSS_RESEND) == "Y"
-    if report.get(Tag.EXEC_TYPE) in ("0", "4") or report.get(Tag.MASS_CANCEL_RESPONSE) == "7":
-        return Answer("accepted", "ok", partition, sequence, is_duplicate, get_order_day(report))
+    if report.get(Tag.EXEC_TYPE) in ("0", "4", "I") or report.get(Tag.MASS_CANCEL_RESPONSE) == "7":
+        return Answer("accepted", "ok", partition, sequence, is_duplicate)
     # A reason is one word. Other texts are the gateway's own rejections.
     outcome = "forbidden" if " " in text else "rejected"
     return Answer(outcome, text, partition, sequence, is_duplicate)

@@ -9,7 +9,13 @@ from http.client import HTTPConnection, HTTPException
 from urllib.parse import quote
 
 from interfaces.observations import Answer, Message, Query, parse_answer
-from interfaces.recording.client import NO_ANSWER, RESPONSE_TIMEOUT_SECONDS, Client, format_message
+from interfaces.recording.client import (
+    NO_ANSWER,
+    RESPONSE_TIMEOUT_SECONDS,
+    Client,
+    format_message,
+    replace_fields,
+)
 from interfaces.recording.cluster import GATEWAY_HOST
 from interfaces.settings import can_use_account
 from request_fields import Fields
@@ -25,7 +31,7 @@ class HttpClient(Client):
         (message,) = messages
         if message.request.type != "cancel":
             return messages
-        return [message._replace(request=message.request._replace(symbol="", side=""))]
+        return [replace_fields(message, symbol="", side="", order_day=0)]
 
     def send_messages(self, messages: list[Message]) -> list[Answer]:
         body = format_message(*messages)
@@ -36,9 +42,6 @@ class HttpClient(Client):
             return [Answer("forbidden", fields["error"])]
         if status == HTTPStatus.BAD_REQUEST:
             return [Answer("rejected", "malformed")]
-        if status == HTTPStatus.CONFLICT:
-            outcome = "unknown" if fields["reason"] == "ambiguous_day" else "rejected"
-            return [parse_answer({"outcome": outcome, **fields})]
         return [parse_answer(fields)]
 
     def send_query(self, query: Query) -> None:
@@ -57,6 +60,8 @@ class HttpClient(Client):
         elif status == HTTPStatus.GONE:
             self.record_reading(start_time, query, {"reason": fields["reason"]})
         else:
+            if query.subject == "account":
+                del fields["trading_day"]  # It is the gateway's, and not part of the state.
             if "status" in fields:
                 fields["has_quantities"] = "filled_quantity" in fields
             self.record_reading(start_time, query, fields)

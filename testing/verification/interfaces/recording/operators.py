@@ -5,12 +5,13 @@ import json
 import time
 from random import Random
 
-from interfaces.observations import Command, Message, Query, Reading
+from interfaces.observations import Command, DateChange, Message, Query, Reading
 from interfaces.recording.cluster import COMMAND_TIMEOUT_SECONDS, GATEWAYS, Cluster, get_output
 from interfaces.recording.command_clients import write_request_file
 from interfaces.recording.workload import MAX_AMOUNT, MAX_QUANTITY
 from interfaces.settings import DESKS, PARTITIONS
-from request_fields import Fields, Request, format_money
+from record_files import Violation
+from request_fields import Fields, Request, add_days, format_money
 
 
 def repeat_command(cluster: Cluster, command: str, *arguments: object, effect: str = "") -> str:
@@ -94,15 +95,26 @@ def export_accounts(cluster: Cluster, _: Random) -> None:
             )
 
 
-def close_day(cluster: Cluster, day: int) -> None:
-    options = [f"--trading-day={day}"] if day > 1 else []
-    repeat_command(cluster, "end-of-day", *options, effect=f"close {day}")
-
-
-def repeat_close(cluster: Cluster, closed_day: int) -> None:
-    """Both commands must succeed without an effect."""
+def expire_orders(cluster: Cluster) -> None:
+    """The second call must succeed without an effect."""
+    repeat_command(cluster, "end-of-day", "--force", effect="expire")
     repeat_command(cluster, "end-of-day")
-    repeat_command(cluster, "end-of-day", f"--trading-day={closed_day}")
+
+
+def change_date(cluster: Cluster) -> None:
+    """Moves all clocks to just before the boundary, and waits until the next date has begun."""
+    start_time, calendar = time.time(), cluster.calendar
+    day = add_days(calendar.find_day(calendar.get_time()), 1)
+    calendar.move_to_boundary()
+    cluster.update_clocks()
+    while time.time() < start_time + COMMAND_TIMEOUT_SECONDS:
+        partitions = json.loads(cluster.run_command("status", "--json").stdout)["partitions"]
+        if all(partition["trading_day"] == day for partition in partitions):
+            sequences = [partition["trading_day_sequence"] for partition in partitions]
+            change = DateChange(day, start_time, time.time(), calendar.clock_offset, sequences)
+            cluster.record.date_changes.append(change)
+            return
+    raise Violation(f"schedule: the date {day} did not begin")
 
 
 def make_mistakes(cluster: Cluster, random: Random) -> None:
@@ -118,7 +130,7 @@ def make_mistakes(cluster: Cluster, random: Random) -> None:
         ("bench", "--rate=10", "--seconds=1"),
         ("replay", str(live_gateway_file), output_option),
         ("replay", str(malformed_file), output_option),
-        ("end-of-day", "--trading-day=9"),
+        ("submit", "deposit", "--account=1", "--id=mistake", "--amount=1", "--trading-day=9"),
         ("resize", "--accounts=1", "--cause=mistake"),
         ("add-client", DESKS[0], "--accounts=1"),
         ("init", f"--base-port={cluster.base_port}"),

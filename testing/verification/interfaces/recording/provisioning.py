@@ -1,14 +1,10 @@
 """Creates a cluster directory, as a new one or from a backup."""
 
 import re
-from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 from interfaces import settings
 from interfaces.recording.cluster import HOSTS, Cluster, get_output, run_launcher
-
-# No run reaches the scheduled close, but a clock that jumps ahead passes it.
-SCHEDULED_CLOSE_DELAY = timedelta(hours=6)
 
 
 def create_cluster(cluster: Cluster) -> None:
@@ -19,10 +15,10 @@ def create_cluster(cluster: Cluster) -> None:
         f"--accounts={settings.ACCOUNT_COUNT}",
     )
     get_output(cluster.run_command("init", *options))
-    close_time = datetime.now(timezone.utc) + SCHEDULED_CLOSE_DELAY
+    close_time = cluster.calendar.format_boundary()
     config_file = cluster.directory / "cluster.toml"
     config = config_file.read_text().replace("[tuning]\n", '[tuning]\nprofile = "shared"\n')
-    config_file.write_text(f'{config}\n[end_of_day]\ntime = "{close_time:%H:%M}"\nzone = "UTC"\n')
+    config_file.write_text(f'{config}\n[end_of_day]\ntime = "{close_time}"\nzone = "UTC"\n')
     get_output(cluster.run_command("format"))
 
 

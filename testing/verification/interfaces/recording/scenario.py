@@ -10,8 +10,9 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from interfaces.observations import Message, write_record
+from interfaces.observations import DateChange, Message, write_record
 from interfaces.recording import exports, operators, provisioning
+from interfaces.recording.calendar import Calendar
 from interfaces.recording.client import Client
 from interfaces.recording.cluster import GATEWAYS, Cluster
 from interfaces.recording.command_clients import ReplayClient, SubmitClient
@@ -70,11 +71,14 @@ def replay_deposits(cluster: Cluster) -> None:
 
 class Scenario:
     def __init__(self, directory: Path, seed: int, base_port: int, faketime_library: Path) -> None:
-        self._original = Cluster(directory / "original", base_port, faketime_library)
-        self._restored = Cluster(directory / "restored", base_port, faketime_library)
+        calendar = Calendar()
+        self._original = Cluster(directory / "original", base_port, faketime_library, calendar)
+        self._restored = Cluster(directory / "restored", base_port, faketime_library, calendar)
         self._backup_directory = directory / "backup"
         self._random = Random(seed)
-        self._workload = Workload()
+        self._workload = Workload(calendar)
+        first_day = calendar.find_day(calendar.get_time())
+        self._original.record.date_changes.append(DateChange(first_day, 0, 0, 0, []))
         self._passwords: dict[str, str] = {}
 
     def record_clusters(self) -> None:
@@ -82,6 +86,7 @@ class Scenario:
         self._passwords = provisioning.add_clients(self._original)
         with self._run_cluster(self._original):
             self._inject_faults(self._original)
+        self._restored.record.date_changes = self._original.record.date_changes
         provisioning.restore_cluster(self._restored, self._backup_directory)
         with self._run_cluster(self._restored):
             operators.read_controls(self._restored)
@@ -131,7 +136,7 @@ class Scenario:
         ]
 
     def _inject_faults(self, cluster: Cluster) -> None:
-        """One day closes while a clock is wrong, and the other during a random fault."""
+        """One date ends while a clock is wrong, and the other during a random fault."""
         random = self._random
         faults = random.sample(PROCESS_FAULTS, len(PROCESS_FAULTS))
         faults.insert(random.choice(CLOSE_FAULT_INDEXES), shift_leader_clock)
@@ -157,10 +162,9 @@ class Scenario:
 
     def _end_day(self, cluster: Cluster, delay_seconds: float) -> None:
         time.sleep(delay_seconds)
-        day = self._workload.day
-        operators.close_day(cluster, day)
-        print_progress(f"closed day {day}")
-        self._workload.day = day + 1
-        operators.repeat_close(cluster, day)
+        operators.change_date(cluster)
+        print_progress(f"the date is {cluster.record.date_changes[-1].day}")
+        operators.repeat_command(cluster, "end-of-day")  # It repeats the scheduled one.
         replay_deposits(cluster)
         operators.repeat_command(cluster, "backup", self._backup_directory, effect="backup")
+        operators.expire_orders(cluster)

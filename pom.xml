@@ -40,6 +40,7 @@
     <module>clients/subscriber</module>
     <module>clients/gateway</module>
     <module>clients/examples</module>
+    <module>testing/next-build</module>
     <module>testing/simulated-io</module>
     <module>testing/simulator</module>
     <module>testing/system-tests</module>
@@ -60,6 +61,11 @@
       <dependency>
         <groupId>dev.orderpipe</groupId>
         <artifactId>orderpipe-io</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.orderpipe</groupId>
+        <artifactId>orderpipe-next-build</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -39,6 +39,10 @@
       <artifactId>orderpipe-simulated-io</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-next-build</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

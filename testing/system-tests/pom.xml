@@ -24,6 +24,11 @@
       <artifactId>orderpipe-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-next-build</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.quickfixj</groupId>
       <artifactId>quickfixj-core</artifactId>
       <scope>test</scope>

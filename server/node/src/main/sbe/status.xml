@@ -40,6 +40,7 @@
     <field name="appliedSequence" id="9" type="int64"/>
     <field name="tradingDay" id="17" type="int32" description="yyyymmdd; 0 if unknown"/>
     <field name="tradingDaySequence" id="18" type="int64"/>
+    <field name="endOfDaySequence" id="24" type="int64"/>
     <field name="lowDisk" id="19" type="int8"/>
     <field name="stalled" id="20" type="int8"/>
     <group name="digests" id="10">

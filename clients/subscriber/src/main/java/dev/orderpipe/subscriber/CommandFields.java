@@ -2,6 +2,7 @@ package dev.orderpipe.subscriber;
 
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.KillScope;
@@ -57,6 +58,18 @@ final class CommandFields {
             .wrap(record.getBuffer(), record.getBodyOffset(), ResizeDecoder.BLOCK_LENGTH, VERSION);
     putOrigin(command.operator(), command.cause(), event);
     putSizeSetting(command.accountCount(), command.gatewayCount(), command.maxOpenOrders(), event);
+  }
+
+  static void putActivateVersion(BatchReader record, FeedEvent event) {
+    var command =
+        new ActivateVersionDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                ActivateVersionDecoder.BLOCK_LENGTH,
+                VERSION);
+    putOrigin(command.operator(), command.cause(), event);
+    event.setting = "version=" + command.version();
   }
 
   static void putOrigin(String operator, String cause, FeedEvent event) {

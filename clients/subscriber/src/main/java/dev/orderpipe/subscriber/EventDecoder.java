@@ -3,6 +3,7 @@ package dev.orderpipe.subscriber;
 import dev.orderpipe.feed.exchange.FeedReader;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
@@ -35,6 +36,7 @@ public final class EventDecoder {
     if (type == null) {
       return null;
     }
+    checkVersion(record, type, Reason.fromCode(reasonCode));
     Reason reason = Objects.requireNonNull(Reason.fromCode(reasonCode), "the reason is unknown");
     FeedEvent event =
         new FeedEvent(
@@ -52,6 +54,14 @@ public final class EventDecoder {
     return event;
   }
 
+  /** A record of a later version is readable unless it uses a new type, field or reason. */
+  private static void checkVersion(BatchReader record, EventType type, @Nullable Reason reason) {
+    boolean wasInvalid = reason == Reason.MALFORMED || reason == Reason.NOT_PERMITTED;
+    if (!record.isLegacy() && (reason == null || (type == EventType.INVALID && !wasInvalid))) {
+      VersionRange.THIS_BUILD.checkVersion(record.getFormatVersion());
+    }
+  }
+
   private void putFields(BatchReader record, FeedEvent event) {
     switch (event.getType()) {
       case ORDER, CANCEL, DEPOSIT, WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL ->
@@ -60,13 +70,15 @@ public final class EventDecoder {
       case KILL_SWITCH -> CommandFields.putKillSwitch(record, event);
       case ORDER_LIMIT -> CommandFields.putOrderLimit(record, event);
       case RESIZE -> CommandFields.putResize(record, event);
+      case ACTIVATE_VERSION -> CommandFields.putActivateVersion(record, event);
       case INVALID -> {}
     }
   }
 
   private @Nullable EventType findEventType(BatchReader record) {
     if (validator.validate(record) != Reason.OK) {
-      return EventType.INVALID;
+      // A later version may add records of the sequencer.
+      return record.getSessionId() == Sessions.SEQUENCER ? null : EventType.INVALID;
     }
     return switch (record.getRecordType()) {
       case ORDER -> EventType.ORDER;
@@ -80,6 +92,7 @@ public final class EventDecoder {
       case KILL_SWITCH -> EventType.KILL_SWITCH;
       case ORDER_LIMIT -> EventType.ORDER_LIMIT;
       case RESIZE -> EventType.RESIZE;
+      case ACTIVATE_VERSION -> EventType.ACTIVATE_VERSION;
       default -> null;
     };
   }

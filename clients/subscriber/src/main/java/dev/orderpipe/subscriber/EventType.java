@@ -15,6 +15,7 @@ public enum EventType {
   KILL_SWITCH,
   ORDER_LIMIT,
   RESIZE,
+  ACTIVATE_VERSION,
   /** A malformed record, or one that its session may not send. It has no fields. */
   INVALID;
 

@@ -32,6 +32,7 @@ public record NodeStatus(
    *
    * @param tradingDay the current date as yyyymmdd, or 0 if unknown
    * @param tradingDaySequence the sequence number at which {@code tradingDay} last changed
+   * @param endOfDaySequence the one at which the open orders last expired, or 0
    * @param lowDisk whether gateways are told to refuse new orders and transfers
    * @param stalled whether the log or the stages have had work for a second without any progress
    * @param cause names the nodes that are not live or are low on disk space
@@ -40,12 +41,13 @@ public record NodeStatus(
   public record Assessment(
       int tradingDay,
       long tradingDaySequence,
+      long endOfDaySequence,
       boolean lowDisk,
       boolean stalled,
       String cause,
       String warning) {
 
-    public static final Assessment NONE = new Assessment(0, 0, false, false, "", "");
+    public static final Assessment NONE = new Assessment(0, 0, 0, false, false, "", "");
   }
 
   /** Creates the status of a stage replica. */

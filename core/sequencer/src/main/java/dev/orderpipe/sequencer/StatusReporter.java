@@ -42,6 +42,7 @@ record StatusReporter(
         new NodeStatus.Assessment(
             TradingDays.fromEpochDay(committed.getCalendar().getDays().currentDay()),
             committed.getCalendar().getDaySequence(),
+            committed.getCalendar().getLastEndOfDay().sequence(),
             monitor.hasLowDisk(),
             stallDetector.isStalled(),
             describeCause(),

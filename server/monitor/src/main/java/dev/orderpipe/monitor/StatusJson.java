@@ -74,6 +74,7 @@ public final class StatusJson {
     json.writeObjectField(
         "trading_day", partition.tradingDay() == 0 ? null : partition.tradingDay());
     json.writeNumberField("trading_day_sequence", partition.tradingDaySequence());
+    json.writeNumberField("end_of_day_sequence", partition.endOfDaySequence());
     json.writeStringField("trading_date", Objects.toString(partition.getTradingDate(), null));
     AuditCoverage audit = partition.audit();
     json.writeStringField("audit_start", audit == null ? null : audit.start().toString());

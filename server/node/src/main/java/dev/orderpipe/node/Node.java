@@ -133,6 +133,10 @@ public final class Node implements Agent {
     return datagramCount;
   }
 
+  public int getActiveVersion() {
+    return transport.getActiveVersion().getVersion();
+  }
+
   public NodeStatus getStatus() {
     return service.getStatus();
   }

@@ -88,7 +88,8 @@ record ServiceFactory(
         context,
         localFiles -> {
           Stage.Loader loader = preloader.preload(localFiles);
-          return files -> decorateStage(loader.load(files));
+          return files ->
+              hooks.loadStage(stageFiles -> decorateStage(loader.load(stageFiles)), files);
         });
   }
 

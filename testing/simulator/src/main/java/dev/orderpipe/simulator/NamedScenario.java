@@ -11,7 +11,8 @@ enum NamedScenario {
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
   SLOW_MACHINE,
-  SLOW_SPARE;
+  SLOW_SPARE,
+  UPGRADE;
 
   Scenario createScenario(RandomGenerator random) {
     return switch (this) {
@@ -20,6 +21,8 @@ enum NamedScenario {
       case SLOW_MACHINE ->
           new SlowMachineScenario(
               Draws.drawElement(random, List.of(SlowMachineScenario.Kind.values())));
+      case UPGRADE ->
+          new UpgradeScenario(Draws.drawElement(random, List.of(UpgradeScenario.Fault.values())));
       case SLOW_SPARE -> new SlowSpareScenario();
       case LOSSY_HANDOVER -> new LossyHandoverScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();

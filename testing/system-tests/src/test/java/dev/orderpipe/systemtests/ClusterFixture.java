@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.BackgroundStopper;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.JavaCommands;
 import dev.orderpipe.supervisor.PidFile;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.support.Polling;
@@ -18,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A cluster directory on free ports that a test operates through the command line. */
@@ -64,9 +67,18 @@ final class ClusterFixture {
 
   /** Starts {@code command} with the cluster directory as its first argument. */
   CommandProcess startCommand(String command, String... options) throws IOException {
+    return startCommand(_ -> {}, command, options);
+  }
+
+  /** {@code changeVariables} edits the environment of the process. */
+  CommandProcess startCommand(
+      Consumer<Map<String, String>> changeVariables, String command, String... options)
+      throws IOException {
     List<String> arguments = new ArrayList<>(List.of(command, directory.path().toString()));
     arguments.addAll(List.of(options));
-    processes.add(new CommandProcess(workDirectory, arguments));
+    ProcessBuilder builder = JavaCommands.createToolCommand(arguments);
+    changeVariables.accept(builder.environment());
+    processes.add(new CommandProcess(workDirectory, builder));
     return processes.getLast();
   }
 

@@ -31,13 +31,13 @@ final class CommandProcess implements AutoCloseable {
   private final Path errorFile;
 
   CommandProcess(Path outputDirectory, List<String> arguments) throws IOException {
+    this(outputDirectory, JavaCommands.createToolCommand(arguments));
+  }
+
+  CommandProcess(Path outputDirectory, ProcessBuilder command) throws IOException {
     outputFile = Files.createTempFile(outputDirectory, "command", ".out");
     errorFile = Files.createTempFile(outputDirectory, "command", ".err");
-    process =
-        JavaCommands.createToolCommand(arguments)
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
-            .start();
+    process = command.redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile()).start();
   }
 
   Result awaitResult() throws IOException, InterruptedException {

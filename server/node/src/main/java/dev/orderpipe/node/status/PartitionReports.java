@@ -101,6 +101,7 @@ final class PartitionReports {
         cause,
         assessment.tradingDay(),
         assessment.tradingDaySequence(),
+        assessment.endOfDaySequence(),
         findAuditCoverage().orElse(null),
         listLimits(),
         listWarnings(state));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause the details of {@code state}; may be empty
  * @param tradingDay the current date as yyyymmdd, or 0 if no sequencer reported it
  * @param tradingDaySequence the sequence number at which {@code tradingDay} last changed
+ * @param endOfDaySequence the one at which the open orders last expired, or 0
  * @param limits those that a replica reported
  * @param warnings conditions that affect only some requests, or only their latency
  */
@@ -20,6 +21,7 @@ public record PartitionStatus(
     String cause,
     int tradingDay,
     long tradingDaySequence,
+    long endOfDaySequence,
     @Nullable AuditCoverage audit,
     List<LimitUsage> limits,
     List<String> warnings) {

@@ -30,6 +30,7 @@ final class StatusCodec {
         .appliedSequence(status.appliedSequence())
         .tradingDay(assessment.tradingDay())
         .tradingDaySequence(assessment.tradingDaySequence())
+        .endOfDaySequence(assessment.endOfDaySequence())
         .lowDisk(Flags.encode(assessment.lowDisk()))
         .stalled(Flags.encode(assessment.stalled()));
     var digests = encoder.digestsCount(status.digests().size());
@@ -73,6 +74,7 @@ final class StatusCodec {
         new NodeStatus.Assessment(
             decoder.tradingDay(),
             decoder.tradingDaySequence(),
+            decoder.endOfDaySequence(),
             decoder.lowDisk() != 0,
             decoder.stalled() != 0,
             decoder.cause(),

@@ -2,12 +2,14 @@ package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
+import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.node.slot.FencedException;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.UnsupportedVersionException;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.simulatedio.SimulatedCore;
 import dev.orderpipe.simulatedio.SimulatedDisk;
@@ -35,10 +37,11 @@ public final class SimulatedNode {
   private final NodeIdentity identity;
   private final NodeSettings settings;
   private final PartitionCheckers checkers;
-  private final CheckingHooks hooks;
+
   private final EventCounts counts;
   private final SimulatedDisk dataDisk;
   private final SimulatedDisk proofDisk;
+  private CheckingHooks hooks;
   private SimulatedProcess process;
   private @Nullable Node node;
   private int diskFaultCount;
@@ -80,7 +83,9 @@ public final class SimulatedNode {
     this.settings = settings;
     this.counts = counts;
     NodeId id = identity.node().id();
-    hooks = new CheckingHooks(id, checkers.getLogChecker(), new ReplicaObserver(id, checkers));
+    hooks =
+        new CheckingHooks(
+            id, checkers.getLogChecker(), new ReplicaObserver(id, checkers), NodeHooks.NONE);
     dataDisk = disks.data();
     proofDisk = disks.proof();
     proofDisk.setLatency(Duration.ZERO, Duration.ZERO);
@@ -137,6 +142,16 @@ public final class SimulatedNode {
   /** Returns whether this occupant has learned that it is replaced, and has stopped permanently. */
   public boolean isFenced() {
     return fenced;
+  }
+
+  /** Selects the build of the next start. */
+  public void installBuild(NodeHooks build) {
+    hooks = hooks.withBuild(build);
+  }
+
+  /** Returns 0 while the process is down. */
+  public int getActiveVersion() {
+    return node != null && process.isAlive() ? node.getActiveVersion() : 0;
   }
 
   public void startIfDown() {
@@ -205,7 +220,7 @@ public final class SimulatedNode {
     try {
       node = Node.open(identity, settings, process, new NodeDisks(dataDisk, proofDisk), hooks);
       process.start(node);
-    } catch (IOException | FencedException e) {
+    } catch (IOException | FencedException | UnsupportedVersionException e) {
       crash();
       handleExit(e);
     }
@@ -219,6 +234,11 @@ public final class SimulatedNode {
       LOG.info("Stopped: {}", failure.getMessage());
       counts.countEvent("simulator_fenced_occupants_total");
       retire();
+      return;
+    }
+    if (failure instanceof UnsupportedVersionException) {
+      LOG.info("{} stopped: {}", getName(), failure.getMessage());
+      counts.countEvent("simulator_exits_on_unsupported_version_total");
       return;
     }
     boolean isIoError = failure instanceof IOException || failure.getCause() instanceof IOException;

@@ -95,7 +95,7 @@ final class ConfigFormatter {
     if (schedule == null) {
       return """
 
-      # Uncomment to close the trading day on a schedule.
+      # Uncomment to end each trading day at this time, and to expire its orders then.
       # [end_of_day]
       # time = "17:00"
       # zone = "America/New_York"

@@ -3,5 +3,5 @@ package dev.orderpipe.protocol.config;
 import java.time.LocalTime;
 import java.time.ZoneId;
 
-/** The local time at which the cluster closes the trading day, on every calendar day. */
+/** The local time at which a trading day ends and its orders expire, on every calendar day. */
 public record EndOfDaySchedule(LocalTime time, ZoneId zone) {}

@@ -50,6 +50,15 @@ public final class BackgroundTurns {
   }
 
   /**
+   * Sleeps briefly unless writes are urgent. A long computation calls it about every 0.2 ms,
+   * because a polling thread that becomes runnable otherwise waits for the end of a scheduler's
+   * time slice.
+   */
+  public void endSlice() {
+    pacer.pauseAfterSlice();
+  }
+
+  /**
    * Blocks for at most two turns, until the wall clock is in this slot's. For work in many steps.
    */
   public void waitForTurn() {

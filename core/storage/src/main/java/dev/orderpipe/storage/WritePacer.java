@@ -6,6 +6,7 @@ import dev.orderpipe.io.Disk;
 final class WritePacer {
   static final long MAX_STEP_NS = 20_000_000;
   private static final long PAUSE_NS = 1_000_000;
+  private static final long SLICE_PAUSE_NS = 50_000;
 
   /** Covers a run file, and adds at most 0.4 s to a snapshot file of any length. */
   private static final int MAX_PACED_BYTES = 24 << 20;
@@ -25,6 +26,13 @@ final class WritePacer {
   void pauseAfterWrite(long fileLength) {
     if (fileLength < MAX_PACED_BYTES && !areWritesUrgent) {
       disk.pause(PAUSE_NS);
+    }
+  }
+
+  /** Blocking. */
+  void pauseAfterSlice() {
+    if (!areWritesUrgent) {
+      disk.pause(SLICE_PAUSE_NS);
     }
   }
 

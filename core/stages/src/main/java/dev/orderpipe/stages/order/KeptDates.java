@@ -58,6 +58,8 @@ final class KeptDates {
   /** The reply stage may forget the decisions of dated requests before it. It never decreases. */
   private long firstKeptSequence;
 
+  // These follow from the fields above.
+  private long[] encodedState = {};
   private long stateHash;
 
   /** A cache: this kept date has {@code mayHaveOpenOrders}. Is 0 after each change. */
@@ -163,8 +165,12 @@ final class KeptDates {
     return stateHash;
   }
 
-  /** Returns the whole state, in at most 1,054 words. */
-  long[] encodeState() {
+  /** Returns the whole state, in at most 1,054 words that never change. */
+  long[] getEncodedState() {
+    return encodedState;
+  }
+
+  private long[] encodeState() {
     long[] droppedWords = droppedDays.toLongArray();
     LongBuffer words = LongBuffer.allocate(6 + 3 * dates.size() + droppedWords.length);
     words.put(currentDay).put(latestDay).put(retainedDay).put(droppedOrderDay);
@@ -175,7 +181,7 @@ final class KeptDates {
     return words.put(droppedWords).array();
   }
 
-  /** Reads the result of {@link #encodeState} from all remaining {@code words}. */
+  /** Reads the result of {@link #getEncodedState} from all remaining {@code words}. */
   void decodeState(LongBuffer words) {
     currentDay = (int) words.get();
     latestDay = (int) words.get();
@@ -238,6 +244,7 @@ final class KeptDates {
 
   private void updateStateHash() {
     lastOrderDay = TradingDays.NONE;
-    stateHash = BatchDigest.HASHER.hashStream().putLongs(encodeState()).getAsLong();
+    encodedState = encodeState();
+    stateHash = BatchDigest.HASHER.hashStream().putLongs(encodedState).getAsLong();
   }
 }

@@ -59,7 +59,7 @@ final class OrderStageState {
 
   /** Returns the task that writes the state as it is now. */
   Worker.Task<StoredFile> captureFile(FileStore store) {
-    long[][] parts = {encodeSettings(), dates.encodeState()};
+    long[][] parts = {encodeSettings(), dates.getEncodedState()};
     return () -> {
       try (StoredFileWriter output = store.createWriter(FILE_NAME)) {
         for (long[] part : parts) {

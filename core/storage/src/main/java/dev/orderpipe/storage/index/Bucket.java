@@ -52,8 +52,8 @@ final class Bucket {
     RawMemory.putByte(address + NEWEST_SLOT_OFFSET, (byte) slot);
     RawMemory.putByte(address + slot, (byte) keyHigh);
     long referenceAddress = address + REFERENCES_OFFSET + slot * (long) REFERENCE_BYTES;
-    int nextByte = RawMemory.getInt(referenceAddress) & ~REFERENCE_MASK;
-    RawMemory.putInt(referenceAddress, nextByte | (reference & REFERENCE_MASK));
+    RawMemory.putShort(referenceAddress, (short) reference);
+    RawMemory.putByte(referenceAddress + Short.BYTES, (byte) (reference >>> Short.SIZE));
     return previousReference;
   }
 

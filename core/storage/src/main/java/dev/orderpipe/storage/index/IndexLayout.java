@@ -11,8 +11,8 @@ record IndexLayout(int runBits) {
   /** Keys are uniform, so this is over 40 standard deviations above any block's mean. */
   static final int MAX_BLOCK_ENTRIES = 1024;
 
-  /** No batch starts while so many full runs of one table wait for the disk. */
-  static final int MAX_PENDING_FLUSHES = 2;
+  /** The ring holds so many full runs beside the one that takes the inserts. */
+  private static final int RING_FULL_RUNS = 2;
 
   /** The most inserts between two resolved batches; more than fit in a datagram. */
   static final int MAX_BATCH_INSERTS = 8192;
@@ -25,7 +25,6 @@ record IndexLayout(int runBits) {
 
   /** A segment overflows its buffer with a probability below 10^-22. */
   private static final int SEGMENT_SLACK_DEVIATIONS = 10;
-
 
   /** Returns the first {@code bitCount} bits of {@code key}; {@code bitCount} may be 0. */
   static int getLeadingBits(long key, int bitCount) {
@@ -47,13 +46,13 @@ record IndexLayout(int runBits) {
 
   /** Returns the most entries whose retries need no file read. */
   int getCachedEntryCount() {
-    return (MAX_PENDING_FLUSHES + 1) << runBits;
+    return (RING_FULL_RUNS + 1) << runBits;
   }
 
   /** Returns whole runs, enough that no batch overwrites an entry that has no file yet. */
   int getRingCapacity() {
     int batchRunCount = Math.ceilDiv(MAX_BATCH_INSERTS, getRunEntryCount());
-    return (MAX_PENDING_FLUSHES + batchRunCount) << runBits;
+    return (RING_FULL_RUNS + batchRunCount) << runBits;
   }
 
   int getRunBlockIndex(long keyHigh) {

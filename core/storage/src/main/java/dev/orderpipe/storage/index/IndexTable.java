@@ -7,13 +7,12 @@ import dev.orderpipe.storage.block.FileSeries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * The entries of one table, cut into runs of equal entry count in insertion order. A full run
- * is written once and never rewritten, so its file is the same on every replica.
+ * The entries of one table, cut into runs of equal entry count in insertion order. A full run is
+ * written once and never rewritten, so its file is the same on every replica.
  */
 final class IndexTable {
 
@@ -85,7 +84,6 @@ final class IndexTable {
     return id;
   }
 
-
   long getEntryCount() {
     return recent.getNextPosition();
   }
@@ -107,9 +105,11 @@ final class IndexTable {
     return (fullRunsHashSum + activeRun.getHashSum()) * getHashFactor();
   }
 
-  /** Returns whether inserts must wait for a flush. */
+  /** Returns whether a batch could overwrite an entry that only the ring can find. */
   boolean isWriteStalled() {
-    return flushingRuns.size() >= IndexLayout.MAX_PENDING_FLUSHES;
+    IndexLayout layout = context.layout();
+    long exactCount = recent.getNextPosition() - layout.getFirstPosition(getFirstExactRun());
+    return exactCount + IndexLayout.MAX_BATCH_INSERTS >= layout.getRingCapacity();
   }
 
   /**
@@ -120,14 +120,12 @@ final class IndexTable {
     return Math.clamp(activeRun.getNumber() - 1L, firstRecentRun, runFiles.size());
   }
 
-
-
   /** Returns whether {@link #findRecentEntry} searches all entries. */
   boolean isInMemory() {
     return firstExactPosition == 0;
   }
 
-  /** Precedes the lookups of a batch. Writes must not be stalled. */
+  /** Precedes the first lookups of a batch, during which further flushes may complete. */
   void beginBatch() {
     IndexLayout layout = context.layout();
     firstExactPosition = layout.getFirstPosition(getFirstExactRun());
@@ -157,8 +155,6 @@ final class IndexTable {
     return entryHash * getHashFactor();
   }
 
-
-
   /** Adds to {@code parts} the writer's tasks that save the entries inserted so far. */
   void captureSnapshot(List<Worker.Task<List<StoredFile>>> parts) {
     List<BlockFile> files = locators.listSnapshotFiles();
@@ -169,8 +165,6 @@ final class IndexTable {
     }
     parts.add(activeRun.captureSnapshot());
   }
-
-
 
   /** Releases the table's memory and files, once the writer's queued jobs no longer need them. */
   void drop() {
@@ -194,9 +188,7 @@ final class IndexTable {
     flushingRuns.add(run);
     activeRun = new MemoryRun(context, names, run.getNumber() + 1, recent.getRing());
     ByteBuffer segmentMemory = context.segmentPool().takeBuffer();
-    context
-        .runtime()
-        .write(() -> run.flush(context.runWriter(), segmentMemory), this::completeFlush);
+    context.runtime().write(() -> run.flush(segmentMemory), this::completeFlush);
     // The pool's reserve covers only two flushes, so further ones need evictions.
     context.maintenance().startNextStep();
   }

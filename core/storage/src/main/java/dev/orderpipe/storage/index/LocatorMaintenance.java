@@ -1,14 +1,11 @@
 package dev.orderpipe.storage.index;
 
-import java.util.ArrayDeque;
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.block.StoreRuntime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -22,6 +19,7 @@ final class LocatorMaintenance {
   private final StoreRuntime runtime;
   private final IndexLayout layout;
   private final SegmentPool pool;
+  private final WorkSlicer slicer;
 
   private final ArrayDeque<RunFilter> freeFilters = new ArrayDeque<>();
 
@@ -37,13 +35,16 @@ final class LocatorMaintenance {
     this.runtime = runtime;
     this.layout = layout;
     this.pool = pool;
+    slicer = new WorkSlicer(runtime.getTurns());
     mergeStepCount = runtime.registerMetric("merge_steps_total");
     evictionCount = runtime.registerMetric("evictions_total");
   }
 
   LocatorSet addTable() {
     RunFilter filter =
-        freeFilters.isEmpty() ? new RunFilter(runtime.getMemory(), layout) : freeFilters.pop();
+        freeFilters.isEmpty()
+            ? new RunFilter(runtime.getMemory(), layout, slicer)
+            : freeFilters.pop();
     LocatorSet locators = new LocatorSet(layout, new FilterCoverage(filter));
     sets.add(locators);
     return locators;
@@ -124,7 +125,7 @@ final class LocatorMaintenance {
     for (LocatorSet locators : sets) {
       LocatorMerge merge = locators.getSmallestMerge();
       if (merge != null) {
-        Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool);
+        Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool, slicer);
         startStep(
             () -> {
               runtime.getTurns().waitForTurn();

@@ -40,14 +40,15 @@ final class LocatorMerge {
   }
 
   /** Returns the task that computes the next two segments of the output. */
-  Worker.Task<List<Segment>> createStep(FileScope files, SegmentPool pool) {
+  Worker.Task<List<Segment>> createStep(FileScope files, SegmentPool pool, WorkSlicer slicer) {
     Segment olderSegment = older.getSegment(stepCount);
     Segment newerSegment = newer.getSegment(stepCount);
     ByteBuffer lowerMemory = pool.takeBuffer();
     ByteBuffer upperMemory = pool.takeBuffer();
     int lowerIndex = 2 * stepCount;
     return () -> {
-      List<Segment> merged = merger.merge(olderSegment, newerSegment, lowerMemory, upperMemory);
+      List<Segment> merged =
+          merger.merge(olderSegment, newerSegment, lowerMemory, upperMemory, slicer);
       if (!output.isPersistent()) {
         return merged;
       }

@@ -15,6 +15,7 @@ public final class LookupBatch {
   private final List<KeyColumns> tables = new ArrayList<>();
 
   private int tableCount;
+  private boolean isStarted;
 
   public LookupBatch() {
     this((_, _) -> {});
@@ -26,6 +27,7 @@ public final class LookupBatch {
 
   public void clear() {
     tableCount = 0;
+    isStarted = false;
     foundEntries.clear();
   }
 
@@ -53,6 +55,13 @@ public final class LookupBatch {
 
   public FoundEntry getOldEntry(int index) {
     return foundEntries.getEntry(index);
+  }
+
+  /** Returns true for the first call since {@link #clear}. */
+  boolean markStarted() {
+    boolean isFirstCall = !isStarted;
+    isStarted = true;
+    return isFirstCall;
   }
 
   ReadListener getReadListener() {

@@ -1,9 +1,7 @@
 package dev.orderpipe.storage.index;
 
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.block.FileScope;
 import dev.orderpipe.storage.block.FileSeries;
 import dev.orderpipe.storage.block.TailFiles;
 import java.io.Closeable;
@@ -18,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemoryRun implements Closeable {
   private final IndexFileNames names;
+  private final RunWriter writer;
   private final int number;
   private final int capacity;
   private final long address;
@@ -31,6 +30,7 @@ final class MemoryRun implements Closeable {
   MemoryRun(IndexContext context, IndexFileNames names, int number, EntryRing ring) {
     this.names = names;
     this.number = number;
+    writer = context.runWriter();
     capacity = context.layout().getRunEntryCount();
     ByteBuffer entries = ring.sliceEntries(context.layout().getFirstPosition(number), capacity);
     address = RawMemory.getAddress(entries);
@@ -70,14 +70,13 @@ final class MemoryRun implements Closeable {
     int capturedCount = count;
     long capturedHashSum = hashSum;
     return () -> {
-      checkHashSum(capturedCount, capturedHashSum);
+      writer.checkEntries(names, number, address, capturedCount, capturedHashSum);
       return tailFiles.write(capturedCount * IndexEntry.BYTES);
     };
   }
 
   /** Writes the files of the full run, which supersede its tail files. Blocking. */
-  RunWriter.Result flush(RunWriter writer, ByteBuffer segmentMemory) throws IOException {
-    checkHashSum(count, hashSum);
+  RunWriter.Result flush(ByteBuffer segmentMemory) throws IOException {
     tailFiles.close();
     flushResult = writer.write(names, number, address, hashSum, segmentMemory);
     return flushResult;
@@ -88,22 +87,10 @@ final class MemoryRun implements Closeable {
     tailFiles.close();
   }
 
-
   private List<StoredFile> listFlushedFiles() throws IOException {
     if (flushResult == null) {
       throw new IOException("the flush of " + names.getRunPrefix() + number + " failed");
     }
     return List.of(flushResult.runFile().getFile(), flushResult.segment().getFile().getFile());
-  }
-
-  private void checkHashSum(int entryCount, long expected) throws CorruptFileException {
-    long sum = 0;
-    for (int i = 0; i < entryCount; i++) {
-      sum += IndexEntry.hash(address + (long) i * IndexEntry.BYTES);
-    }
-    if (sum != expected) {
-      throw new CorruptFileException(
-          names.getRunPrefix() + number, "memory differs from the state hash");
-    }
   }
 }

@@ -14,6 +14,8 @@ import java.nio.ByteOrder;
 @SuppressWarnings("restricted")
 final class RawMemory {
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final ValueLayout.OfShort SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final ValueLayout.OfLong LONG =
@@ -29,6 +31,10 @@ final class RawMemory {
     return ALL.get(ValueLayout.JAVA_BYTE, address);
   }
 
+  static short getShort(long address) {
+    return ALL.get(SHORT, address);
+  }
+
   static int getInt(long address) {
     return ALL.get(INT, address);
   }
@@ -39,6 +45,10 @@ final class RawMemory {
 
   static void putByte(long address, byte value) {
     ALL.set(ValueLayout.JAVA_BYTE, address, value);
+  }
+
+  static void putShort(long address, short value) {
+    ALL.set(SHORT, address, value);
   }
 
   static void putInt(long address, int value) {

@@ -93,8 +93,10 @@ public final class RequestIndex implements AutoCloseable {
       writeStallCount.incrementAndGet();
       return false;
     }
-    for (int i = 0; i < tables.size(); i++) {
-      tables.get(i).beginBatch();
+    if (batch.markStarted()) {
+      for (int i = 0; i < tables.size(); i++) {
+        tables.get(i).beginBatch();
+      }
     }
     boolean isResolved = continueLookups(Purpose.STAMPED, batch, /* isPrefetch= */ false);
     context.runtime().checkFailure();

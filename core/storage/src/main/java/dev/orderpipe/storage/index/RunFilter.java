@@ -22,15 +22,18 @@ final class RunFilter {
 
   private static final int PATTERN_BITS = LocatorBlock.REMAINDER_BITS - EXTRA_WORD_BITS;
   private static final int BIT_INDEX_BITS = 6;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final IndexLayout layout;
+  private final WorkSlicer slicer;
   private final ByteBuffer words;
   private final long address;
   private final Block block = new Block();
   private final int[] values = new int[IndexLayout.MAX_BLOCK_ENTRIES];
 
-  RunFilter(NativeMemory memory, IndexLayout layout) {
+  RunFilter(NativeMemory memory, IndexLayout layout, WorkSlicer slicer) {
     this.layout = layout;
+    this.slicer = slicer;
     words = memory.allocateHugePages(Long.BYTES << (layout.runBits() + EXTRA_WORD_BITS));
     address = RawMemory.getAddress(words);
   }
@@ -48,6 +51,7 @@ final class RunFilter {
   void clear() {
     for (int offset = 0; offset < words.capacity(); offset += Long.BYTES) {
       words.putLong(offset, 0);
+      slicer.countEntries(offset % CACHE_LINE_BYTES == 0 ? 1 : 0);
     }
   }
 
@@ -69,6 +73,7 @@ final class RunFilter {
       long wordAddress = getWordAddress(prefix);
       RawMemory.putLong(wordAddress, RawMemory.getLong(wordAddress) | getPattern(prefix));
     }
+    slicer.countEntries(count);
   }
 
   private static long getPattern(long prefix) {

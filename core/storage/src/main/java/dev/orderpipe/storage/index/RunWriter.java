@@ -1,6 +1,7 @@
 package dev.orderpipe.storage.index;
 
 import dev.orderpipe.storage.CachePolicy;
+import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.block.Block;
 import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.BlockFileWriter;
@@ -25,6 +26,10 @@ final class RunWriter {
   /** The run's entry offsets, grouped by block. */
   private final long sortedOffsetsAddress;
 
+  /** The block index of each entry, in 2 bytes, which spares a second pass over the entries. */
+  private final long blockIndexesAddress;
+
+  private final WorkSlicer slicer;
   private final int[] blockEnds;
   private final long[] addresses = new long[IndexLayout.MAX_BLOCK_ENTRIES];
   private final Block block = new Block();
@@ -39,14 +44,17 @@ final class RunWriter {
     files = runtime.getFiles();
     sortedOffsetsAddress =
         RawMemory.getAddress(runtime.getMemory().allocate(Integer.BYTES << layout.runBits()));
+    blockIndexesAddress =
+        RawMemory.getAddress(runtime.getMemory().allocate(Short.BYTES << layout.runBits()));
+    slicer = new WorkSlicer(runtime.getTurns());
     blockEnds = new int[layout.getRunBlockCount() + 1];
   }
 
   Result write(
       IndexFileNames names, int runNumber, long runAddress, long hashSum, ByteBuffer segmentMemory)
       throws IOException {
-    countEntries(runAddress);
-    distributeOffsets(runAddress);
+    checkEntries(names, runNumber, runAddress, layout.getRunEntryCount(), hashSum);
+    sortOffsets();
     SegmentBuilder segment = new SegmentBuilder(layout, segmentMemory);
     KeySorter keys = new KeySorter(layout, segment);
     String name = names.getRunPrefix() + runNumber;
@@ -64,27 +72,55 @@ final class RunWriter {
     }
   }
 
-  /** Stores the start of each block in {@link #blockEnds}. */
-  private void countEntries(long runAddress) {
+  /**
+   * Verifies the first {@code entryCount} entries of a run against their part of the state hash.
+   */
+  void checkEntries(
+      IndexFileNames names, int runNumber, long runAddress, int entryCount, long expectedHashSum)
+      throws CorruptFileException {
     Arrays.fill(blockEnds, 0);
-    for (int i = 0; i < layout.getRunEntryCount(); i++) {
-      blockEnds[getBlockIndex(runAddress, i * IndexEntry.BYTES) + 1]++;
+    long sum = 0;
+    for (int first = 0; first < entryCount; first += WorkSlicer.SLICE_ENTRIES) {
+      int count = Math.min(entryCount - first, WorkSlicer.SLICE_ENTRIES);
+      sum += scanEntries(runAddress, first, count);
+      slicer.countEntries(count);
     }
+    if (sum != expectedHashSum) {
+      throw new CorruptFileException(
+          names.getRunPrefix() + runNumber, "memory differs from the state hash");
+    }
+  }
+
+  /** Returns the sum of the hashes of {@code count} entries, and notes their blocks. */
+  private long scanEntries(long runAddress, int first, int count) {
+    long sum = 0;
+    for (int i = first; i < first + count; i++) {
+      long entry = runAddress + (long) i * IndexEntry.BYTES;
+      int blockIndex = layout.getRunBlockIndex(IndexEntry.getKeyHigh(entry));
+      sum += IndexEntry.hash(entry);
+      blockEnds[blockIndex + 1]++;
+      RawMemory.putShort(blockIndexesAddress + (long) i * Short.BYTES, (short) blockIndex);
+    }
+    return sum;
+  }
+
+  /** Follows {@link #checkEntries} of a full run. */
+  private void sortOffsets() {
     for (int i = 1; i < blockEnds.length; i++) {
       blockEnds[i] += blockEnds[i - 1];
     }
-  }
-
-  private void distributeOffsets(long runAddress) {
-    for (int i = 0; i < layout.getRunEntryCount(); i++) {
-      int offset = i * IndexEntry.BYTES;
-      long rank = blockEnds[getBlockIndex(runAddress, offset)]++;
-      RawMemory.putInt(sortedOffsetsAddress + rank * Integer.BYTES, offset);
+    int sliceCount = Math.min(layout.getRunEntryCount(), WorkSlicer.SLICE_ENTRIES);
+    for (int first = 0; first < layout.getRunEntryCount(); first += sliceCount) {
+      distributeOffsets(first, sliceCount);
+      slicer.countEntries(sliceCount);
     }
   }
 
-  private int getBlockIndex(long runAddress, int offset) {
-    return layout.getRunBlockIndex(IndexEntry.getKeyHigh(runAddress + offset));
+  private void distributeOffsets(int first, int count) {
+    for (int i = first; i < first + count; i++) {
+      long rank = blockEnds[RawMemory.getShort(blockIndexesAddress + (long) i * Short.BYTES)]++;
+      RawMemory.putInt(sortedOffsetsAddress + rank * Integer.BYTES, i * IndexEntry.BYTES);
+    }
   }
 
   private int loadBlockEntries(long runAddress, int blockIndex) {

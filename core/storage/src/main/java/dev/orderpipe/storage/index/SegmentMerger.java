@@ -24,7 +24,12 @@ final class SegmentMerger {
   }
 
   /** Returns the segments of the lower and the upper half of the key range. Blocking. */
-  List<Segment> merge(Segment older, Segment newer, ByteBuffer lowerMemory, ByteBuffer upperMemory)
+  List<Segment> merge(
+      Segment older,
+      Segment newer,
+      ByteBuffer lowerMemory,
+      ByteBuffer upperMemory,
+      WorkSlicer slicer)
       throws IOException {
     SegmentBuilder lower = new SegmentBuilder(layout, lowerMemory);
     SegmentBuilder upper = new SegmentBuilder(layout, upperMemory);
@@ -36,6 +41,7 @@ final class SegmentMerger {
       (lower.isComplete() ? upper : lower).appendBlock(mergedValues, 0, firstHalfCount);
       (lower.isComplete() ? upper : lower)
           .appendBlock(mergedValues, firstHalfCount, count - firstHalfCount);
+      slicer.countEntries(count);
     }
     return List.of(lower.build(), upper.build());
   }

@@ -142,6 +142,36 @@ class RequestIndexTest {
   }
 
   @Test
+  void slowFlushStallsInsertsOnlyWhenTheRingIsNearlyFull() throws IOException {
+    checked = new CheckedIndex(host, new StorageSettings(14, 4, Long.MAX_VALUE));
+    checked.takeSnapshot();
+    host.getDisk().setStalled(true);
+    for (int i = 0; i < 80; i++) {
+      checked.applyBatch(createKeys(512));
+    }
+    assertThat(host.getMetric("index_write_stalls_total")).isZero();
+    assertThat(checked.getIndex().resolve(new LookupBatch())).isFalse();
+  }
+
+  @Test
+  void keyIsFoundIfItsRunIsFlushedWhileTheBatchWaits() throws IOException {
+    checked = new CheckedIndex(host, new StorageSettings(14, 4, Long.MAX_VALUE));
+    checked.takeSnapshot();
+    host.getDisk().setStalled(true);
+    for (int i = 0; i < 65; i++) {
+      checked.applyBatch(createKeys(512));
+    }
+    DayKey key = checked.listKeys().getFirst();
+    LookupBatch batch = CheckedIndex.fillBatch(new LookupBatch(), List.of(key));
+    checked.getIndex().resolve(batch);
+    host.getDisk().setStalled(false);
+    host.finishBackgroundWork();
+
+    assertThat(checked.getIndex().resolve(batch)).isTrue();
+    assertThat(checked.getIndex().findEntry(key.day(), key.high(), key.low())).isNotNull();
+  }
+
+  @Test
   void snapshotSucceedsAgainAfterTheDiskWasFull() throws IOException {
     checked.applyBatch(createKeys(RUN_ENTRIES / 2));
     host.getDisk().setCapacityBytes(500);

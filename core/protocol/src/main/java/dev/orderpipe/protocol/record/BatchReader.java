@@ -53,6 +53,21 @@ public final class BatchReader {
     return true;
   }
 
+  /** Moves to the last record of the current run, faster than {@link #next} would. */
+  public void skipToLastInRun() {
+    int skippedCount = runRecordCount - 1 - indexInRun;
+    byte[] bytes = buffer.byteArray();
+    int offset = recordOffset;
+    for (int i = 0; i < skippedCount; i++) {
+      offset += BatchLayout.RECORD_HEADER_BYTES + (bytes[offset] & 0xff);
+    }
+    recordOffset = offset;
+    recordEnd = offset + BatchLayout.getRecordLength(buffer, offset);
+    type = BatchLayout.getRecordType(buffer, offset);
+    indexInRun += skippedCount;
+    sequence += skippedCount;
+  }
+
   public void setStreamDigest(long digest) {
     streamDigest = digest;
   }

@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.record;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
 
 /**
@@ -81,7 +82,7 @@ public final class ForwardedRequest {
       int symbolOffset,
       int symbolLength,
       long clientHash) {
-    Buffer target = output.getBuffer();
+    byte[] target = output.getBuffer().byteArray();
     int bodyOffset = output.getBodyOffset();
     int accountCode = encodeLength(account);
     int quantityCode = encodeLength(quantity);
@@ -94,19 +95,19 @@ public final class ForwardedRequest {
             | (sideCode << SIDE_SHIFT)
             | (isPermanent ? IS_PERMANENT : 0)
             | (hasClient ? HAS_CLIENT : 0);
-    target.putInt(bodyOffset, descriptor | (epochDay << (DAY_OFFSET * Byte.SIZE)));
-    target.putLong(bodyOffset + KEY_OFFSET, keyHigh);
-    target.putInt(bodyOffset + KEY_OFFSET + Long.BYTES, keyLow);
+    ByteArrays.putInt(target, bodyOffset, descriptor | (epochDay << (DAY_OFFSET * Byte.SIZE)));
+    ByteArrays.putLong(target, bodyOffset + KEY_OFFSET, keyHigh);
+    ByteArrays.putInt(target, bodyOffset + KEY_OFFSET + Long.BYTES, keyLow);
     int offset = getAccountOffset(type.getCode(), bodyOffset);
-    target.putLong(offset, account);
+    ByteArrays.putLong(target, offset, account);
     offset += decodeLength(accountCode);
-    target.putLong(offset, quantity);
+    ByteArrays.putLong(target, offset, quantity);
     offset += decodeLength(quantityCode);
-    target.putLong(offset, priceOrAmount);
+    ByteArrays.putLong(target, offset, priceOrAmount);
     offset += decodeLength(priceCode);
-    target.putLong(offset, clientHash);
+    ByteArrays.putLong(target, offset, clientHash);
     offset += hasClient ? Long.BYTES : 0;
-    copySymbol(symbol, symbolOffset, symbolLength, target, offset);
+    copySymbol(symbol.byteArray(), symbolOffset, symbolLength, target, offset);
     output.endRecord(type.getCode(), offset + symbolLength - bodyOffset);
   }
 
@@ -229,11 +230,11 @@ public final class ForwardedRequest {
 
   /** One word is faster than an array copy. The bytes after the symbol are arbitrary. */
   private static void copySymbol(
-      Buffer source, int sourceOffset, int length, Buffer target, int targetOffset) {
-    if (length <= Long.BYTES && sourceOffset + Long.BYTES <= source.capacity()) {
-      target.putLong(targetOffset, source.getLong(sourceOffset));
+      byte[] source, int sourceOffset, int length, byte[] target, int targetOffset) {
+    if (length <= Long.BYTES && sourceOffset + Long.BYTES <= source.length) {
+      ByteArrays.putLong(target, targetOffset, ByteArrays.getLong(source, sourceOffset));
     } else {
-      target.putBytes(targetOffset, source, sourceOffset, length);
+      System.arraycopy(source, sourceOffset, target, targetOffset, length);
     }
   }
 
@@ -246,9 +247,11 @@ public final class ForwardedRequest {
     return getAccountOffset(typeCode, bodyOffset) - KEY_BYTES;
   }
 
+  /** Uses the exponent of a double, because C1 has no instruction for the leading zeros. */
   private static int encodeLength(long value) {
-    int length = Long.BYTES - (Long.numberOfLeadingZeros(value) >>> 3);
-    return length - (length >>> LENGTH_BITS);
+    // The sign bit makes the exponent of a negative value exceed all others.
+    int bitCount = (int) (Double.doubleToRawLongBits((double) value) >>> 52) - 1022;
+    return Math.min(Math.max(bitCount + 7, 0) >>> 3, LENGTH_MASK);
   }
 
   /** Decodes the length code in the lowest bits of {@code bits}. */

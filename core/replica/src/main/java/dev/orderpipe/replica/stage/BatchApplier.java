@@ -88,21 +88,43 @@ public final class BatchApplier {
 
   /** Leaves {@code input} on its last record. */
   private void chainRecordDigests(BatchReader input) {
-    input.reset();
-    atCheckpoint = false;
-    int count = 0;
-    while (input.next()) {
-      stageDigest = chainDigest(stageDigest, stateHashes[count++]);
-      atCheckpoint |=
-          input.getSessionId() == Sessions.SEQUENCER
-              && input.getType() == CheckpointDecoder.TEMPLATE_ID;
-      observer.onRecordApplied(input, stageDigest);
+    if (observer != ApplyObserver.NONE) {
+      reportRecordDigests(input);
     }
+    atCheckpoint = containsCheckpoint(input);
+    int count = (int) (input.getSequence() - sequence);
+    long digest = stageDigest;
+    for (int i = 0; i < count; i++) {
+      digest = chainDigest(digest, stateHashes[i]);
+    }
+    stageDigest = digest;
     Invariants.check(
         count == 0 || stateHashes[count - 1] == machine.getStateHash(),
         "a stage reports its state hash after each record",
         input.getSequence(),
         count);
+  }
+
+  private void reportRecordDigests(BatchReader input) {
+    input.reset();
+    long digest = stageDigest;
+    for (int i = 0; input.next(); i++) {
+      digest = chainDigest(digest, stateHashes[i]);
+      observer.onRecordApplied(input, digest);
+    }
+  }
+
+  private static boolean containsCheckpoint(BatchReader input) {
+    input.reset();
+    boolean isFound = false;
+    while (input.next()) {
+      if (input.getSessionId() == Sessions.SEQUENCER) {
+        isFound |= input.getType() == CheckpointDecoder.TEMPLATE_ID;
+      } else {
+        input.skipToLastInRun();
+      }
+    }
+    return isFound;
   }
 
   /** A bijection of each argument, so that a difference in one state hash always remains. */

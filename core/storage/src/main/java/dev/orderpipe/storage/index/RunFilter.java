@@ -40,7 +40,8 @@ final class RunFilter {
 
   /** Returns 0 if the key of {@code prefix} is surely absent, and otherwise 1. */
   static int testWord(long word, long prefix) {
-    return Long.numberOfTrailingZeros(getPattern(prefix) & ~word) >>> BIT_INDEX_BITS;
+    long missingBits = getPattern(prefix) & ~word;
+    return (int) (~(missingBits | -missingBits) >>> (Long.SIZE - 1));
   }
 
   long getWordAddress(long prefix) {

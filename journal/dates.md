@@ -41,7 +41,8 @@ may do it when no two have agreed for 5 s; otherwise FIX would stop at the next 
 **What remains.** Clocks that stay ahead across two boundaries drop a future date that had requests, and FIX cannot trade
 on it. Any bounded retention has such a case. A single machine's steps are no longer logged: each sequencer counts those
 that it has seen, so one that starts after a step takes it for a downtime. That replaces the inference from boot times,
-which had needed four fixes. Partitions agree on a boundary only if they read a new schedule on the same date; a key
+which had needed four fixes. At first that rule applied to every cluster on one address, which would have stayed a week
+ahead after two of its processes had returned from a jump. It now ends once two clocks have differed for 2 s. Partitions agree on a boundary only if they read a new schedule on the same date; a key
 depends only on its own partition's calendar.
 
 **`end-of-day`.** Once per date would need no number, but a repetition across midnight would expire newer orders, and a

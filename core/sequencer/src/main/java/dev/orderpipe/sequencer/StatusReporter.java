@@ -5,6 +5,8 @@ import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterClock;
 import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.health.NodeCondition;
+import dev.orderpipe.control.policy.TradingDayPolicy;
+import dev.orderpipe.control.state.CalendarState;
 import dev.orderpipe.control.state.Membership;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
@@ -16,7 +18,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** Builds a sequencer's answer to a status request. */
 record StatusReporter(
@@ -61,7 +65,23 @@ record StatusReporter(
     if (heartbeat.isAvailable() && clock.getAgreedMicros() == ClusterClock.NO_TIME) {
       warnings.add("no two sequencers' clocks agree, so the trading day does not end");
     }
+    if (clock.getAgreedMicros() != ClusterClock.NO_TIME
+        && heartbeat.isAvailable()
+        && !isNearCurrentDay(clock.getAgreedMicros())) {
+      warnings.add("the clocks show another date than the trading day");
+    }
     return warnings.toString();
+  }
+
+  private boolean isNearCurrentDay(long epochMicros) {
+    CalendarState calendar = committed.getCalendar();
+    long seconds = TimeUnit.MICROSECONDS.toSeconds(epochMicros);
+    return LongStream.of(
+            -TradingDayPolicy.EARLY_START_SECONDS, 0, TradingDayPolicy.EARLY_START_SECONDS)
+        .anyMatch(
+            offset ->
+                calendar.getBoundaries().findDay(seconds + offset)
+                    == calendar.getDays().currentDay());
   }
 
   private String describeCause() {

@@ -24,6 +24,9 @@ public final class ClusterClock implements Clock {
    */
   private static final long STEP_DELAY_MICROS = TimeUnit.SECONDS.toMicros(3);
 
+  /** Members that share a clock report its step within this time. */
+  private static final long MAX_SHARED_DIFFERENCE_MICROS = TimeUnit.SECONDS.toMicros(2);
+
   /** By slot: that member's wall clock minus the local monotonic clock. */
   private final long[] offsetsMicros = {NO_TIME, NO_TIME, NO_TIME};
 
@@ -38,6 +41,8 @@ public final class ClusterClock implements Clock {
   private long bootMicros = NO_TIME;
   private long stepMicros;
   private int currentDay;
+  private long differenceStartMicros = NO_TIME;
+  private boolean hasSeenSeparateClocks;
   private boolean agreed;
 
   public ClusterClock(int ownSlot, Clock localClock) {
@@ -55,6 +60,7 @@ public final class ClusterClock implements Clock {
   public void updateAgreement() {
     long nowMicros = getMonotonicMicros();
     long candidate = findAgreedOffset(nowMicros);
+    detectSeparateClocks(nowMicros);
     if (!isClose(candidate, stepOffsetMicros)) {
       stepStartMicros = nowMicros;
     }
@@ -64,6 +70,21 @@ public final class ClusterClock implements Clock {
     if (agreed) {
       offsetMicros = candidate;
       updateBootTime(candidate - TimeUnit.NANOSECONDS.toMicros(getMonotonicOriginNs()));
+    }
+  }
+
+  private void detectSeparateClocks(long nowMicros) {
+    boolean differs = false;
+    for (long memberOffsetMicros : offsetsMicros) {
+      differs |=
+          memberOffsetMicros != NO_TIME && !isClose(memberOffsetMicros, offsetsMicros[ownSlot]);
+    }
+    if (!differs) {
+      differenceStartMicros = NO_TIME;
+    } else if (differenceStartMicros == NO_TIME) {
+      differenceStartMicros = nowMicros;
+    } else if (nowMicros - differenceStartMicros >= MAX_SHARED_DIFFERENCE_MICROS) {
+      hasSeenSeparateClocks = true;
     }
   }
 
@@ -98,12 +119,17 @@ public final class ClusterClock implements Clock {
     return agreed ? getEpochMicros() : NO_TIME;
   }
 
-  /** Returns the sum of the agreed time's steps that this process has seen on the current day. */
-  public long getStepMicros() {
-    return stepMicros;
+  /**
+   * Returns the sum of the agreed time's steps that this process has seen on the current day, or 0
+   * once a lasting difference has proved that the members do not share a clock.
+   */
+  public long getSharedStepMicros() {
+    return hasSeenSeparateClocks ? 0 : stepMicros;
   }
 
-  /** Restarts {@link #getStepMicros} if {@code day} differs from that of the previous call. */
+  /**
+   * Restarts {@link #getSharedStepMicros} if {@code day} differs from that of the previous call.
+   */
   public void setCurrentDay(int day) {
     if (day != currentDay) {
       currentDay = day;

@@ -116,7 +116,8 @@ public final class TradingDayPolicy implements Policy {
             || calendar.mayBeDropped(day)
             || (sharedClock
                 && containsTime(
-                    calendar, nowSeconds - TimeUnit.MICROSECONDS.toSeconds(clock.getStepMicros())));
+                    calendar,
+                    nowSeconds - TimeUnit.MICROSECONDS.toSeconds(clock.getSharedStepMicros())));
     return staysCurrent ? currentDay : day;
   }
 

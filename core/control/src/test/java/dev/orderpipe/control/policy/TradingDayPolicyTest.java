@@ -184,6 +184,13 @@ class TradingDayPolicyTest {
     assertThat(shared.runUntil("2027-03-13T17:00:00-05:00")).isEqualTo("20270314 20270314 1");
   }
 
+  /** Containers on one machine can have different clocks. */
+  @Test
+  void singleMachineReturnsWithTwoClocksThatWereAheadOfTheThird() {
+    assertThat(shared.setErrors(WEEK, WEEK, ZERO)).isEqualTo("20270320 20270320 0");
+    assertThat(shared.setAllErrors(ZERO)).isEqualTo(FIRST_DAY);
+  }
+
   @Test
   void lastingStepOfASharedClockDelaysOneBoundary() {
     shared.runForSeconds(1);

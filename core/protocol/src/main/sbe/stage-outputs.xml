@@ -14,35 +14,8 @@
     <field name="runLength" id="5" type="uint16"/>
   </sbe:message>
 
-  <!-- The order stage's output. keyHigh and keyLow are the secret hash of an order's account and
-       ID. OrderFields describes the packed fields that follow in NewOrder and NewCancel. -->
-  <sbe:message name="NewOrder" id="60">
-    <field name="account" id="1" type="int32"/>
-    <field name="keyHigh" id="2" type="int64"/>
-    <field name="keyLow" id="3" type="int32"/>
-  </sbe:message>
-  <sbe:message name="NewCancel" id="61">
-    <field name="account" id="1" type="int32"/>
-    <field name="keyHigh" id="2" type="int64"/>
-    <field name="keyLow" id="3" type="int32"/>
-  </sbe:message>
-  <sbe:message name="NewFill" id="62">
-    <field name="account" id="1" type="int32"/>
-    <field name="keyHigh" id="2" type="int64"/>
-    <field name="keyLow" id="3" type="int32"/>
-    <field name="orderSequence" id="4" type="int64"/>
-    <field name="orderDay" id="5" type="int32"/>
-    <field name="quantity" id="6" type="int64"/>
-    <field name="price" id="7" type="int64"/>
-  </sbe:message>
-  <sbe:message name="OrderLookup" id="48">
-    <field name="account" id="1" type="int32"/>
-    <field name="keyHigh" id="2" type="int64"/>
-    <field name="keyLow" id="3" type="int32"/>
-    <field name="orderSequence" id="4" type="int64"/>
-    <field name="orderDay" id="5" type="int32"/>
-    <field name="earlierSequence" id="6" type="int64"/>
-  </sbe:message>
+  <!-- The order stage's output, beside the NEW_ types of ForwardedRequest and Decision. -->
+
   <!-- An order status query; see StageOutputs.appendOrderLookup. -->
   <sbe:message name="OrderQuery" id="55">
     <field name="account" id="1" type="int64"/>
@@ -58,62 +31,37 @@
     <field name="currentDay" id="1" type="uint16"/>
     <field name="firstKeptSequence" id="2" type="int64"/>
   </sbe:message>
-  <sbe:message name="NewDeposit" id="70">
-    <field name="account" id="1" type="int32"/>
-    <field name="amount" id="2" type="int64"/>
-  </sbe:message>
-  <sbe:message name="NewWithdrawal" id="71">
-    <field name="account" id="1" type="int32"/>
-    <field name="amount" id="2" type="int64"/>
-  </sbe:message>
-  <sbe:message name="NewSettlement" id="72">
-    <field name="account" id="1" type="int32"/>
-    <field name="amount" id="2" type="int64"/>
-  </sbe:message>
-  <sbe:message name="NewMassCancel" id="73">
-    <field name="account" id="1" type="int32"/>
-  </sbe:message>
   <sbe:message name="Retry" id="43">
     <field name="originalSequence" id="1" type="int64"/>
-    <field name="tradingDay" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- A decision whose result has another trading day than the one that the client assumed.
-       A conflict with a closed day that the client only assumed has that day negated. -->
-  <sbe:message name="DatedDecision" id="52">
-    <field name="reason" id="1" type="int8"/>
-    <field name="tradingDay" id="2" type="int32"/>
-  </sbe:message>
-
-  <!-- The risk stage's output. reason includes BatchWriter.ORDER_DECISION_FLAG. -->
+  <!-- The risk stage's output. reason includes the flags of StageOutputs. CancelDecisions describes
+       a longer form. -->
   <sbe:message name="Decision" id="44">
     <field name="reason" id="1" type="int8"/>
   </sbe:message>
 
-  <!-- The record ends before filledExposure if that is 0; see RecordType. -->
   <sbe:message name="AccountState" id="45">
     <field name="balance" id="1" type="int64"/>
     <field name="exposure" id="2" type="int64"/>
-    <field name="openOrderCount" id="3" type="int32"/>
-    <field name="tradingDay" id="5" type="int32"/>
-    <field name="filledExposure" id="4" type="int64"/>
+    <field name="filledExposure" id="3" type="int64"/>
+    <field name="openOrderCount" id="4" type="int32"/>
   </sbe:message>
 
-  <!-- The risk stage assumes that the request at sequence is an accepted order. The reply stage
-       knows, and corrects status and decision. If it is no order, the answer is about the previous
-       day's request with that ID, at earlierSequence, unless that is 0. -->
+  <!-- Unless the order is open, the risk stage assumes that the request at sequence is an accepted
+       order. The reply stage knows, and corrects the answer. orderDay is the epoch day as sent.
+       filledQuantity is CancelDecisions.NOT_STORED if the totals are unknown. -->
   <sbe:message name="OrderState" id="53">
     <field name="sequence" id="1" type="int64"/>
-    <field name="tradingDay" id="2" type="int32"/>
+    <field name="orderDay" id="2" type="uint16"/>
     <field name="status" id="3" type="int8"/>
     <field name="decision" id="4" type="int8"/>
     <field name="side" id="5" type="Side"/>
-    <field name="symbol" id="6" type="int64"/>
-    <field name="price" id="7" type="int64"/>
-    <field name="openQuantity" id="8" type="int64"/>
-    <field name="filledQuantity" id="9" type="int64"/>
-    <field name="filledValue" id="10" type="int64"/>
-    <field name="earlierSequence" id="11" type="int64"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="openQuantity" id="7" type="int64"/>
+    <field name="filledQuantity" id="8" type="int64"/>
+    <field name="filledValue" id="9" type="int64"/>
+    <data name="symbol" id="10" type="Ascii"/>
   </sbe:message>
   <sbe:message name="ControlState" id="54">
     <field name="nextCursor" id="1" type="int64"/>
@@ -125,10 +73,10 @@
     <data name="client" id="7" type="Ascii"/>
   </sbe:message>
 
-  <!-- The reply stage's output, which only its digest and the audit read. -->
+  <!-- The reply stage's output, which only its digest and the audit read. The record ends
+       after reason unless it answers a duplicate. -->
   <sbe:message name="Reply" id="46">
-    <field name="sequence" id="1" type="int64"/>
-    <field name="reason" id="2" type="int8"/>
-    <field name="duplicate" id="3" type="int8"/>
+    <field name="reason" id="1" type="int8"/>
+    <field name="originalSequence" id="2" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

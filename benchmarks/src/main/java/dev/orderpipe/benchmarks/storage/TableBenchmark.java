@@ -1,5 +1,6 @@
 package dev.orderpipe.benchmarks.storage;
 
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
@@ -9,6 +10,7 @@ import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -17,13 +19,14 @@ import java.util.concurrent.CompletableFuture;
  * Times the snapshots and the load of a table with rows like those of open orders. The arguments
  * are an empty directory and the number of rows.
  */
-public final class TableBenchmark {
-  private static final int[] COLUMN_BITS = {48, 26, 22, 10, 28};
+public final class TableBenchmark implements Agent {
+  private static final int[] COLUMN_BITS = {62, 32, 50, 28, 32, 22, 10, 0, 0};
 
   /** The rows replaced before each snapshot, at random positions, in percent. */
   private static final int[] CHANGED_PERCENTS = {0, 1, 1, 1, 10, 10, 1, 1};
 
   private final SplittableRandom random = new SplittableRandom();
+  private final long[] columns = new long[COLUMN_BITS.length];
   private final SystemEnvironment environment;
   private final TableSet tables;
   private final LongTable table;
@@ -31,7 +34,7 @@ public final class TableBenchmark {
   private TableBenchmark(SystemEnvironment environment, FileStore store) {
     this.environment = environment;
     tables = new TableSet(environment, store);
-    table = tables.createTable(COLUMN_BITS.length);
+    table = tables.createTable(2, COLUMN_BITS.length);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -49,6 +52,16 @@ public final class TableBenchmark {
     }
   }
 
+  @Override
+  public int doWork(long nowNs) {
+    return 0;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    return Long.MAX_VALUE;
+  }
+
   private List<StoredFile> writeSnapshots(int rowCount) {
     while (table.size() < rowCount) {
       insertRow();
@@ -56,7 +69,7 @@ public final class TableBenchmark {
     List<StoredFile> snapshot = List.of();
     for (int percent : CHANGED_PERCENTS) {
       for (int i = 0; i < rowCount / 100 * percent; i++) {
-        table.removeRow(random.nextInt(rowCount));
+        table.removeRow(table.getRowAt(random.nextInt(rowCount)));
         insertRow();
       }
       long startNs = System.nanoTime();
@@ -73,17 +86,16 @@ public final class TableBenchmark {
   }
 
   private void insertRow() {
-    int row = table.insertRow(random.nextLong() | 1);
-    for (int column = 0; column < COLUMN_BITS.length; column++) {
-      table.setValue(row, column, random.nextLong(1L << COLUMN_BITS[column]));
-    }
+    Arrays.setAll(columns, column -> random.nextLong(1L << COLUMN_BITS[column]));
+    columns[0] |= 1;
+    table.insertRow(columns);
   }
 
   private List<StoredFile> writeSnapshot() {
     CompletableFuture<List<StoredFile>> result = new CompletableFuture<>();
     tables.writeSnapshot(result::complete, result::completeExceptionally);
     while (!result.isDone()) {
-      environment.runCycle(tables);
+      environment.runCycle(this);
     }
     return result.join();
   }

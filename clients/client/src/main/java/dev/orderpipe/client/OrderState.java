@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param symbol null unless the order is open
  * @param side null unless the order is open
  * @param price 0 unless the order is open
- * @param filledQuantity the sum of the current day's fills of the order, or 0 if it is not stored
+ * @param filledQuantity the sum of the order's fills, or {@link Result#NOT_STORED}
  * @param filledValue the sum of quantity times price over the same fills
  */
 public record OrderState(
@@ -28,13 +28,9 @@ public record OrderState(
     long openQuantity,
     long filledQuantity,
     long filledValue) {
-  /** Returns false if {@code filledQuantity} is 0 although the order may have fills. */
+  /** Returns false for a rejected order, and if the totals of its fills are not stored. */
   public boolean hasFillTotals() {
-    return filledQuantity > 0
-        || switch (status) {
-          case OPEN, FILLED, CANCELLED -> true;
-          case PARTIALLY_FILLED, REJECTED, CLOSED -> false;
-        };
+    return filledQuantity != Result.NOT_STORED && status != OrderStatus.REJECTED;
   }
 
   /** Returns false for an order that is open since an upgrade, and has only its value stored. */

@@ -1,7 +1,7 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
@@ -28,22 +28,23 @@ final class ReplyDetails {
         BatchLayout.getRecordLength(buffer, recordOffset) - BatchLayout.RECORD_HEADER_BYTES;
     RecordType type = RecordType.fromCode(BatchLayout.getRecordType(buffer, recordOffset));
     switch (type) {
-      case DECISION ->
-          result.setFillTotals(
+      case DECISION -> {
+        result.setOrderDay(TradingDays.fromEpochDay(CancelDecisions.getOrderEpochDay(buffer, offset)));
+        result.setFillTotals(
               CancelDecisions.getFilledQuantity(buffer, offset),
               CancelDecisions.getFilledValue(buffer, offset));
-      case DATED_DECISION -> {}
+      }
       case ACCOUNT_STATE -> {
         account.wrap(buffer, offset, length, VERSION);
         result.setAccountState(
             account.balance(),
             account.exposure(),
             account.openOrderCount(),
-            length == AccountStateDecoder.BLOCK_LENGTH ? account.filledExposure() : 0);
+            account.filledExposure());
       }
       case ORDER_STATE -> {
-        order.wrap(buffer, offset, length, VERSION);
-        result.setOrderState(decodeOrderState(result.getTradingDay()));
+        order.wrap(buffer, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION);
+        result.setOrderState(decodeOrderState());
       }
       case CONTROL_STATE -> {
         control.wrap(buffer, offset, ControlStateDecoder.BLOCK_LENGTH, VERSION);
@@ -53,13 +54,14 @@ final class ReplyDetails {
     }
   }
 
-  private OrderState decodeOrderState(int orderDay) {
+  private OrderState decodeOrderState() {
+    String symbol = order.symbol();
     return new OrderState(
         OrderStatus.fromCode(order.status()),
         order.sequence(),
-        orderDay,
+        TradingDays.fromEpochDay(order.orderDay()),
         Objects.requireNonNull(Reason.fromCode(order.decision())),
-        order.symbol() == 0 ? null : FieldRules.decodeSymbol(order.symbol()),
+        symbol.isEmpty() ? null : symbol,
         order.side() == Side.NULL_VAL ? null : order.side(),
         order.price(),
         order.openQuantity(),

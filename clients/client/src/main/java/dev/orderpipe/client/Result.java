@@ -19,6 +19,7 @@ public final class Result {
   private Reason reason = Reason.CLOSED;
   private int partition;
   private int tradingDay;
+  private int orderDay;
   private long sequence;
   private boolean duplicate;
   private long balance;
@@ -102,7 +103,7 @@ public final class Result {
 
   /** Returns the trading day with which the order that this attempt cancelled was sent. */
   public int getOrderDay() {
-    return tradingDay;
+    return orderDay;
   }
 
   /** Returns what an accepted order status query found; otherwise null. */
@@ -120,6 +121,7 @@ public final class Result {
     copy.setDecision(sequence, duplicate);
     copy.setAccountState(balance, exposure, openOrderCount, filledExposure);
     copy.setFillTotals(filledQuantity, filledValue);
+    copy.orderDay = orderDay;
     copy.orderState = orderState;
     copy.control = control;
     return copy;
@@ -135,6 +137,7 @@ public final class Result {
     this.reason = reason;
     this.partition = partition;
     this.tradingDay = tradingDay;
+    orderDay = tradingDay;
     setDecision(NO_SEQUENCE, /* duplicate= */ false);
     setAccountState(0, 0, 0, 0);
     setFillTotals(0, 0);
@@ -146,6 +149,10 @@ public final class Result {
   void setDecision(long sequence, boolean duplicate) {
     this.sequence = sequence;
     this.duplicate = duplicate;
+  }
+
+  void setOrderDay(int orderDay) {
+    this.orderDay = orderDay;
   }
 
   void setFillTotals(long quantity, long value) {

@@ -9,22 +9,18 @@ import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
-import dev.orderpipe.protocol.record.DatedDecisionDecoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.ReplyDecoder;
+import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.stages.order.OrderStateMachine;
 import dev.orderpipe.stages.reply.ReplyStateMachine;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.StorageSettings;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 
 /** The three state machines, each of which applies the output of the one before. */
 public final class StageChain implements AutoCloseable {
@@ -67,30 +63,18 @@ public final class StageChain implements AutoCloseable {
     try {
       BatchReader output = applyRecords(List.of(record));
       output.next();
-      ReplyDecoder result =
-          new ReplyDecoder()
-              .wrap(output.getBuffer(), output.getBodyOffset(), output.getBodyLength(), 0);
-      return Reason.fromCode(result.reason()) + (result.duplicate() != 0 ? ", duplicate" : "");
+      return Reason.fromCode(StageOutputs.getReplyReason(output))
+          + (StageOutputs.getOriginalSequence(output) != 0 ? ", duplicate" : "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Returns the trading day of the last record's decision, which must name one. */
-  public int getDecisionDay() {
-    assertThat(riskOutput.getRecordType()).isEqualTo(RecordType.DATED_DECISION);
-    return new DatedDecisionDecoder()
-        .wrap(riskOutput.getBuffer(), riskOutput.getBodyOffset(), riskOutput.getBodyLength(), 0)
-        .tradingDay();
-  }
-
   /** Returns balance, exposure, filled exposure and open order count. */
   public List<Long> queryAccount(long account) {
     AccountStateDecoder state = queryAccountState(account);
-    long filledExposure =
-        riskOutput.getBodyLength() == AccountStateDecoder.BLOCK_LENGTH ? state.filledExposure() : 0;
     return List.of(
-        state.balance(), state.exposure(), filledExposure, (long) state.openOrderCount());
+        state.balance(), state.exposure(), state.filledExposure(), (long) state.openOrderCount());
   }
 
   public AccountStateDecoder queryAccountState(long account) {
@@ -144,18 +128,6 @@ public final class StageChain implements AutoCloseable {
                   state.maxQuantity()));
     }
     return controls;
-  }
-
-  /** Loads the three stages from a compressed resource; see {@link StageHost#importSnapshot}. */
-  public void importSnapshots(String resourceName) throws IOException {
-    try (DataInputStream input =
-        new DataInputStream(
-            new GZIPInputStream(
-                Objects.requireNonNull(getClass().getResourceAsStream(resourceName))))) {
-      for (StageHost stage : stages) {
-        stage.importSnapshot(input);
-      }
-    }
   }
 
   public void reloadFromSnapshots() throws IOException {

@@ -9,7 +9,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.ReplyDecoder;
+import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
@@ -45,7 +45,6 @@ public final class DecisionSender implements Agent, MessageHandler {
 
   private final DecisionRequestDecoder request = new DecisionRequestDecoder();
   private final DecisionsEncoder header = new DecisionsEncoder();
-  private final ReplyDecoder reply = new ReplyDecoder();
   private final BatchReader replies = new BatchReader();
 
   private final Receiver[] receivers = new Receiver[NodeId.GROUP_SIZE];
@@ -75,12 +74,7 @@ public final class DecisionSender implements Agent, MessageHandler {
   public void addBatch(BatchWriter output, long digest) {
     replies.wrap(output.getBuffer(), 0, output.getLength());
     while (replies.next()) {
-      reply.wrap(
-          replies.getBuffer(),
-          replies.getBodyOffset(),
-          ReplyDecoder.BLOCK_LENGTH,
-          ReplyDecoder.SCHEMA_VERSION);
-      ring.appendDecision(digest, reply.reason(), reply.duplicate() == 0 ? 0 : reply.sequence());
+      ring.appendDecision(digest, StageOutputs.getReplyReason(replies), StageOutputs.getOriginalSequence(replies));
     }
     ring.endBatch(digest);
   }

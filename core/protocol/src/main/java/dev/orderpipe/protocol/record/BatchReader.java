@@ -29,6 +29,11 @@ public final class BatchReader {
     return this;
   }
 
+  /** Positions the cursor before the first record of the payload of {@code other}. */
+  public BatchReader wrap(BatchReader other) {
+    return wrap(other.buffer, other.payloadOffset, other.payloadEnd - other.payloadOffset);
+  }
+
   /** Positions the cursor before the first record again. */
   public void reset() {
     recordEnd = payloadOffset + BatchLayout.HEADER_BYTES;

@@ -7,9 +7,6 @@ import dev.orderpipe.protocol.Reason;
 
 /** A reusable builder of one batch payload at offset 0 of its buffer; see {@link BatchLayout}. */
 public final class BatchWriter {
-  /** Is set beside the reason code in the {@code Decision} of an order. */
-  public static final int ORDER_DECISION_FLAG = 0x40;
-
   private final BatchHeaderEncoder header = new BatchHeaderEncoder();
   private final RunHeaderEncoder run = new RunHeaderEncoder();
   private final Buffer buffer;
@@ -102,14 +99,15 @@ public final class BatchWriter {
     appendDecisionByte(reason.code());
   }
 
-  public void appendOrderDecision(Reason reason) {
-    appendDecisionByte(reason.code() | ORDER_DECISION_FLAG);
-  }
-
   /** {@code value} is a reason code with the flags of {@link StageOutputs}. */
   public void appendDecisionByte(int value) {
+    appendByteRecord(DecisionEncoder.TEMPLATE_ID, value);
+  }
+
+  /** Appends a record whose body is the lowest byte of {@code value}. */
+  public void appendByteRecord(int type, int value) {
     buffer.putByte(getBodyOffset(), (byte) value);
-    endRecord(DecisionEncoder.TEMPLATE_ID, DecisionEncoder.BLOCK_LENGTH);
+    endRecord(type, 1);
   }
 
   public Buffer getBuffer() {

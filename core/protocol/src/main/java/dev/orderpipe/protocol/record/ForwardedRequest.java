@@ -3,6 +3,7 @@ package dev.orderpipe.protocol.record;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
+import java.util.Arrays;
 
 /**
  * The codec of a new request that the order stage forwards to the risk stage: {@link
@@ -36,9 +37,9 @@ public final class ForwardedRequest {
   private static final int HAS_CLIENT = 1 << 12;
 
   // The codes of the types. Those with an order key come first.
-  static final int ORDER_CODE = 60;
-  static final int CANCEL_CODE = 61;
-  static final int FILL_CODE = 62;
+  public static final int ORDER_CODE = 60;
+  public static final int CANCEL_CODE = 61;
+  public static final int FILL_CODE = 62;
   static final int DEPOSIT_CODE = 70;
   static final int WITHDRAWAL_CODE = 71;
   static final int SETTLEMENT_CODE = 72;
@@ -129,6 +130,13 @@ public final class ForwardedRequest {
   /** Like {@link #readAccount}. The result is arbitrary for a type without an order key. */
   public static long readKeyHigh(BatchReader input) {
     return input.getBuffer().getLong(getKeyOffset(input.getType(), input.getBodyOffset()));
+  }
+
+  /** For fault tests: makes the request that {@code input} is on name an unknown account. */
+  public static void clearAccount(BatchReader input) {
+    byte[] bytes = input.getBuffer().byteArray();
+    int offset = getAccountOffset(input.getType(), input.getBodyOffset());
+    Arrays.fill(bytes, offset, offset + decodeLength(bytes[input.getBodyOffset()]), (byte) 0);
   }
 
   /** Decodes the forwarded request that {@code input} is on. */

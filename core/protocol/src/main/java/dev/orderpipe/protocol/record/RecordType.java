@@ -69,19 +69,19 @@ public enum RecordType {
   VERSION_ACTIVATED(
       VersionActivatedEncoder.TEMPLATE_ID, VersionActivatedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
 
+  // ForwardedRequest
+  NEW_ORDER(ForwardedRequest.ORDER_CODE, 0, Sender.STAGE),
+  NEW_CANCEL(ForwardedRequest.CANCEL_CODE, 0, Sender.STAGE),
+  NEW_FILL(ForwardedRequest.FILL_CODE, 0, Sender.STAGE),
+  NEW_DEPOSIT(ForwardedRequest.DEPOSIT_CODE, 0, Sender.STAGE),
+  NEW_WITHDRAWAL(ForwardedRequest.WITHDRAWAL_CODE, 0, Sender.STAGE),
+  NEW_SETTLEMENT(ForwardedRequest.SETTLEMENT_CODE, 0, Sender.STAGE),
+  NEW_MASS_CANCEL(ForwardedRequest.MASS_CANCEL_CODE, 0, Sender.STAGE),
+
   // stage-outputs.xml
-  NEW_ORDER(NewOrderEncoder.TEMPLATE_ID, NewOrderEncoder.BLOCK_LENGTH, Sender.STAGE),
-  NEW_CANCEL(NewCancelEncoder.TEMPLATE_ID, NewCancelEncoder.BLOCK_LENGTH, Sender.STAGE),
-  NEW_FILL(NewFillEncoder.TEMPLATE_ID, NewFillEncoder.BLOCK_LENGTH, Sender.STAGE),
-  ORDER_LOOKUP(OrderLookupEncoder.TEMPLATE_ID, OrderLookupEncoder.BLOCK_LENGTH, Sender.STAGE),
-  NEW_DEPOSIT(NewDepositEncoder.TEMPLATE_ID, NewDepositEncoder.BLOCK_LENGTH, Sender.STAGE),
-  NEW_WITHDRAWAL(NewWithdrawalEncoder.TEMPLATE_ID, NewWithdrawalEncoder.BLOCK_LENGTH, Sender.STAGE),
-  NEW_SETTLEMENT(NewSettlementEncoder.TEMPLATE_ID, NewSettlementEncoder.BLOCK_LENGTH, Sender.STAGE),
-  NEW_MASS_CANCEL(
-      NewMassCancelEncoder.TEMPLATE_ID, NewMassCancelEncoder.BLOCK_LENGTH, Sender.STAGE),
+  ORDER_QUERY(OrderQueryEncoder.TEMPLATE_ID, OrderQueryEncoder.BLOCK_LENGTH, Sender.STAGE),
   DAYS_CHANGED(DaysChangedEncoder.TEMPLATE_ID, DaysChangedEncoder.BLOCK_LENGTH, Sender.STAGE),
   RETRY(RetryEncoder.TEMPLATE_ID, RetryEncoder.BLOCK_LENGTH, Sender.STAGE),
-  DATED_DECISION(DatedDecisionEncoder.TEMPLATE_ID, DatedDecisionEncoder.BLOCK_LENGTH, Sender.STAGE),
   DECISION(DecisionEncoder.TEMPLATE_ID, DecisionEncoder.BLOCK_LENGTH, Sender.STAGE),
   ACCOUNT_STATE(AccountStateEncoder.TEMPLATE_ID, AccountStateEncoder.BLOCK_LENGTH, Sender.STAGE),
   ORDER_STATE(OrderStateEncoder.TEMPLATE_ID, OrderStateEncoder.BLOCK_LENGTH, Sender.STAGE),

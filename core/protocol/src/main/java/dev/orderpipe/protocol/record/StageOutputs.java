@@ -28,7 +28,7 @@ public final class StageOutputs {
 
   public static void appendRetry(BatchWriter output, long originalSequence) {
     output.getBuffer().putLong(output.getBodyOffset(), originalSequence);
-    output.endRecord(RetryEncoder.TEMPLATE_ID, Long.BYTES);
+    output.endRecord(RetryEncoder.TEMPLATE_ID, RetryEncoder.BLOCK_LENGTH);
   }
 
   /**
@@ -73,16 +73,30 @@ public final class StageOutputs {
     output.endRecord(RecordType.DAYS_CHANGED);
   }
 
+  public static void appendReply(BatchWriter output, byte reasonCode) {
+    output.appendByteRecord(ReplyEncoder.TEMPLATE_ID, reasonCode);
+  }
+
+  public static void appendDuplicateReply(
+      BatchWriter output, byte reasonCode, long originalSequence) {
+    Buffer buffer = output.getBuffer();
+    int offset = output.getBodyOffset();
+    buffer.putByte(offset + ReplyEncoder.reasonEncodingOffset(), reasonCode);
+    buffer.putLong(offset + ReplyEncoder.originalSequenceEncodingOffset(), originalSequence);
+    output.endRecord(ReplyEncoder.TEMPLATE_ID, ReplyEncoder.BLOCK_LENGTH);
+  }
+
   /** Returns the reason code in the reply stage's output record that {@code replies} is on. */
   public static byte getReplyReason(BatchReader replies) {
-    return replies.getBuffer().getByte(replies.getBodyOffset() + ReplyDecoder.reasonEncodingOffset());
+    int offset = replies.getBodyOffset() + ReplyDecoder.reasonEncodingOffset();
+    return replies.getBuffer().getByte(offset);
   }
 
   /** Like {@link #getReplyReason}: a duplicate's original sequence number, or else 0. */
   public static long getOriginalSequence(BatchReader replies) {
-    int offset = replies.getBodyOffset();
-    return replies.getBuffer().getByte(offset + ReplyDecoder.duplicateEncodingOffset()) == 0
+    int offset = replies.getBodyOffset() + ReplyDecoder.originalSequenceEncodingOffset();
+    return replies.getBodyLength() < ReplyDecoder.BLOCK_LENGTH
         ? 0
-        : replies.getBuffer().getLong(offset + ReplyDecoder.sequenceEncodingOffset());
+        : replies.getBuffer().getLong(offset);
   }
 }

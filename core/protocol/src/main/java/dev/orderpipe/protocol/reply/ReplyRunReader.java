@@ -54,11 +54,6 @@ public final class ReplyRunReader {
         : sequence;
   }
 
-  /** Requires {@link #isDuplicate}. */
-  public int getOriginalTradingDay() {
-    return buffer.getInt(fieldsOffset + RetryDecoder.tradingDayEncodingOffset());
-  }
-
   public boolean hasDetail() {
     return (replyByte & ReplyRuns.DETAIL_FLAG) != 0;
   }

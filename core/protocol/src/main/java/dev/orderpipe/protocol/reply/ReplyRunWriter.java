@@ -20,10 +20,9 @@ public final class ReplyRunWriter {
     addReplyByte(reasonCode);
   }
 
-  /** Takes the fields of a {@code Retry} at {@code offset}. */
-  public void addDuplicate(byte reasonCode, Buffer source, int offset) {
+  public void addDuplicate(byte reasonCode, long originalSequence) {
     addReplyByte(reasonCode | ReplyRuns.DUPLICATE_FLAG);
-    buffer.putBytes(length, source, offset, RetryEncoder.BLOCK_LENGTH);
+    buffer.putLong(length, originalSequence);
     length += RetryEncoder.BLOCK_LENGTH;
   }
 

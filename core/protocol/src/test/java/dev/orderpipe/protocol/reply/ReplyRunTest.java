@@ -7,7 +7,6 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStateEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RetryEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,9 +20,7 @@ class ReplyRunTest {
   void readsEveryKindOfReply() {
     Buffer state = new Buffer(AccountStateEncoder.BLOCK_LENGTH);
     new AccountStateEncoder().wrap(state, 0).balance(5).exposure(6).openOrderCount(7);
-    Buffer retry = new Buffer(RetryEncoder.BLOCK_LENGTH);
-    new RetryEncoder().wrap(retry, 0).originalSequence(3).tradingDay(4);
-    writer.addDuplicate(Reason.OVERFLOW.code(), retry, 0);
+    writer.addDuplicate(Reason.OVERFLOW.code(), 3);
     writer.addDetail(Reason.OK.code(), RecordType.ACCOUNT_STATE, state, 0, state.capacity());
     writer.addDecision(Reason.DAY_EXPIRED.code());
     ReplyRunReader reader = new ReplyRunReader().wrap(writer.finishRun(2, 102, 0), 0);
@@ -35,9 +32,7 @@ class ReplyRunTest {
               .formatted(
                   Reason.fromCode(reader.getReasonCode()),
                   reader.getDecisionSequence(),
-                  reader.isDuplicate()
-                      ? ", duplicate of day " + reader.getOriginalTradingDay()
-                      : "",
+                  reader.isDuplicate() ? ", duplicate" : "",
                   reader.hasDetail()
                       ? ", exposure "
                           + reader
@@ -49,8 +44,7 @@ class ReplyRunTest {
                       : ""));
     }
     assertThat(replies)
-        .containsExactly(
-            "overflow at 3, duplicate of day 4", "ok at 101, exposure 6", "day_expired at 102");
+        .containsExactly("overflow at 3, duplicate", "ok at 101, exposure 6", "day_expired at 102");
   }
 
   @Test

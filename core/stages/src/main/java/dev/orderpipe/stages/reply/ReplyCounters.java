@@ -2,27 +2,44 @@ package dev.orderpipe.stages.reply;
 
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.StageOutputs;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The metrics of the replies that this process computed, by reason. */
 final class ReplyCounters {
+  /** No reason has this code. */
+  static final int DUPLICATE = 0;
+
   private final Metrics metrics;
-  private final @Nullable AtomicLong[] countsByCode = new AtomicLong[Byte.MAX_VALUE + 1];
-  private final AtomicLong duplicateCount;
+  private final @Nullable AtomicLong[] metricsByCode = new AtomicLong[StageOutputs.REASON_MASK + 1];
+  private final int[] unpublishedCounts = new int[StageOutputs.REASON_MASK + 1];
+
+  /** Has the bit of each code with an unpublished count. */
+  private long unpublishedCodes;
 
   ReplyCounters(Metrics metrics) {
     this.metrics = metrics;
-    duplicateCount = metrics.register("reply_duplicates_total");
+    metricsByCode[DUPLICATE] = metrics.register("reply_duplicates_total");
   }
 
-  void countReply(byte reasonCode, boolean duplicate) {
-    AtomicLong count = duplicate ? duplicateCount : countsByCode[reasonCode];
-    if (count == null) {
-      count =
-          metrics.register("reply_decisions_total{reason=\"" + Reason.fromCode(reasonCode) + "\"}");
-      countsByCode[reasonCode] = count;
+  /** {@code code} is a reason's, or {@link #DUPLICATE}. */
+  void countReply(int code) {
+    unpublishedCounts[code]++;
+    unpublishedCodes |= 1L << code;
+  }
+
+  void publishCounts() {
+    for (; unpublishedCodes != 0; unpublishedCodes &= unpublishedCodes - 1) {
+      int code = Long.numberOfTrailingZeros(unpublishedCodes);
+      AtomicLong metric = metricsByCode[code];
+      if (metric == null) {
+        Reason reason = Reason.fromCode((byte) code);
+        metric = metrics.register("reply_decisions_total{reason=\"" + reason + "\"}");
+        metricsByCode[code] = metric;
+      }
+      metric.setRelease(metric.getPlain() + unpublishedCounts[code]);
+      unpublishedCounts[code] = 0;
     }
-    count.setRelease(count.getPlain() + 1);
   }
 }

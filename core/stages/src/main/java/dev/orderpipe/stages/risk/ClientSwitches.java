@@ -1,18 +1,20 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ControlStateEncoder;
 import dev.orderpipe.protocol.record.KillSwitchClient;
 import dev.orderpipe.stages.table.LongTable;
-import java.util.Arrays;
 
 /** The names of the clients whose kill switch is engaged, by the hash of the name. */
 final class ClientSwitches {
-  static final int COLUMN_COUNT = Limits.MAX_ID_LENGTH / Long.BYTES;
-  private static final int MAX_COUNT = 4096;
+  private static final int FIRST_NAME_COLUMN = 1;
+  private static final int NAME_COLUMN_COUNT = Limits.MAX_ID_LENGTH / Long.BYTES;
+  static final int COLUMN_COUNT = FIRST_NAME_COLUMN + NAME_COLUMN_COUNT;
+  static final int MAX_COUNT = 4096;
 
   private final LongTable table;
   private final Buffer name = new Buffer(Limits.MAX_ID_LENGTH);
@@ -26,39 +28,40 @@ final class ClientSwitches {
   }
 
   boolean isEngaged(long clientHash) {
-    return table.size() > 0 && clientHash != 0 && table.findRow(clientHash) != LongTable.ABSENT;
+    return table.size() > 0 && table.findRow(clientHash) != ABSENT;
   }
 
-  /** Applies the {@code KillSwitch} that {@code input} is on. */
-  Reason setSwitch(BatchReader input, boolean engaged) {
-    int offset = KillSwitchClient.getNameOffset(input);
-    long hash = KillSwitchClient.hashName(input.getBuffer(), offset);
-    if (engaged == isEngaged(hash)) {
+  /** The name's length byte is at {@code nameOffset}. */
+  Reason decideSwitch(Buffer source, int nameOffset, boolean isEngaged) {
+    long hash = KillSwitchClient.hashName(source, nameOffset);
+    if (isEngaged == isEngaged(hash)) {
       return Reason.OK;
     }
-    if (!engaged) {
+    if (!isEngaged) {
       table.removeRow(table.findRow(hash));
       return Reason.OK;
     }
     if (table.size() == MAX_COUNT) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    Arrays.fill(name.byteArray(), (byte) 0);
-    name.putBytes(0, input.getBuffer(), offset + 1, input.getBuffer().getByte(offset));
-    int row = table.insertRow(hash);
-    for (int column = 0; column < COLUMN_COUNT; column++) {
-      table.setValue(row, column, name.getLong(column * Long.BYTES));
+    long[] columns = new long[COLUMN_COUNT];
+    columns[0] = hash;
+    int length = source.getByte(nameOffset);
+    for (int start = 0; start < length; start += Long.BYTES) {
+      columns[FIRST_NAME_COLUMN + start / Long.BYTES] =
+          source.getPartialLong(nameOffset + 1 + start, Math.min(Long.BYTES, length - start));
     }
+    table.insertRow(columns);
     return Reason.OK;
   }
 
-  int findNextRow(int fromRow) {
-    return table.findNextRow(fromRow);
+  int findOccupiedOrdinal(int ordinal) {
+    return table.findOccupiedOrdinal(ordinal);
   }
 
-  void encodeName(int row, ControlStateEncoder state) {
-    for (int column = 0; column < COLUMN_COUNT; column++) {
-      name.putLong(column * Long.BYTES, table.getValue(row, column));
+  void encodeName(int ordinal, ControlStateEncoder state) {
+    for (int i = 0; i < NAME_COLUMN_COUNT; i++) {
+      name.putLong(i * Long.BYTES, table.getValue(table.getRowAt(ordinal), FIRST_NAME_COLUMN + i));
     }
     int length = name.capacity();
     while (name.getByte(length - 1) == 0) {

@@ -4,67 +4,77 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ControlStateEncoder;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.KillScope;
-import dev.orderpipe.protocol.record.KillSwitchDecoder;
-import dev.orderpipe.protocol.record.OrderFields;
-import dev.orderpipe.protocol.record.OrderLimitDecoder;
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.RowCursor;
 
 /** The kill switches and order limits: at most one row per account and gateway, and the firm's. */
 final class Controls {
-  private static final long FIRM_KEY = -1;
+  /** The account, the gateway ID, or {@link #FIRM_TARGET}. */
+  private static final int TARGET = 0;
 
-  private static final int KILL_SWITCH = 0;
-  private static final int MAX_QUANTITY = 1;
-  private static final int MAX_VALUE = 2;
-  static final int COLUMN_COUNT = 3;
+  private static final int SCOPE = 1;
+  static final int KEY_COLUMN_COUNT = 2;
+  private static final int KILL_SWITCH = 2;
+  private static final int MAX_QUANTITY = 3;
+  private static final int MAX_VALUE = 4;
+  static final int COLUMN_COUNT = 5;
 
-  /** A control query's cursor is a row of this table, or this plus a row of the clients' table. */
+  private static final long FIRM_TARGET = -1;
+
+  /** A control query's cursor is an ordinal of this table, or this plus one of the clients'. */
   private static final long FIRST_CLIENT_CURSOR = Integer.MAX_VALUE;
 
   private final LongTable table;
+  private final RowCursor cursor;
   private final ClientSwitches clients;
   private final Accounts accounts;
   private final RiskSettings settings;
+
+  // Derived from the table, so that an order searches only the scopes that have rows.
+  private int firmRow;
+  private int gatewayRowCount;
+  private int accountRowCount;
   private long engagedSwitchCount;
 
+  /** {@code table} has been loaded. */
   Controls(LongTable table, ClientSwitches clients, Accounts accounts, RiskSettings settings) {
     this.table = table;
+    cursor = table.createCursor();
     this.clients = clients;
     this.accounts = accounts;
     this.settings = settings;
-  }
-
-  /** {@code command} is the record that {@code input} is on. */
-  Reason decideKillSwitch(KillSwitchDecoder command, BatchReader input) {
-    boolean engaged = command.engaged() != 0;
-    return switch (command.scope()) {
-      case FIRM -> setKillSwitch(FIRM_KEY, engaged);
-      case GATEWAY -> setKillSwitch(getGatewayKey(command.target()), engaged);
-      case ACCOUNT ->
-          hasAccount(command.target())
-              ? setKillSwitch(command.target(), engaged)
-              : Reason.UNKNOWN_ACCOUNT;
-      case CLIENT -> clients.setSwitch(input, engaged);
-      case NULL_VAL -> Reason.MALFORMED;
-    };
-  }
-
-  Reason decideOrderLimit(OrderLimitDecoder command) {
-    if (command.account() != 0 && !hasAccount(command.account())) {
-      return Reason.UNKNOWN_ACCOUNT;
+    firmRow = findRow(KillScope.FIRM, 0);
+    for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
+      countRow(table.getRowAt(ordinal), 1);
     }
-    long key = command.account() == 0 ? FIRM_KEY : command.account();
-    return setControl(key, isKilled(table.findRow(key)), command.maxQuantity(), command.maxValue());
   }
 
-  /** Must follow the loading of the table. */
-  void countEngagedSwitches() {
-    for (int row = table.findNextRow(0); row != ABSENT; row = table.findNextRow(row + 1)) {
-      engagedSwitchCount += table.getValue(row, KILL_SWITCH);
-    }
+  /** {@code scope} is not {@code CLIENT}, and {@code target} is 0 for the firm. */
+  Reason decideKillSwitch(KillScope scope, long target, boolean isEngaged) {
+    int row = findRow(scope, target);
+    return decideControl(
+        scope,
+        target,
+        isEngaged,
+        table.getValue(row, MAX_QUANTITY),
+        table.getValue(row, MAX_VALUE));
+  }
+
+  /** {@code account} is 0 for the firm's default. A maximum of 0 is not set. */
+  Reason decideOrderLimit(long account, long maxQuantity, long maxValue) {
+    KillScope scope = account == 0 ? KillScope.FIRM : KillScope.ACCOUNT;
+    return decideControl(scope, account, isKilled(findRow(scope, account)), maxQuantity, maxValue);
+  }
+
+  int getCount() {
+    return table.size();
+  }
+
+  int getAccountRowCount() {
+    return accountRowCount;
   }
 
   long getEngagedSwitchCount() {
@@ -72,116 +82,112 @@ final class Controls {
   }
 
   boolean isFirmKilled() {
-    return engagedSwitchCount > 0 && isKilled(table.findRow(FIRM_KEY));
+    return isKilled(firmRow);
   }
 
   /** Returns {@code OK}, or the control that forbids the order. */
-  Reason checkOrder(int sessionId, int account, OrderFields order, long value) {
+  Reason checkOrder(ForwardedRequest order, long value, int sessionId) {
     if (clients.isEngaged(order.getClientHash())) {
       return Reason.KILL_SWITCH;
     }
-    if (table.size() == 0) {
-      return Reason.OK;
-    }
-    int firmRow = table.findRow(FIRM_KEY);
-    int accountRow = table.findRow(account);
-    if (engagedSwitchCount > 0
-        && (isKilled(firmRow)
-            || isKilled(accountRow)
-            || isKilled(table.findRow(getGatewayKey(sessionId))))) {
-      return Reason.KILL_SWITCH;
-    }
-    if (exceedsLimit(order.getQuantity(), MAX_QUANTITY, accountRow, firmRow)) {
-      return Reason.QUANTITY_LIMIT;
-    }
-    return exceedsLimit(value, MAX_VALUE, accountRow, firmRow) ? Reason.VALUE_LIMIT : Reason.OK;
+    return table.size() == 0 ? Reason.OK : checkRows(order, value, sessionId);
   }
 
-  /** Encodes the first control from {@code cursor} on. Returns false if there is none. */
-  boolean encodeNextControl(long cursor, ControlStateEncoder state) {
-    int row = table.findNextRow(Math.clamp(cursor, 0, Integer.MAX_VALUE));
-    while (row != ABSENT && !isListed(row)) {
-      row = table.findNextRow(row + 1);
-    }
-    state.maxQuantity(table.getValue(row, MAX_QUANTITY)).maxValue(table.getValue(row, MAX_VALUE));
-    if (row != ABSENT) {
-      long key = table.getKey(row);
+  /** Encodes the first control from {@code queryCursor} on. Returns false if there is none. */
+  boolean encodeNextControl(long queryCursor, ControlStateEncoder state) {
+    int ordinal = table.findOccupiedOrdinal(Math.clamp(queryCursor, 0, Integer.MAX_VALUE));
+    cursor.moveTo(ordinal == ABSENT ? ABSENT : table.getRowAt(ordinal));
+    state.maxQuantity(cursor.getValue(MAX_QUANTITY)).maxValue(cursor.getValue(MAX_VALUE));
+    if (ordinal != ABSENT) {
       state
-          .nextCursor(row + 1L)
-          .scope(getScope(key))
-          .target(key > 0 ? key : FIRM_KEY - key)
-          .engaged(Flags.encode(isKilled(row)))
+          .nextCursor(ordinal + 1L)
+          .scope(KillScope.get((short) cursor.getValue(SCOPE)))
+          .target(cursor.getRow() == firmRow ? 0 : cursor.getValue(TARGET))
+          .engaged(Flags.encode(isKilled(cursor.getRow())))
           .client("");
       return true;
     }
-    row = clients.findNextRow(Math.clamp(cursor - FIRST_CLIENT_CURSOR, 0, Integer.MAX_VALUE));
-    if (row != ABSENT) {
+    ordinal =
+        clients.findOccupiedOrdinal(
+            Math.clamp(Math.max(0, queryCursor) - FIRST_CLIENT_CURSOR, 0, Integer.MAX_VALUE));
+    if (ordinal != ABSENT) {
       state
-          .nextCursor(FIRST_CLIENT_CURSOR + row + 1)
+          .nextCursor(FIRST_CLIENT_CURSOR + ordinal + 1)
           .scope(KillScope.CLIENT)
           .target(0)
           .engaged(Flags.encode(true));
-      clients.encodeName(row, state);
+      clients.encodeName(ordinal, state);
     }
-    return row != ABSENT;
+    return ordinal != ABSENT;
   }
 
-  private Reason setKillSwitch(long key, boolean engaged) {
-    int row = table.findRow(key);
-    return setControl(
-        key, engaged, table.getValue(row, MAX_QUANTITY), table.getValue(row, MAX_VALUE));
+  private Reason checkRows(ForwardedRequest order, long value, int sessionId) {
+    int accountRow = accountRowCount == 0 ? ABSENT : findRow(KillScope.ACCOUNT, order.getAccount());
+    if (isKilled(firmRow)
+        || isKilled(accountRow)
+        || (gatewayRowCount > 0 && isKilled(findRow(KillScope.GATEWAY, sessionId)))) {
+      return Reason.KILL_SWITCH;
+    }
+    if (exceedsLimit(order.getQuantity(), MAX_QUANTITY, accountRow)) {
+      return Reason.QUANTITY_LIMIT;
+    }
+    return exceedsLimit(value, MAX_VALUE, accountRow) ? Reason.VALUE_LIMIT : Reason.OK;
   }
 
-  /** An account that can trade always gets its row, so that it can be stopped. */
-  private Reason setControl(long key, boolean engaged, long maxQuantity, long maxValue) {
-    boolean isSet = engaged || maxQuantity != 0 || maxValue != 0;
-    if (isSet
-        && key > 0
+  private Reason decideControl(
+      KillScope scope, long target, boolean isEngaged, long maxQuantity, long maxValue) {
+    int row = findRow(scope, target);
+    boolean isSet = isEngaged || maxQuantity != 0 || maxValue != 0;
+    if (scope == KillScope.ACCOUNT && !settings.hasAccount(target)) {
+      return Reason.UNKNOWN_ACCOUNT;
+    }
+    // An account that can trade always gets its row, so that it can be stopped.
+    if (scope == KillScope.ACCOUNT
+        && isSet
+        && row == ABSENT
         && settings.isAtAccountRowLimit(table)
-        && table.findRow(key) == ABSENT
-        && !accounts.selectAccount(key)) {
+        && !accounts.hasRow(target)) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    int row = table.findOrInsertRow(key);
-    engagedSwitchCount += Flags.encode(engaged) - table.getValue(row, KILL_SWITCH);
-    table.setValue(row, KILL_SWITCH, Flags.encode(engaged));
-    table.setValue(row, MAX_QUANTITY, maxQuantity);
-    table.setValue(row, MAX_VALUE, maxValue);
-    if (!isSet) {
+    if (row != ABSENT) {
+      countRow(row, -1);
       table.removeRow(row);
     }
+    if (isSet) {
+      // It takes the row that was just vacated, so a listing in progress does not miss it.
+      long[] columns = {
+        toKey(scope, target), scope.value(), Flags.encode(isEngaged), maxQuantity, maxValue
+      };
+      countRow(table.insertRow(columns), 1);
+    }
+    firmRow = findRow(KillScope.FIRM, 0);
     return Reason.OK;
   }
 
-  /** A snapshot of format 2 also has the rows of released controls. */
-  private boolean isListed(int row) {
-    return isKilled(row)
-        || table.getValue(row, MAX_QUANTITY) != 0
-        || table.getValue(row, MAX_VALUE) != 0;
+  private void countRow(int row, int difference) {
+    long scope = table.getValue(row, SCOPE);
+    if (table.getValue(row, TARGET) != 0) {
+      gatewayRowCount += scope == KillScope.GATEWAY.value() ? difference : 0;
+      accountRowCount += scope == KillScope.ACCOUNT.value() ? difference : 0;
+      engagedSwitchCount += isKilled(row) ? difference : 0;
+    }
   }
 
-  private boolean hasAccount(long account) {
-    return account > 0 && account <= Integer.MAX_VALUE && settings.hasAccount((int) account);
+  private int findRow(KillScope scope, long target) {
+    return table.findRow(toKey(scope, target), scope.value());
   }
 
   private boolean isKilled(int row) {
     return table.getValue(row, KILL_SWITCH) != 0;
   }
 
-  private boolean exceedsLimit(long actual, int column, int accountRow, int firmRow) {
+  private boolean exceedsLimit(long actual, int column, int accountRow) {
     long accountLimit = table.getValue(accountRow, column);
     long limit = accountLimit != 0 ? accountLimit : table.getValue(firmRow, column);
     return limit != 0 && actual > limit;
   }
 
-  private static KillScope getScope(long key) {
-    if (key > 0) {
-      return KillScope.ACCOUNT;
-    }
-    return key == FIRM_KEY ? KillScope.FIRM : KillScope.GATEWAY;
-  }
-
-  private static long getGatewayKey(long gatewayId) {
-    return FIRM_KEY - gatewayId;
+  private static long toKey(KillScope scope, long target) {
+    return scope == KillScope.FIRM ? FIRM_TARGET : target;
   }
 }

@@ -1,35 +1,45 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.risk.RiskSettings.Column.FILL_TOTALS_INCOMPLETE;
-import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
-
-import dev.orderpipe.protocol.OrderStatus;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
 /**
- * The sums of the current day's fills, by order. They are only reported, so a full table omits
- * further orders and affects no decision.
+ * The sums of the fills of the orders that are no longer open, by the order's key and date. An
+ * order without fills has no row. The sums are only reported, so a full table evicts its oldest
+ * row, which affects no decision. It has a cursor on the order that was selected last.
  */
 final class FillTotals {
-  private static final int QUANTITY = 1;
-  private static final int VALUE = 2;
+  /** A total that has overflowed, or that was not stored before an upgrade. */
+  static final long UNKNOWN = Long.MAX_VALUE;
 
-  /** The sequence number of the first counted fill, and COMPLETE_FLAG. */
-  private static final int FIRST_SEQUENCE = 3;
+  private static final int KEY_HIGH = 0;
+  private static final int KEY_LOW_AND_DAY = 1;
+  static final int KEY_COLUMN_COUNT = 2;
+  private static final int QUANTITY = 2;
+  private static final int VALUE = 3;
 
-  private static final long COMPLETE_FLAG = Long.MIN_VALUE;
-  static final int COLUMN_COUNT = 4;
+  /** Where the row was created. */
+  private static final int SEQUENCE = 4;
 
-  static final int OPEN_ORDERS_PER_ROW = 8;
+  /** The ordinal of an {@link Origin}. */
+  private static final int ORIGIN = 5;
+
+  static final int COLUMN_COUNT = 6;
+
   private static final int MIN_CAPACITY = 1024;
+
+  /** What has created a row. The ordinals are part of the snapshot format. */
+  enum Origin {
+    /** A fill of an order that was not open. An evicted row may have had earlier fills. */
+    LATE_FILL,
+    CANCELLED_OR_EXPIRED_ORDER,
+    FILLED_ORDER
+  }
 
   private final LongTable table;
   private final RowCursor cursor;
   private final RiskSettings settings;
-  private final long[] newValues = new long[COLUMN_COUNT];
+  private final long[] newRow = new long[COLUMN_COUNT];
 
   FillTotals(LongTable table, RiskSettings settings) {
     this.table = table;
@@ -37,87 +47,74 @@ final class FillTotals {
     this.settings = settings;
   }
 
-  void addFill(OrderKey key, long quantity, long value, boolean closesOrder, long sequence) {
-    if (key.findRow(table, cursor).isAbsent() && hasCapacity()) {
-      cursor.moveTo(key.insertRow(table, newValues));
+  /** Returns the sum of a total and a positive {@code addend}, or {@link #UNKNOWN}. */
+  static long addToTotal(long total, long addend) {
+    return total + Math.min(addend, UNKNOWN - total);
+  }
+
+  long getCapacity() {
+    return settings.getSideRowLimit(MIN_CAPACITY);
+  }
+
+  /** {@code rowKey} is from {@link OpenOrders#toRowKey}. */
+  void selectOrder(long rowKey, int keyLow, int epochDay) {
+    newRow[KEY_HIGH] = rowKey;
+    newRow[KEY_LOW_AND_DAY] = (Integer.toUnsignedLong(keyLow) << Short.SIZE) | epochDay;
+    cursor.moveTo(table.findRow(rowKey, newRow[KEY_LOW_AND_DAY]));
+  }
+
+  /** Replaces any totals of the selected order, which can only be of fills that preceded it. */
+  void storeTotals(Origin origin, long quantity, long value, long sequence) {
+    if (!cursor.isAbsent()) {
+      table.removeRow(cursor.getRow());
+    } else if (table.size() >= getCapacity()) {
+      evictOldestRow();
     }
+    newRow[QUANTITY] = quantity;
+    newRow[VALUE] = value;
+    newRow[SEQUENCE] = sequence;
+    newRow[ORIGIN] = origin.ordinal();
+    cursor.moveTo(table.insertRow(newRow));
+    settings.dayFillTotalCount.add(1);
+  }
+
+  void addLateFill(long quantity, long value, long sequence) {
     if (cursor.isAbsent()) {
-      settings.setValue(FILL_TOTALS_INCOMPLETE, 1);
-      return;
-    }
-    if (cursor.getValue(QUANTITY) == 0) {
-      cursor.setValue(FIRST_SEQUENCE, sequence);
-    }
-    addSaturating(QUANTITY, quantity);
-    addSaturating(VALUE, value);
-    if (closesOrder) {
-      cursor.addToValue(FIRST_SEQUENCE, COMPLETE_FLAG);
+      storeTotals(Origin.LATE_FILL, quantity, value, sequence);
+    } else {
+      cursor.setValue(QUANTITY, addToTotal(getQuantity(), quantity));
+      cursor.setValue(VALUE, addToTotal(getValue(), value));
     }
   }
 
-  /** Resets the totals if they include a fill that named the ID before this order had it. */
-  void discardFillsBefore(OrderKey key, long orderSequence) {
-    key.findRow(table, cursor);
-    if (!cursor.isAbsent() && !startsAfter(orderSequence)) {
-      cursor.setValue(QUANTITY, 0);
-      cursor.setValue(VALUE, 0);
+  /** Returns whether the getters cover exactly the fills of the order at {@code orderSequence}. */
+  boolean isComplete(long orderSequence) {
+    if (!cursor.isAbsent() && cursor.getValue(SEQUENCE) < orderSequence) {
+      return false;
     }
+    return cursor.getValue(ORIGIN) != Origin.LATE_FILL.ordinal()
+        || orderSequence > settings.evictedSequence.get();
   }
 
-  long getQuantity(OrderKey key, long orderSequence) {
-    return getTotal(key, orderSequence, QUANTITY);
+  boolean isFilled() {
+    return cursor.getValue(ORIGIN) == Origin.FILLED_ORDER.ordinal();
   }
 
-  long getValue(OrderKey key, long orderSequence) {
-    return getTotal(key, orderSequence, VALUE);
+  long getQuantity() {
+    return cursor.getValue(QUANTITY);
   }
 
-  /** Requires an order that has had a fill. */
-  void appendCancelAcceptance(OrderKey key, BatchWriter output) {
-    key.findRow(table, cursor);
-    CancelDecisions.appendAcceptance(
-        cursor.isAbsent() ? CancelDecisions.NOT_STORED : cursor.getValue(QUANTITY),
-        cursor.getValue(VALUE),
-        output);
+  long getValue() {
+    return cursor.getValue(VALUE);
   }
 
-  /** Returns the status of an order that was accepted on the current day, and is not open. */
-  OrderStatus getClosedStatus(OrderKey key, long orderSequence) {
-    key.findRow(table, cursor);
-    boolean hasTotals =
-        cursor.isAbsent()
-            ? settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
-            : startsAfter(orderSequence);
-    if (!hasTotals) {
-      return OrderStatus.CLOSED;
-    }
-    return (cursor.getValue(FIRST_SEQUENCE) & COMPLETE_FLAG) != 0
-        ? OrderStatus.FILLED
-        : OrderStatus.CANCELLED;
-  }
-
-  void clear() {
-    table.clear();
-    settings.setValue(FILL_TOTALS_INCOMPLETE, 0);
-  }
-
-  private long getTotal(OrderKey key, long orderSequence, int column) {
-    key.findRow(table, cursor);
-    return startsAfter(orderSequence) ? cursor.getValue(column) : 0;
-  }
-
-  private boolean startsAfter(long orderSequence) {
-    return (cursor.getValue(FIRST_SEQUENCE) & ~COMPLETE_FLAG) > orderSequence;
-  }
-
-  private void addSaturating(int column, long addend) {
-    cursor.addToValue(column, Math.min(addend, Long.MAX_VALUE - cursor.getValue(column)));
-  }
-
-  /** After an omitted fill, a new row could hold only a part of its order's fills. */
-  private boolean hasCapacity() {
-    return settings.getValue(FILL_TOTALS_INCOMPLETE) == 0
-        && table.size()
-            < Math.max(MIN_CAPACITY, settings.getValue(MAX_OPEN_ORDERS) / OPEN_ORDERS_PER_ROW);
+  /** Each removal precedes an insertion, which takes the same row, so no row is vacant. */
+  private void evictOldestRow() {
+    int ordinal = (int) (settings.evictionOrdinal.get() % table.getRowCount());
+    int row = table.getRowAt(ordinal);
+    settings.evictedSequence.set(
+        Math.max(settings.evictedSequence.get(), table.getValue(row, SEQUENCE)));
+    settings.evictionOrdinal.set(ordinal + 1L);
+    table.removeRow(row);
   }
 }

@@ -1,115 +1,109 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.ScratchAccounts;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.Instruments;
-import dev.orderpipe.protocol.record.NewFillDecoder;
-import dev.orderpipe.protocol.record.OrderFields;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 
 /**
- * Decides the requests of accounts that exist. A rejection changes nothing. Every account satisfies
- * {@code 0 <= exposure}, and only a fill raises the exposure above the balance.
+ * The rules of the requests of an account, which exists and is selected in {@link Accounts}. A
+ * rejection changes nothing, and only a fill raises an exposure above the balance.
  */
 final class Ledger {
   private static final long OVERFLOW = -1;
 
-  private final RiskSettings settings;
+  private final Setting maxOpenOrders;
   private final Accounts accounts;
   private final OpenOrders orders;
   private final FillTotals fills;
+  private final Symbols symbols;
   private final Controls controls;
-  private final MigratedOrderMatcher migratedOrderMatcher = new MigratedOrderMatcher();
 
-  Ledger(RiskTables tables) {
-    settings = tables.settings;
-    accounts = tables.accounts;
-    orders = tables.orders;
-    fills = tables.fills;
-    controls = tables.controls;
+  Ledger(RiskState state) {
+    maxOpenOrders = state.settings.maxOpenOrders;
+    accounts = state.accounts;
+    orders = state.orders;
+    fills = state.fills;
+    symbols = state.symbols;
+    controls = state.controls;
   }
 
-  Reason decideOrder(OrderKey key, OrderFields order, int sessionId, long sequence) {
-    long value = multiply(order.getQuantity(), order.getPrice());
+  Reason decideOrder(ForwardedRequest order, int sessionId, long sequence) {
+    if (selectOrder(order, ABSENT, sequence)) {
+      return Reason.ID_IN_USE;
+    }
+    long value = computeValue(order);
     if (value == OVERFLOW) {
       return Reason.OVERFLOW;
     }
-    Reason permission = controls.checkOrder(sessionId, key.getAccount(), order, value);
+    Reason permission = controls.checkOrder(order, value, sessionId);
     if (permission != Reason.OK) {
       return permission;
     }
-    accounts.selectAccount(key.getAccount());
     if (value > accounts.getAvailableFunds()) {
       return Reason.INSUFFICIENT_FUNDS;
     }
-    if (!orders.tryAddOrder(key, order, sequence)) {
+    long symbolCode =
+        orders.getCount() < maxOpenOrders.get() ? symbols.acquireCode(order) : Symbols.NO_ROW;
+    if (symbolCode == Symbols.NO_ROW) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    accounts.addToOpenOrders(1, value);
+    orders.addOrder(
+        order.getKeyHigh(),
+        order.getKeyLow(),
+        order.getEpochDay(),
+        sequence,
+        order.getSideCode(),
+        symbolCode,
+        order.getPriceOrAmount(),
+        order.getQuantity());
     return Reason.OK;
   }
 
-  /** Appends the decision. An acceptance has the order's fill totals. */
-  void applyCancel(OrderKey key, OrderFields cancel, BatchWriter output) {
-    accounts.selectAccount(key.getAccount());
-    if (!orders.selectOrder(key, cancel.getOrderSequence())) {
-      output.appendDecision(Reason.UNKNOWN_ORDER);
-      return;
+  /** After {@code OK}, the order is selected and {@link OpenOrders#cancelOrder} must follow. */
+  Reason checkCancel(ForwardedRequest cancel, int candidateRow, long sequence) {
+    if (!selectOrder(cancel, candidateRow, sequence)
+        || (cancel.getEpochDay() != 0 && cancel.getEpochDay() < orders.getEpochDay())) {
+      return Reason.UNKNOWN_ORDER;
     }
-    if (cancel.getInstrument() != 0 && !matchesSelectedOrder(cancel)) {
-      output.appendDecision(Reason.ORDER_MISMATCH);
-      return;
-    }
-    if (isFilledMigratedOrder(key, cancel)) {
-      output.appendDecision(Reason.UNKNOWN_ORDER);
-      return;
-    }
-    if (orders.hasFill()) {
-      fills.appendCancelAcceptance(key, output);
-    } else {
-      output.appendDecision(Reason.OK);
-    }
-    accounts.addToOpenOrders(-1, -orders.getOpenValue());
-    orders.removeOrder();
+    return isEqualOrAbsent(cancel.getSideCode(), orders.getSideCode())
+            && isEqualOrAbsent(symbols.findCode(cancel), orders.getSymbolCode())
+        ? Reason.OK
+        : Reason.ORDER_MISMATCH;
   }
 
-  Reason decideMassCancel(int account, long sequence) {
-    accounts.selectAccount(account);
+  Reason decideMassCancel(long sequence) {
     orders.cancelAll(sequence);
     return Reason.OK;
   }
 
-  Reason decideFill(OrderKey key, NewFillDecoder fill, long sequence) {
-    accounts.selectAccount(key.getAccount());
-    long value = multiply(fill.quantity(), fill.price());
-    boolean isOfToday = fill.orderDay() == settings.getTradingDay();
-    boolean isOpen = isOfToday && orders.selectOrder(key, fill.orderSequence());
-    long releasedValue = isOpen ? orders.computeReleasedValue(fill.quantity(), value) : 0;
-    if (value == OVERFLOW || value - releasedValue > Long.MAX_VALUE - accounts.getExposure()) {
+  Reason decideFill(ForwardedRequest fill, int candidateRow, long sequence) {
+    long value = computeValue(fill);
+    if (value == OVERFLOW) {
       return Reason.OVERFLOW;
     }
-    if (!accounts.selectOrInsertAccount(key.getAccount())) {
+    boolean isOpen =
+        selectOrder(fill, candidateRow, sequence) && fill.getEpochDay() == orders.getEpochDay();
+    long releasedValue = isOpen ? orders.computeReleasedValue(fill.getQuantity(), value) : 0;
+    if (value - releasedValue > Long.MAX_VALUE - accounts.getExposure()) {
+      return Reason.OVERFLOW;
+    }
+    if (!accounts.ensureRow(fill.getAccount())) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    boolean closesOrder = isOpen && orders.isClosedByFill(fill.quantity(), value);
     if (isOpen) {
-      fills.discardFillsBefore(key, orders.getSequence());
+      orders.fillOrder(fill.getQuantity(), value, sequence);
+    } else {
+      fills.selectOrder(
+          OpenOrders.toRowKey(fill.getKeyHigh()), fill.getKeyLow(), fill.getEpochDay());
+      fills.addLateFill(fill.getQuantity(), value, sequence);
     }
-    if (closesOrder) {
-      orders.removeOrder();
-    } else if (isOpen) {
-      orders.reduceOrder(fill.quantity(), releasedValue);
-    }
-    accounts.addToOpenOrders(closesOrder ? -1 : 0, -releasedValue);
     accounts.addToFilledExposure(value);
-    if (isOfToday) {
-      fills.addFill(key, fill.quantity(), value, closesOrder, sequence);
-    }
     return isOpen ? Reason.OK : Reason.LATE_FILL;
   }
 
-  Reason decideDeposit(int account, long amount) {
-    if (!accounts.selectOrInsertAccount(account)) {
+  Reason decideDeposit(long account, long amount) {
+    if (!accounts.ensureRow(account)) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     if (amount > Long.MAX_VALUE - accounts.getBalance()) {
@@ -119,8 +113,7 @@ final class Ledger {
     return Reason.OK;
   }
 
-  Reason decideWithdrawal(int account, long amount) {
-    accounts.selectAccount(account);
+  Reason decideWithdrawal(long amount) {
     if (amount > accounts.getAvailableFunds()) {
       return Reason.INSUFFICIENT_FUNDS;
     }
@@ -128,8 +121,7 @@ final class Ledger {
     return Reason.OK;
   }
 
-  Reason decideSettlement(int account, long amount) {
-    accounts.selectAccount(account);
+  Reason decideSettlement(long amount) {
     if (amount > accounts.getFilledExposure()) {
       return Reason.EXCESS_SETTLEMENT;
     }
@@ -137,45 +129,20 @@ final class Ledger {
     return Reason.OK;
   }
 
-  /** Expires all open orders. */
-  void closeDay() {
-    orders.clear();
-    fills.clear();
-    settings.setValue(RiskSettings.Column.HAS_KEY_COLLISION, 0);
-    settings.addToValue(RiskSettings.Column.CLOSED_DAY_COUNT, 1);
+  private boolean selectOrder(ForwardedRequest request, int candidateRow, long sequence) {
+    return orders.selectOrder(request.getKeyHigh(), request.getKeyLow(), candidateRow, sequence);
   }
 
-  /** Removes the {@link ScratchAccounts}, and closes their orders. */
-  void removeScratchAccounts() {
-    if (settings.hasScratchAccounts()) {
-      settings.setValue(RiskSettings.Column.SCRATCH_ACCOUNTS_REMOVED, 1);
-      for (int i = 0; i < ScratchAccounts.COUNT; i++) {
-        if (accounts.selectAccount(ScratchAccounts.FIRST + i)) {
-          orders.cancelAll(Long.MAX_VALUE);
-          accounts.removeRow();
-        }
-      }
-    }
+  private static boolean isEqualOrAbsent(long expected, long actual) {
+    return expected == 0 || actual == 0 || expected == actual;
   }
 
-  private boolean matchesSelectedOrder(OrderFields cancel) {
-    return orders.getInstrument() == 0
-        ? migratedOrderMatcher.matches(orders.getMigratedOriginalValue(), cancel)
-        : Instruments.matches(orders.getInstrument(), cancel.getInstrument());
-  }
-
-  /** Only a cancel's symbol, which has matched, reveals the quantity of a migrated order. */
-  private boolean isFilledMigratedOrder(OrderKey key, OrderFields cancel) {
-    return cancel.comparesFilledQuantity()
-        && cancel.getInstrument() != 0
-        && orders.getInstrument() == 0
-        && fills.getQuantity(key, orders.getSequence())
-            >= migratedOrderMatcher.getMatchedQuantity();
-  }
-
-  /** Returns the product of two positive numbers, or {@link #OVERFLOW}. */
-  private static long multiply(long quantity, long price) {
-    long value = quantity * price;
-    return Math.multiplyHigh(quantity, price) != 0 || value < 0 ? OVERFLOW : value;
+  /** Returns the product of the positive quantity and price, or {@link #OVERFLOW}. */
+  private static long computeValue(ForwardedRequest request) {
+    long quantity = request.getQuantity();
+    long price = request.getPriceOrAmount();
+    // Math.multiplyHigh is a slow call before C2 has run, and most factors are small.
+    boolean isSmall = (quantity | price) >>> (Integer.SIZE - 1) == 0;
+    return isSmall || quantity <= Long.MAX_VALUE / price ? quantity * price : OVERFLOW;
   }
 }

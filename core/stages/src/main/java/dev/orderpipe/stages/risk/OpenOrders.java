@@ -1,213 +1,300 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
-import static dev.orderpipe.stages.risk.RiskSettings.Column.MIGRATED_ORDER_SWEEP_ROW;
-import static dev.orderpipe.stages.risk.RiskSettings.Column.ORDER_SWEEP_ROW;
-import static dev.orderpipe.stages.risk.RiskSettings.Column.STALE_ORDER_COUNT;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
-import dev.orderpipe.protocol.AccountNumbers;
-import dev.orderpipe.protocol.record.Instruments;
-import dev.orderpipe.protocol.record.OrderFields;
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.stages.risk.FillTotals.Origin;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
 /**
- * The open orders by key, with a cursor on the one that {@link #selectOrder} found last. An order
- * from a snapshot of format 2 is <i>migrated</i>: it has only a sequence number, an account and a
- * value.
+ * The open orders by the secret hash of their account and ID, with a cursor on the one that was
+ * selected last. It keeps the sums of the selected account in {@link Accounts} current.
  *
- * <p>A mass cancel visits no order, and leaves <i>stale</i> rows. While there are many of those,
- * each new order sweeps a few rows. See journal/open-orders.md.
+ * <p>A mass cancel and an end of day visit no order, and leave <i>stale</i> rows. A stale row is
+ * removed when its key is next used, or by the {@link OrderSweeper}.
+ *
+ * <p>A <i>notional</i> order has the price 1, and its open quantity is an amount of money: a fill
+ * consumes its own value. It has neither a symbol nor a side.
  */
 final class OpenOrders {
-  private static final int INSTRUMENT = 1;
-  private static final int PRICE = 2;
-  private static final int QUANTITY = 3;
-  private static final int SEQUENCE = 4;
-  static final int COLUMN_COUNT = 5;
+  private static final int KEY_HIGH = 0;
+  private static final int KEY_LOW = 1;
+  static final int KEY_COLUMN_COUNT = 2;
 
-  /** Is set in the column INSTRUMENT. */
-  private static final long HAS_FILL_FLAG = 1L << Instruments.BITS;
+  /** From the lowest bit: the account's row in 32 bits, the epoch day in 16, the side and flags. */
+  private static final int ATTRIBUTES = 2;
 
-  private static final int MIGRATED_ACCOUNT = 0;
-  private static final int MIGRATED_VALUE = 1;
-  private static final int MIGRATED_RELEASED_VALUE = 2;
-  static final int MIGRATED_COLUMN_COUNT = 3;
+  private static final int SEQUENCE = 3;
+  private static final int SYMBOL = 4;
+  private static final int PRICE = 5;
+  private static final int OPEN_QUANTITY = 6;
+  private static final int FILLED_QUANTITY = 7;
+  private static final int FILLED_VALUE = 8;
+  static final int COLUMN_COUNT = 9;
 
-  /** An order sweeps so many rows, while more than one row in so many is stale. */
-  private static final int SWEEP_RATIO = 16;
+  private static final int DAY_SHIFT = 32;
+  private static final int SIDE_SHIFT = 48;
+  private static final int SIDE_MASK = 3;
+  private static final long IS_EARLY = 1L << 50;
+  private static final long IS_NOTIONAL = 1L << 51;
 
-  /** The rows that an order sweeps instead, while there are fewer than the limit of open orders. */
-  private static final int SLOW_SWEEP_ROWS = 4;
-
-  /** One order in so many always sweeps, so that the code is compiled before a mass cancel. */
-  private static final int IDLE_SWEEP_INTERVAL = 64;
-
-  /** The stale rows at the start of a sweep, and the orders that one pass adds. */
-  static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
-
-  private final LongTable orders;
-  private final LongTable migratedOrders;
+  private final LongTable table;
+  private final RowCursor cursor;
   private final Accounts accounts;
-  private final RiskSettings settings;
-  private final OrderSweeper sweeper;
-  private final OrderSweeper migratedSweeper;
-  private final long[] newValues = new long[COLUMN_COUNT];
+  private final FillTotals fills;
+  private final Symbols symbols;
+  private final OrderExpiry expiry;
+  private final Setting staleCount;
 
-  private final RowCursor order;
+  /** The open orders that the next end of day keeps. */
+  private final Setting earlyCount;
 
-  /** Applies only while {@link #order} is absent. */
-  private final RowCursor migratedOrder;
+  private final long[] newRow = new long[COLUMN_COUNT];
 
-  OpenOrders(LongTable orders, LongTable migratedOrders, Accounts accounts, RiskSettings settings) {
-    this.orders = orders;
-    this.migratedOrders = migratedOrders;
+  OpenOrders(
+      LongTable table,
+      Accounts accounts,
+      FillTotals fills,
+      Symbols symbols,
+      OrderExpiry expiry,
+      RiskSettings settings) {
+    this.table = table;
+    cursor = table.createCursor();
     this.accounts = accounts;
-    this.settings = settings;
-    order = orders.createCursor();
-    migratedOrder = migratedOrders.createCursor();
-    sweeper =
-        new OrderSweeper(
-            orders,
-            ORDER_SWEEP_ROW,
-            row -> OrderKey.getAccount(orders, row),
-            row -> orders.getValue(row, SEQUENCE),
-            accounts,
-            settings);
-    migratedSweeper =
-        new OrderSweeper(
-            migratedOrders,
-            MIGRATED_ORDER_SWEEP_ROW,
-            row -> migratedOrders.getValue(row, MIGRATED_ACCOUNT),
-            migratedOrders::getKey,
-            accounts,
-            settings);
+    this.fills = fills;
+    this.symbols = symbols;
+    this.expiry = expiry;
+    staleCount = settings.staleOrderCount;
+    earlyCount = settings.earlyOrderCount;
+  }
+
+  /** Returns column 0 of the row of an order, which must not be 0. */
+  static long toRowKey(long keyHigh) {
+    return keyHigh | 1;
   }
 
   long getCount() {
-    return getRowCount() - settings.getValue(STALE_ORDER_COUNT);
+    return table.size() - staleCount.get();
   }
 
-  /** Returns false if the partition holds its maximum number of open orders. */
-  boolean tryAddOrder(OrderKey key, OrderFields fields, long sequence) {
-    newValues[INSTRUMENT] = fields.getInstrument();
-    newValues[PRICE] = fields.getPrice();
-    newValues[QUANTITY] = fields.getQuantity();
-    newValues[SEQUENCE] = sequence;
-    if (getCount() >= settings.getValue(MAX_OPEN_ORDERS)
-        || key.insertRow(orders, newValues) == ABSENT) {
-      return false;
+  /**
+   * Returns whether the selected account has an open order with this key.
+   *
+   * @param candidateRow is probably the order's row, or is {@link LongTable#ABSENT}
+   * @param sequence that of the record that is being applied
+   */
+  boolean selectOrder(long keyHigh, int keyLow, int candidateRow, long sequence) {
+    long rowKey = toRowKey(keyHigh);
+    long secondKey = Integer.toUnsignedLong(keyLow);
+    cursor.moveTo(candidateRow);
+    if (cursor.getValue(KEY_HIGH) != rowKey || cursor.getValue(KEY_LOW) != secondKey) {
+      if (cursor.moveTo(table.findRow(rowKey, secondKey)).isAbsent()) {
+        return false;
+      }
     }
-    if (sequence % IDLE_SWEEP_INTERVAL == 0
-        || settings.getValue(STALE_ORDER_COUNT) * SWEEP_RATIO > getRowCount()) {
-      int visitCount =
-          getRowCount() < settings.getValue(MAX_OPEN_ORDERS) ? SLOW_SWEEP_ROWS : SWEEP_RATIO;
-      sweeper.sweepRows(visitCount);
-      migratedSweeper.sweepRows(visitCount);
+    Invariants.check(
+        getAccountRow() == accounts.getRow(), "an order's key implies its account", rowKey, keyLow);
+    if (isStale(accounts.getMassCancelSequence())) {
+      removeStaleOrder(sequence);
+      return false;
     }
     return true;
   }
 
   /**
-   * Returns whether the order is open. Its account must be selected.
+   * Adds an order of the selected account, which has a row and no open order with this key.
    *
-   * @param orderSequence the order's sequence number if it may be migrated, or else 0
+   * @param symbolCode is from {@link Symbols#acquireCode}
+   * @param price is 0 for a notional order, whose {@code quantity} is its value
+   * @return its row
    */
-  boolean selectOrder(OrderKey key, long orderSequence) {
-    if (!key.findRow(orders, order).isAbsent()) {
-      return !accounts.isMassCancelled(order.getValue(SEQUENCE));
-    }
-    return orderSequence != 0 && selectMigratedOrder(key.getAccount(), orderSequence);
+  int addOrder(
+      long keyHigh,
+      int keyLow,
+      int epochDay,
+      long sequence,
+      int sideCode,
+      long symbolCode,
+      long price,
+      long quantity) {
+    boolean isEarly = expiry.isEarlyDay(epochDay);
+    long unitValue = Math.max(1, price);
+    long[] row = newRow;
+    row[KEY_HIGH] = toRowKey(keyHigh);
+    row[KEY_LOW] = Integer.toUnsignedLong(keyLow);
+    row[ATTRIBUTES] =
+        accounts.getRow()
+            | ((long) epochDay << DAY_SHIFT)
+            | ((long) sideCode << SIDE_SHIFT)
+            | (isEarly ? IS_EARLY : 0)
+            | (price == 0 ? IS_NOTIONAL : 0);
+    row[SEQUENCE] = sequence;
+    row[SYMBOL] = symbolCode;
+    row[PRICE] = unitValue;
+    row[OPEN_QUANTITY] = quantity;
+    addToSums(1, quantity * unitValue, isEarly);
+    return table.insertRow(row);
   }
 
-  private boolean selectMigratedOrder(int account, long orderSequence) {
-    migratedOrder.moveTo(migratedOrders.findRow(orderSequence));
-    return migratedOrder.getValue(MIGRATED_ACCOUNT) == AccountNumbers.widen(account)
-        && !accounts.isMassCancelled(orderSequence);
+  /** Returns the date of the selected order as it was sent, or 0. */
+  int getEpochDay() {
+    return (char) (cursor.getValue(ATTRIBUTES) >>> DAY_SHIFT);
   }
 
-  /** Returns 0 for a migrated order, as do {@link #getPrice} and {@link #getOpenQuantity}. */
-  long getInstrument() {
-    return order.getValue(INSTRUMENT) & Instruments.MASK;
+  int getSideCode() {
+    return (int) (cursor.getValue(ATTRIBUTES) >>> SIDE_SHIFT) & SIDE_MASK;
   }
 
-  long getPrice() {
-    return order.getValue(PRICE);
-  }
-
-  long getOpenQuantity() {
-    return order.getValue(QUANTITY);
+  boolean isNotional() {
+    return (cursor.getValue(ATTRIBUTES) & IS_NOTIONAL) != 0;
   }
 
   long getSequence() {
-    return order.isAbsent() ? migratedOrder.getKey() : order.getValue(SEQUENCE);
+    return cursor.getValue(SEQUENCE);
   }
 
-  boolean hasFill() {
-    return order.isAbsent()
-        ? migratedOrder.getValue(MIGRATED_RELEASED_VALUE) != 0
-        : (order.getValue(INSTRUMENT) & HAS_FILL_FLAG) != 0;
+  long getSymbolCode() {
+    return cursor.getValue(SYMBOL);
   }
 
-  /** Returns the value of a migrated order before its fills. */
-  long getMigratedOriginalValue() {
-    return getOpenValue() + migratedOrder.getValue(MIGRATED_RELEASED_VALUE);
+  long getPrice() {
+    return cursor.getValue(PRICE);
   }
 
-  long getOpenValue() {
-    return order.isAbsent()
-        ? migratedOrder.getValue(MIGRATED_VALUE)
-        : getOpenQuantity() * getPrice();
+  long getOpenQuantity() {
+    return cursor.getValue(OPEN_QUANTITY);
   }
 
-  /** Returns the part of the open value that a fill of {@code quantity} releases. */
-  long computeReleasedValue(long quantity, long fillValue) {
-    return order.isAbsent()
-        ? Math.min(fillValue, getOpenValue())
-        : Math.min(quantity, getOpenQuantity()) * getPrice();
+  /** The result may be {@link FillTotals#UNKNOWN}, as may that of {@link #getFilledValue}. */
+  long getFilledQuantity() {
+    return cursor.getValue(FILLED_QUANTITY);
   }
 
-  /** A fill above the value of a migrated order may have a higher price, and leave a quantity. */
-  boolean isClosedByFill(long quantity, long fillValue) {
-    return order.isAbsent() ? fillValue == getOpenValue() : quantity >= getOpenQuantity();
+  long getFilledValue() {
+    return cursor.getValue(FILLED_VALUE);
   }
 
-  /** Applies a fill that does not close the order. */
-  void reduceOrder(long quantity, long releasedValue) {
-    if (order.isAbsent()) {
-      migratedOrder.addToValue(MIGRATED_VALUE, -releasedValue);
-      migratedOrder.addToValue(MIGRATED_RELEASED_VALUE, releasedValue);
-    } else {
-      order.addToValue(QUANTITY, -quantity);
-      order.setValue(INSTRUMENT, getInstrument() | HAS_FILL_FLAG);
+  /** Returns the part of the selected order's open value that a fill releases. */
+  long computeReleasedValue(long quantity, long value) {
+    return computeConsumedQuantity(quantity, value) * getPrice();
+  }
+
+  void fillOrder(long quantity, long value, long sequence) {
+    // A fill above a notional order's value may have a better price, and leave shares open.
+    boolean closesOrder =
+        isNotional() ? value == getOpenQuantity() : quantity >= getOpenQuantity();
+    long consumedQuantity = computeConsumedQuantity(quantity, value);
+    addToSums(closesOrder ? -1 : 0, -consumedQuantity * getPrice(), isStillEarly());
+    cursor.addToValue(OPEN_QUANTITY, -consumedQuantity);
+    addToFillTotals(cursor.getRow(), quantity, value);
+    if (closesOrder) {
+      removeRow(Origin.FILLED_ORDER, sequence);
     }
   }
 
-  void removeOrder() {
-    if (order.isAbsent()) {
-      migratedOrders.removeRow(migratedOrder.getRow());
-    } else {
-      orders.removeRow(order.getRow());
-    }
+  /** Selects the order in {@code row}, and adds to its totals. */
+  void addToFillTotals(int row, long quantity, long value) {
+    cursor.moveTo(row);
+    cursor.setValue(FILLED_QUANTITY, FillTotals.addToTotal(getFilledQuantity(), quantity));
+    cursor.setValue(FILLED_VALUE, FillTotals.addToTotal(getFilledValue(), value));
+  }
+
+  void cancelOrder(long sequence) {
+    addToSums(-1, -getOpenQuantity() * getPrice(), isStillEarly());
+    removeRow(Origin.CANCELLED_OR_EXPIRED_ORDER, sequence);
   }
 
   /** Closes all orders of the selected account in constant time. */
   void cancelAll(long sequence) {
-    long count = accounts.getOpenOrderCount();
-    if (count > 0) {
-      settings.addToValue(STALE_ORDER_COUNT, count);
+    if (accounts.getOpenOrderCount() > 0) {
+      staleCount.add(accounts.getOpenOrderCount());
+      earlyCount.add(-accounts.getEarlyOrderCount());
       accounts.recordMassCancel(sequence);
+      checkCounts();
     }
   }
 
-  void clear() {
-    orders.clear();
-    migratedOrders.clear();
-    settings.setValue(STALE_ORDER_COUNT, 0);
+  /** Takes constant time. */
+  void expireOrders(long sequence) {
+    expiry.expireOrders(sequence);
+    staleCount.set(table.size() - earlyCount.get());
+    checkCounts();
   }
 
-  long getRowCount() {
-    return orders.size() + migratedOrders.size();
+  /** Returns false, and changes nothing, if {@code epochDay} already is the current date. */
+  boolean beginDay(int epochDay, long sequence) {
+    boolean isNewDay = expiry.beginDay(epochDay, sequence);
+    if (isNewDay) {
+      earlyCount.set(0);
+    }
+    return isNewDay;
+  }
+
+  /** Returns the row of the account of the order in {@code row}, or ABSENT if that is vacant. */
+  int findAccountRow(int row) {
+    return cursor.moveTo(row).getValue(KEY_HIGH) == 0 ? ABSENT : getAccountRow();
+  }
+
+  /** Selects the order in the occupied {@code row}, and returns whether it is no longer open. */
+  boolean isStaleRow(int row) {
+    cursor.moveTo(row);
+    return isStale(accounts.getMassCancelSequence(getAccountRow()));
+  }
+
+  void removeStaleRow(int row, long sequence) {
+    cursor.moveTo(row);
+    removeStaleOrder(sequence);
+  }
+
+  private int getAccountRow() {
+    return (int) cursor.getValue(ATTRIBUTES);
+  }
+
+  private long computeConsumedQuantity(long quantity, long value) {
+    return Math.min(isNotional() ? value : quantity, getOpenQuantity());
+  }
+
+  private boolean wasEarly() {
+    return (cursor.getValue(ATTRIBUTES) & IS_EARLY) != 0;
+  }
+
+  private boolean isStillEarly() {
+    return wasEarly() && !expiry.hasDayChangedAfter(getSequence());
+  }
+
+  private boolean isStale(long massCancelSequence) {
+    long sequence = getSequence();
+    return sequence < massCancelSequence || expiry.hasExpiredAfter(sequence, wasEarly());
+  }
+
+  private void addToSums(int countDifference, long valueDifference, boolean isEarly) {
+    accounts.addToOpenOrders(countDifference, valueDifference, isEarly);
+    if (isEarly) {
+      earlyCount.add(countDifference);
+    }
+  }
+
+  private void removeStaleOrder(long sequence) {
+    removeRow(Origin.CANCELLED_OR_EXPIRED_ORDER, sequence);
+    staleCount.add(-1);
+    checkCounts();
+  }
+
+  private void removeRow(Origin origin, long sequence) {
+    if (getFilledQuantity() != 0) {
+      fills.selectOrder(cursor.getValue(KEY_HIGH), (int) cursor.getValue(KEY_LOW), getEpochDay());
+      fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+    }
+    symbols.releaseCode(getSymbolCode());
+    table.removeRow(cursor.getRow());
+  }
+
+  private void checkCounts() {
+    Invariants.check(
+        staleCount.get() >= 0 && earlyCount.get() >= 0 && earlyCount.get() <= getCount(),
+        "the stale and the early orders are disjoint parts of the rows",
+        staleCount.get(),
+        earlyCount.get());
   }
 }

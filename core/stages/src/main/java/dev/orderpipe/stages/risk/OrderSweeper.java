@@ -1,82 +1,83 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.risk.RiskSettings.Column.STALE_ORDER_COUNT;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowPrefetcher;
-import java.util.function.IntToLongFunction;
 
-/** Frees the stale rows of one table of {@link OpenOrders}, a few at a time. */
+/**
+ * Frees the stale rows of {@link OpenOrders}, a group at a time. Its steps depend on the sequence
+ * numbers, and not on the batches. See journal/open-orders.md.
+ */
 final class OrderSweeper {
-  private static final int PREFETCHED_ROW_COUNT = 64;
+  /** The records between two steps, and the rows in a group. */
+  static final int STEP_INTERVAL = 64;
 
-  /** A few per new order suffice to shrink the table. */
-  private static final int MAX_REMOVALS_PER_STEP = 4;
+  /** It sweeps while more than one row in so many is stale. At the limit, a step has more groups. */
+  private static final int SWEEP_RATIO = 16;
+
+  /** More rows than the records between two steps can add. */
+  private static final int MAX_REMOVALS_PER_STEP = 2 * STEP_INTERVAL;
+
+  /** It always sweeps at this interval, so that the code is compiled before a mass cancel. */
+  private static final int IDLE_INTERVAL = 64 * STEP_INTERVAL;
+
+  /** The stale rows at the start of a sweep, and the orders that one pass adds. */
+  static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
 
   private final LongTable table;
-  private final RiskSettings.Column cursorColumn;
-  private final IntToLongFunction accountOfRow;
-  private final IntToLongFunction sequenceOfRow;
-  private final Accounts accounts;
+  private final OpenOrders orders;
   private final RiskSettings settings;
-  private final RowPrefetcher indexPrefetcher;
-  private final int[] prefetchedRows = new int[PREFETCHED_ROW_COUNT];
-  private int visitsUntilPrefetch;
+  private final RowPrefetcher accountPrefetcher;
+  private final RowPrefetcher orderPrefetcher;
+  private final int[] rows = new int[STEP_INTERVAL];
+  private final int[] accountRows = new int[STEP_INTERVAL];
 
-  OrderSweeper(
-      LongTable table,
-      RiskSettings.Column cursorColumn,
-      IntToLongFunction accountOfRow,
-      IntToLongFunction sequenceOfRow,
-      Accounts accounts,
-      RiskSettings settings) {
+  OrderSweeper(LongTable table, LongTable accountTable, OpenOrders orders, RiskSettings settings) {
     this.table = table;
-    this.cursorColumn = cursorColumn;
-    this.accountOfRow = accountOfRow;
-    this.sequenceOfRow = sequenceOfRow;
-    this.accounts = accounts;
+    this.orders = orders;
     this.settings = settings;
-    indexPrefetcher = new RowPrefetcher(table, RowPrefetcher.Operation.INSERT);
+    accountPrefetcher = new RowPrefetcher(accountTable);
+    orderPrefetcher = new RowPrefetcher(table);
   }
 
-  void sweepRows(int maxVisitCount) {
-    int cursor = (int) settings.getValue(cursorColumn);
-    long minSize = Math.max(0, table.size() - MAX_REMOVALS_PER_STEP);
-    for (int i = 0; i < maxVisitCount && table.size() > minSize; i++) {
-      if (--visitsUntilPrefetch < 0) {
-        prefetchRows(cursor);
-      }
-      int row = table.findNextRow(cursor);
-      if (row != ABSENT && isStale(row)) {
-        table.removeRow(row);
-        settings.addToValue(STALE_ORDER_COUNT, -1);
-      }
-      cursor = row == ABSENT ? 0 : row + 1;
+  /** Must follow each record whose {@code sequence} is a multiple of {@link #STEP_INTERVAL}. */
+  void runStep(long sequence) {
+    boolean hasManyStaleRows = settings.staleOrderCount.get() * SWEEP_RATIO > table.size();
+    if (table.size() == 0 || (!hasManyStaleRows && sequence % IDLE_INTERVAL != 0)) {
+      return;
     }
-    settings.setValue(cursorColumn, cursor);
+    boolean isUrgent = hasManyStaleRows && table.size() >= settings.maxOpenOrders.get();
+    int removalCount = 0;
+    for (int i = isUrgent ? SWEEP_RATIO : 1; i > 0 && removalCount < MAX_REMOVALS_PER_STEP; i--) {
+      removalCount += sweepGroup(sequence);
+    }
   }
 
-  /** Loads the accounts of the next rows, and then the index entries of the stale ones. */
-  private void prefetchRows(int cursor) {
-    int count = 0;
-    for (int row = table.findNextRow(cursor);
-        row != ABSENT && count < prefetchedRows.length;
-        row = table.findNextRow(row + 1)) {
-      prefetchedRows[count++] = row;
-      accounts.getRowCache().addPrefetchKey(accountOfRow.applyAsLong(row));
+  /** Returns the number of rows that it has freed. */
+  private int sweepGroup(long sequence) {
+    int start = (int) settings.sweepOrdinal.get();
+    int end = Math.min(start + STEP_INTERVAL, table.getRowCount());
+    settings.sweepOrdinal.set(end == table.getRowCount() ? 0 : end);
+    int occupiedCount = 0;
+    for (int ordinal = start; ordinal < end; ordinal++) {
+      rows[occupiedCount] = table.getRowAt(ordinal);
+      accountRows[occupiedCount] = orders.findAccountRow(rows[occupiedCount]);
+      occupiedCount += accountRows[occupiedCount] == ABSENT ? 0 : 1;
     }
-    accounts.getRowCache().prefetchRows();
-    for (int i = 0; i < count; i++) {
-      if (isStale(prefetchedRows[i])) {
-        indexPrefetcher.addKey(table.getKey(prefetchedRows[i]));
+    accountPrefetcher.loadRows(accountRows, occupiedCount);
+    orderPrefetcher.clear();
+    int staleCount = 0;
+    for (int i = 0; i < occupiedCount; i++) {
+      if (orders.isStaleRow(rows[i])) {
+        orderPrefetcher.addKey(table.getValue(rows[i], 0));
+        rows[staleCount++] = rows[i];
       }
     }
-    indexPrefetcher.prefetchRows();
-    visitsUntilPrefetch = prefetchedRows.length - 1;
-  }
-
-  private boolean isStale(int row) {
-    return accounts.isMassCancelled(accountOfRow.applyAsLong(row), sequenceOfRow.applyAsLong(row));
+    orderPrefetcher.loadIndexEntries();
+    for (int i = 0; i < staleCount; i++) {
+      orders.removeStaleRow(rows[i], sequence);
+    }
+    return staleCount;
   }
 }

@@ -1,88 +1,70 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.protocol.AccountNumbers;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.stages.table.LongTable;
-import java.util.Arrays;
 
-/** The risk stage's logged settings and its other scalar state, as a table with one row. */
+/** The risk stage's logged settings and its other scalar state. */
 final class RiskSettings {
-  /** The indexes are part of the snapshot format. */
-  enum Column {
-    PARTITION(0),
-    PARTITION_COUNT(1),
-    ACCOUNT_COUNT(2),
-    MAX_OPEN_ORDERS(3),
-    CLOSED_DAY_COUNT(4),
-    /** 0 is no limit. */
-    MAX_ACCOUNT_ROWS(5),
-    /** The number of orders that mass cancels have closed, and that still have a row. */
-    STALE_ORDER_COUNT(6),
-    ORDER_SWEEP_ROW(7),
-    MIGRATED_ORDER_SWEEP_ROW(8),
-    /** 1 once a fill of the current day has found the table of totals full. */
-    FILL_TOTALS_INCOMPLETE(9),
-    SCRATCH_ACCOUNTS_REMOVED(10),
-    /** 1 once an {@link OrderKey} of the current day has taken its second row key. */
-    HAS_KEY_COLLISION(11);
+  /** The fill totals and the long symbols each get one row per so many open orders. */
+  static final int OPEN_ORDERS_PER_SIDE_ROW = 8;
 
-    private final int index;
+  final Setting partition;
+  final Setting partitionCount;
+  final Setting accountCount;
+  final Setting maxOpenOrders;
 
-    Column(int index) {
-      this.index = index;
-    }
-  }
+  /** The limit of the funded accounts, and that of the controls. 0 is no limit. */
+  final Setting maxAccountRows;
 
-  private final LongTable table;
-  private final int row;
+  // OrderExpiry
+  final Setting currentDay;
+  final Setting daySequence;
+  final Setting expirySequence;
+  final Setting earlyExpirySequence;
 
-  /** A copy of the row, which every request reads several times. */
-  private final long[] values = new long[Column.values().length];
+  // OpenOrders and OrderSweeper
+  final Setting staleOrderCount;
+  final Setting earlyOrderCount;
+  final Setting sweepOrdinal;
 
+  // FillTotals
+  final Setting evictionOrdinal;
+  final Setting evictedSequence;
+  final Setting dayFillTotalCount;
+
+  /** {@code table} has been loaded. */
   RiskSettings(LongTable table) {
-    this.table = table;
-    row = table.findOrInsertRow(1);
+    partition = new Setting(table, 1);
+    partitionCount = new Setting(table, 2);
+    accountCount = new Setting(table, 3);
+    maxOpenOrders = new Setting(table, 4);
+    maxAccountRows = new Setting(table, 5);
+    currentDay = new Setting(table, 6);
+    daySequence = new Setting(table, 7);
+    expirySequence = new Setting(table, 8);
+    earlyExpirySequence = new Setting(table, 9);
+    staleOrderCount = new Setting(table, 10);
+    earlyOrderCount = new Setting(table, 11);
+    sweepOrdinal = new Setting(table, 12);
+    evictionOrdinal = new Setting(table, 13);
+    evictedSequence = new Setting(table, 14);
+    dayFillTotalCount = new Setting(table, 15);
   }
 
-  /** Must follow the loading of the table. */
-  void readValues() {
-    Arrays.setAll(values, column -> table.getValue(row, column));
-  }
-
-  long getValue(Column column) {
-    return values[column.index];
-  }
-
-  void setValue(Column column, long value) {
-    values[column.index] = value;
-    table.setValue(row, column.index, value);
-  }
-
-  void addToValue(Column column, long difference) {
-    setValue(column, getValue(column) + difference);
-  }
-
-  long getTradingDay() {
-    return getValue(Column.CLOSED_DAY_COUNT) + 1;
-  }
-
-  /** Returns whether {@code account}, from {@link AccountNumbers}, exists in this partition. */
-  boolean hasAccount(int account) {
-    return account < 0
-        ? hasScratchAccounts()
-        : (account != AccountNumbers.NONE
-            && account <= getValue(Column.ACCOUNT_COUNT)
-            && Partitions.getPartition(account, (int) getValue(Column.PARTITION_COUNT))
-                == getValue(Column.PARTITION));
-  }
-
-  boolean hasScratchAccounts() {
-    return getValue(Column.SCRATCH_ACCOUNTS_REMOVED) == 0;
+  /** Returns whether {@code account} exists in this partition, with or without a row. */
+  boolean hasAccount(long account) {
+    return account >= 1
+        && account <= accountCount.get()
+        && Partitions.getPartition(account, (int) partitionCount.get()) == partition.get();
   }
 
   /** Returns whether a table of accounts or of their controls may not grow any further. */
-  boolean isAtAccountRowLimit(LongTable accountTable) {
-    long limit = getValue(Column.MAX_ACCOUNT_ROWS);
-    return limit != 0 && accountTable.size() >= limit;
+  boolean isAtAccountRowLimit(LongTable table) {
+    return maxAccountRows.get() != 0 && table.size() >= maxAccountRows.get();
+  }
+
+  /** Returns the limit of a table that has a row for only some orders. */
+  long getSideRowLimit(int minRowCount) {
+    return Math.max(minRowCount, maxOpenOrders.get() / OPEN_ORDERS_PER_SIDE_ROW);
   }
 }

@@ -1,24 +1,16 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.table.LongTable.getMaxBytesPerRow;
-
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.ConfigureDecoder;
-import dev.orderpipe.protocol.record.KillSwitchDecoder;
-import dev.orderpipe.protocol.record.NewDepositDecoder;
-import dev.orderpipe.protocol.record.NewFillDecoder;
-import dev.orderpipe.protocol.record.NewOrderDecoder;
-import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
-import dev.orderpipe.protocol.record.OrderFields;
-import dev.orderpipe.protocol.record.OrderLimitDecoder;
-import dev.orderpipe.protocol.record.ResizeDecoder;
+import dev.orderpipe.protocol.record.CancelDecisions;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
-import dev.orderpipe.stages.risk.RiskSettings.Column;
 import dev.orderpipe.stages.table.TableSet;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
@@ -30,49 +22,40 @@ import java.util.function.LongSupplier;
 /** The risk stage: decides new requests and operator commands, and answers queries. */
 public final class RiskStateMachine implements StateMachine {
   /**
-   * The most heap that an open order takes, with its share of stale rows and fill totals. An
-   * account with its controls takes at most twice that.
+   * The most heap that an open order takes, with its share of stale rows, fill totals and long
+   * symbols. An account with its controls takes at most twice that.
    */
-  public static final int MAX_BYTES_PER_OPEN_ORDER =
-      Math.max(
-          (int)
-                  Math.ceil(
-                      getMaxBytesPerRow(OpenOrders.COLUMN_COUNT)
-                          * OpenOrders.MAX_ROWS_PER_OPEN_ORDER)
-              + Math.ceilDiv(
-                  getMaxBytesPerRow(FillTotals.COLUMN_COUNT), FillTotals.OPEN_ORDERS_PER_ROW),
-          (getMaxBytesPerRow(Accounts.COLUMN_COUNT) + getMaxBytesPerRow(Controls.COLUMN_COUNT))
-              / 2);
+  public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
-  private static final int VERSION = NewOrderDecoder.SCHEMA_VERSION;
-
-  private final OrderFields fields = new OrderFields();
-  private final NewFillDecoder fill = new NewFillDecoder();
-  private final KillSwitchDecoder killSwitch = new KillSwitchDecoder();
-  private final OrderLimitDecoder orderLimit = new OrderLimitDecoder();
-
+  private final ForwardedRequest request = new ForwardedRequest();
   private final TableSet tableSet;
-  private final RiskTables tables;
-  private final RiskSettings settings;
-  private final OrderKey key;
+  private final Accounts accounts;
+  private final OpenOrders orders;
+  private final BatchPrefetcher prefetcher;
   private final Ledger ledger;
+  private final OrderSweeper sweeper;
+  private final RiskCommands commands;
   private final RiskQueries queries;
   private final RiskGauges gauges;
+  private boolean hasChanged = true;
 
-  private RiskStateMachine(Environment environment, TableSet tableSet) {
+  private RiskStateMachine(Environment environment, TableSet tableSet, RiskTables tables) {
     this.tableSet = tableSet;
-    tables = new RiskTables(tableSet);
-    settings = tables.settings;
-    key = new OrderKey(settings);
-    ledger = new Ledger(tables);
-    queries = new RiskQueries(tables);
-    gauges = new RiskGauges(environment.getMetrics());
+    RiskState state = new RiskState(tables);
+    accounts = state.accounts;
+    orders = state.orders;
+    prefetcher = new BatchPrefetcher(tables, state.controls);
+    ledger = new Ledger(state);
+    sweeper = new OrderSweeper(tables.orders(), tables.accounts(), orders, state.settings);
+    commands = new RiskCommands(state);
+    queries = new RiskQueries(state);
+    gauges = new RiskGauges(environment.getMetrics(), state, tables.orders());
   }
 
   /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
   public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
-    return completeLoad(new RiskStateMachine(environment, new TableSet(environment, store)), files);
+    return createLoader(environment, new TableSet(environment, store), List.of()).load(files);
   }
 
   /**
@@ -86,118 +69,136 @@ public final class RiskStateMachine implements StateMachine {
       List<StoredFile> localFiles,
       LongSupplier openOrderCapacity) {
     LongSupplier memoryLimit = () -> openOrderCapacity.getAsLong() * MAX_BYTES_PER_OPEN_ORDER;
-    RiskStateMachine machine =
-        new RiskStateMachine(environment, new TableSet(environment, store, memoryLimit));
-    machine.tableSet.preload(localFiles);
-    return files -> completeLoad(machine, files);
+    return createLoader(environment, new TableSet(environment, store, memoryLimit), localFiles);
   }
 
-  private static Stage completeLoad(RiskStateMachine machine, List<StoredFile> files)
-      throws IOException {
-    machine.tableSet.load(files);
-    machine.settings.readValues();
-    machine.tables.controls.countEngagedSwitches();
-    return new Stage(machine, null);
-  }
-
-  /** Returns the account of a record of the order stage, each of which starts with it. */
-  static int readAccount(BatchReader input) {
-    return input
-        .getBuffer()
-        .getInt(input.getBodyOffset() + NewOrderDecoder.accountEncodingOffset());
+  private static Stage.Loader createLoader(
+      Environment environment, TableSet tableSet, List<StoredFile> localFiles) {
+    RiskTables tables = RiskTables.create(tableSet);
+    tableSet.preload(localFiles);
+    return files -> {
+      tableSet.load(files);
+      return new Stage(new RiskStateMachine(environment, tableSet, tables), null);
+    };
   }
 
   /** Visits, in no particular order, each account that has had a deposit or a fill. */
   public void forEachAccount(AccountVisitor visitor) {
-    tables.accounts.forEachAccount(visitor);
+    accounts.forEachAccount(visitor);
   }
 
   @Override
   public boolean prepareBatch(BatchReader batch) throws InsufficientMemoryException {
-    if (!tableSet.tryReserveMemory()) {
-      return false;
-    }
-    tables.prefetchRows(batch);
-    return true;
+    return tableSet.tryReserveMemory();
   }
 
   @Override
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
-    for (int i = 0; input.next(); i++) {
-      if (input.isFirstInRun()) {
-        output.beginRun(input);
-      }
-      applyRecord(input, output);
-      stateHashes[i] = getStateHash();
+    hasChanged = true;
+    prefetcher.beginBatch(input);
+    for (int start = 0, count; (count = prefetcher.prefetchGroup()) > 0; start += count) {
+      applyGroup(input, output, stateHashes, start, start + count);
     }
   }
 
-  private void applyRecord(BatchReader input, BatchWriter output) {
-    // With a case for null the compiler requires one for every type.
+  private void applyGroup(
+      BatchReader input, BatchWriter output, long[] stateHashes, int start, int end) {
+    for (int i = start; i < end; i++) {
+      input.next();
+      if (input.isFirstInRun()) {
+        output.beginRun(input);
+      }
+      if (ForwardedRequest.isForwarded(input.getType())) {
+        applyRequest(input, output);
+      } else {
+        applyOtherRecord(input, output);
+      }
+      if (input.getSequence() % OrderSweeper.STEP_INTERVAL == 0) {
+        sweeper.runStep(input.getSequence());
+      }
+      stateHashes[i] = tableSet.getContentHash();
+    }
+  }
+
+  private void applyRequest(BatchReader input, BatchWriter output) {
+    request.read(input);
+    boolean hasAccount = accounts.selectAccount(request.getAccount(), prefetcher.takeAccountRow());
+    int type = input.getType();
+    long sequence = input.getSequence();
+    Reason reason = Reason.UNKNOWN_ACCOUNT;
+    if (type == ForwardedRequest.ORDER_CODE) {
+      reason = hasAccount ? ledger.decideOrder(request, input.getSessionId(), sequence) : reason;
+    } else if (type == ForwardedRequest.CANCEL_CODE) {
+      int orderRow = prefetcher.takeOrderRow();
+      reason = hasAccount ? ledger.checkCancel(request, orderRow, sequence) : reason;
+      if (reason == Reason.OK) {
+        acceptCancel(sequence, output);
+        return;
+      }
+    } else if (type == ForwardedRequest.FILL_CODE) {
+      int orderRow = prefetcher.takeOrderRow();
+      reason = hasAccount ? ledger.decideFill(request, orderRow, sequence) : reason;
+    } else if (hasAccount) {
+      reason = decideAccountRequest(input);
+    }
+    StageOutputs.appendDecision(
+        output, reason, type == ForwardedRequest.ORDER_CODE, request.isPermanent());
+  }
+
+  private void acceptCancel(long sequence, BatchWriter output) {
+    if (orders.getFilledQuantity() == 0 && orders.getEpochDay() == request.getEpochDay()) {
+      StageOutputs.appendDecision(output, Reason.OK, /* isOrder= */ false, request.isPermanent());
+    } else {
+      CancelDecisions.appendAcceptance(
+          output,
+          request.isPermanent(),
+          orders.getEpochDay(),
+          RiskQueries.reportFilledQuantity(orders.getFilledQuantity(), orders.getFilledValue()),
+          orders.getFilledValue());
+    }
+    orders.cancelOrder(sequence);
+  }
+
+  private Reason decideAccountRequest(BatchReader input) {
+    long amount = request.getPriceOrAmount();
+    return switch (input.getRecordType()) {
+      case NEW_DEPOSIT -> ledger.decideDeposit(request.getAccount(), amount);
+      case NEW_WITHDRAWAL -> ledger.decideWithdrawal(amount);
+      case NEW_SETTLEMENT -> ledger.decideSettlement(amount);
+      case NEW_MASS_CANCEL -> ledger.decideMassCancel(input.getSequence());
+      default -> throw input.createUnexpectedTypeError();
+    };
+  }
+
+  private void applyOtherRecord(BatchReader input, BatchWriter output) {
     switch (input.getRecordType()) {
-      case NEW_ORDER -> output.appendOrderDecision(decideOrder(input));
-      case NEW_CANCEL -> applyCancel(input, output);
-      case NEW_FILL -> output.appendDecision(decideFill(input));
-      case NEW_DEPOSIT ->
-          output.appendDecision(decideRequest(Ledger::decideDeposit, input, readAmount(input)));
-      case NEW_WITHDRAWAL ->
-          output.appendDecision(decideRequest(Ledger::decideWithdrawal, input, readAmount(input)));
-      case NEW_SETTLEMENT ->
-          output.appendDecision(decideRequest(Ledger::decideSettlement, input, readAmount(input)));
-      case NEW_MASS_CANCEL ->
-          output.appendDecision(
-              decideRequest(Ledger::decideMassCancel, input, input.getSequence()));
+      case RETRY, DECISION -> output.copyRecord(input);
       case ACCOUNT_QUERY -> queries.answerAccountQuery(input, output);
-      case ORDER_LOOKUP -> queries.answerOrderLookup(input, output);
+      case ORDER_QUERY -> queries.answerOrderQuery(input, output);
       case CONTROL_QUERY -> queries.answerControlQuery(input, output);
-      case KILL_SWITCH -> output.appendDecision(decideKillSwitch(input));
-      case ORDER_LIMIT -> output.appendDecision(decideOrderLimit(input));
-      case RESIZE -> output.appendDecision(decideResize(input));
-      case CONFIGURE -> applyConfigure(input, output);
-      case OPEN_ORDER_LIMIT -> applyOpenOrderLimit(input, output);
-      case CHECKPOINT -> {
-        tableSet.countCheckpoint();
+      case KILL_SWITCH -> output.appendDecision(commands.decideKillSwitch(input));
+      case ORDER_LIMIT -> output.appendDecision(commands.decideOrderLimit(input));
+      case RESIZE -> output.appendDecision(commands.decideResize(input));
+      default -> {
+        applyControlEntry(input);
         output.copyRecord(input);
       }
-      case END_OF_DAY -> {
-        ledger.closeDay();
-        output.copyRecord(input);
-      }
-      case RETRY,
-          DAYS_CHANGED,
-          DATED_DECISION,
-          DECISION,
-          SESSION_OPENED,
-          SESSION_CLOSED,
-          MEMBERSHIP_CHANGED,
-          CHECKPOINT_STABLE,
-          REWIND,
-          SLOT_REPLACED,
-          TEST_CLUSTER,
-          TRADING_DAY_CHANGED,
-          DAY_BOUNDARIES,
-          UNDATED_ID_LIMIT,
-          ACTIVATE_VERSION,
-          VERSION_ACTIVATED,
-          DAY_PLANNED,
-          DAY_STARTED ->
-          output.copyRecord(input);
-      case ORDER,
-          CANCEL,
-          DEPOSIT,
-          WITHDRAWAL,
-          FILL,
-          SETTLEMENT,
-          MASS_CANCEL,
-          DECISION_QUERY,
-          ORDER_STATUS_QUERY,
-          ACCOUNT_STATE,
-          ORDER_STATE,
-          CONTROL_STATE,
-          REPLY,
-          UNKNOWN ->
+    }
+  }
+
+  private void applyControlEntry(BatchReader input) {
+    switch (input.getRecordType()) {
+      case CONFIGURE -> commands.applyConfigure(input);
+      case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
+      case DAYS_CHANGED -> commands.applyDaysChanged(input);
+      case END_OF_DAY -> orders.expireOrders(input.getSequence());
+      case CHECKPOINT -> tableSet.countCheckpoint();
+      case ACTIVATE_VERSION -> {}
+      default -> {
+        if (input.getRecordType().getSender() != RecordType.Sender.SEQUENCER) {
           throw input.createUnexpectedTypeError();
-      case null -> throw input.createUnexpectedTypeError();
+        }
+      }
     }
   }
 
@@ -213,102 +214,16 @@ public final class RiskStateMachine implements StateMachine {
 
   @Override
   public int doWork(long nowNs) {
-    gauges.publishValues(tables);
-    return tableSet.doWork(nowNs);
-  }
-
-  @Override
-  public long getNextDeadlineNs() {
-    return tableSet.getNextDeadlineNs();
+    if (hasChanged) {
+      hasChanged = false;
+      gauges.publishValues();
+      tableSet.replenishSpareMemory();
+    }
+    return 0;
   }
 
   @Override
   public void close() {
     tableSet.close();
-  }
-
-  private Reason decideOrder(BatchReader input) {
-    fields.readOrder(input);
-    return hasAccount(input)
-        ? ledger.decideOrder(key.read(input), fields, input.getSessionId(), input.getSequence())
-        : Reason.UNKNOWN_ACCOUNT;
-  }
-
-  private void applyCancel(BatchReader input, BatchWriter output) {
-    fields.readCancel(input);
-    if (hasAccount(input)) {
-      ledger.applyCancel(key.read(input), fields, output);
-    } else {
-      output.appendDecision(Reason.UNKNOWN_ACCOUNT);
-    }
-  }
-
-  private Reason decideFill(BatchReader input) {
-    fill.wrap(input.getBuffer(), input.getBodyOffset(), NewFillDecoder.BLOCK_LENGTH, VERSION);
-    return hasAccount(input)
-        ? ledger.decideFill(key.read(input), fill, input.getSequence())
-        : Reason.UNKNOWN_ACCOUNT;
-  }
-
-  private Reason decideRequest(AccountOperation operation, BatchReader input, long argument) {
-    return hasAccount(input)
-        ? operation.decide(ledger, readAccount(input), argument)
-        : Reason.UNKNOWN_ACCOUNT;
-  }
-
-  private Reason decideKillSwitch(BatchReader input) {
-    killSwitch.wrap(
-        input.getBuffer(), input.getBodyOffset(), KillSwitchDecoder.BLOCK_LENGTH, VERSION);
-    return tables.controls.decideKillSwitch(killSwitch, input);
-  }
-
-  private Reason decideOrderLimit(BatchReader input) {
-    orderLimit.wrap(
-        input.getBuffer(), input.getBodyOffset(), OrderLimitDecoder.BLOCK_LENGTH, VERSION);
-    return tables.controls.decideOrderLimit(orderLimit);
-  }
-
-  private Reason decideResize(BatchReader input) {
-    ResizeDecoder resize = new ResizeDecoder();
-    resize.wrap(input.getBuffer(), input.getBodyOffset(), ResizeDecoder.BLOCK_LENGTH, VERSION);
-    settings.setValue(
-        Column.ACCOUNT_COUNT,
-        Math.max(settings.getValue(Column.ACCOUNT_COUNT), resize.accountCount()));
-    return Reason.OK;
-  }
-
-  private void applyConfigure(BatchReader input, BatchWriter output) {
-    ConfigureDecoder record = new ConfigureDecoder();
-    record.wrap(input.getBuffer(), input.getBodyOffset(), ConfigureDecoder.BLOCK_LENGTH, VERSION);
-    settings.setValue(Column.PARTITION, record.partition());
-    settings.setValue(Column.PARTITION_COUNT, record.partitionCount());
-    settings.setValue(Column.ACCOUNT_COUNT, record.accountCount());
-    settings.setValue(Column.MAX_OPEN_ORDERS, record.maxOpenOrders());
-    output.copyRecord(input);
-  }
-
-  private void applyOpenOrderLimit(BatchReader input, BatchWriter output) {
-    OpenOrderLimitDecoder record = new OpenOrderLimitDecoder();
-    record.wrap(
-        input.getBuffer(), input.getBodyOffset(), OpenOrderLimitDecoder.BLOCK_LENGTH, VERSION);
-    settings.setValue(Column.MAX_OPEN_ORDERS, record.maxOpenOrders());
-    settings.setValue(Column.MAX_ACCOUNT_ROWS, record.maxAccountRows());
-    // Version 0.1.0 lacked this record, so all its warm-up traffic has been replayed.
-    ledger.removeScratchAccounts();
-    output.copyRecord(input);
-  }
-
-  private boolean hasAccount(BatchReader input) {
-    return settings.hasAccount(readAccount(input));
-  }
-
-  private static long readAmount(BatchReader input) {
-    return input
-        .getBuffer()
-        .getLong(input.getBodyOffset() + NewDepositDecoder.amountEncodingOffset());
-  }
-
-  private interface AccountOperation {
-    Reason decide(Ledger ledger, int account, long argument);
   }
 }

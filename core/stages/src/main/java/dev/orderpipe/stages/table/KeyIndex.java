@@ -3,168 +3,164 @@ package dev.orderpipe.stages.table;
 import java.util.Arrays;
 
 /**
- * Finds a key's row by extendible hashing: a directory maps the high bits of the key's hash to a
- * linear-probing bucket. A full bucket splits alone, so the index never rehashes in one step.
+ * Finds a key's row by extendible hashing: a directory maps the high bits of the hash of column 0
+ * to a linear-probing bucket. A full bucket splits alone, so the index never rehashes in one step.
+ * An entry holds the 32-bit hash above the row plus 1, and a vacant entry is 0.
  *
- * <p>An entry holds the 32-bit hash above the row index plus 1. A vacant entry is 0.
+ * <p>It is not replicated state. Each process has its own seed, so no client can choose keys that
+ * collide, and the replicas split their buckets at different requests.
  */
 final class KeyIndex {
-  /** On average the buckets are at least a third full when the table is at its largest. */
-  static final int MAX_BYTES_PER_KEY = 3 * Long.BYTES;
+  /** On average the buckets are at least half as full as one that splits. */
+  static final int MAX_BYTES_PER_KEY = 26;
 
-  /** Keeps the directory as small as a slab, up to 130,000,000 keys. */
-  private static final int ENTRY_BITS = 14;
-
+  private static final int ENTRY_BITS = 13;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-  private static final int MAX_BUCKET_SIZE = (3 << ENTRY_BITS) / 4;
+  private static final int MAX_BUCKET_SIZE = (5 << ENTRY_BITS) / 8;
+  private static final int LARGE_SLAB_BUCKETS = 64;
 
   /** Few searches go further. */
   private static final int PREFETCH_DISTANCE = 4;
 
-  private static final int FRACTION_BITS = Integer.SIZE - ENTRY_BITS;
-  private static final int PREFIX_BITS = Long.SIZE - 1;
-  private static final long ONE_THIRD = (1L << (PREFIX_BITS - 2 * FRACTION_BITS)) / 3;
+  private static final long ONE_THIRD = (1L << 31) / 3;
 
-  // A bucket is a slab that starts with these two fields.
-  private static final int SIZE = 0;
-  private static final int DEPTH = 1;
-  private static final int FIRST_ENTRY_OFFSET = 2;
-
-  private final Slabs slabs = new Slabs(FIRST_ENTRY_OFFSET + (1 << ENTRY_BITS) + PREFETCH_DISTANCE);
+  private final Slabs buckets =
+      new Slabs(1, LARGE_SLAB_BUCKETS, count -> (count << ENTRY_BITS) + PREFETCH_DISTANCE);
   private final Rows rows;
+  private final long seed;
 
-  private long[][] directory = {};
+  /** By prefix of the hash: a bucket's ordinal above its location. */
+  private long[] directory = {};
+
   private int directoryDepth;
   private int bucketCount;
 
-  KeyIndex(Rows rows) {
+  // By the bucket's ordinal.
+  private int[] bucketSizes = {};
+  private byte[] bucketDepths = {};
+
+  KeyIndex(Rows rows, long seed) {
     this.rows = rows;
+    this.seed = seed;
     reset(0);
   }
 
-  static int hashKey(long key) {
-    long product = key * RowHasher.MULTIPLIER;
-    return (int) (((product ^ (product >>> Integer.SIZE)) * RowHasher.MULTIPLIER) >>> Integer.SIZE);
+  /**
+   * The low bits select an entry. The high bits are x * (2 + x) / 3 for a uniform fraction x, so
+   * the lowest prefix has twice the keys of the highest, and the buckets split at a steady rate.
+   */
+  int hashKey(long key) {
+    long product = (key ^ seed) * RowHasher.MULTIPLIER;
+    product = (product ^ (product >>> Integer.SIZE)) * RowHasher.MULTIPLIER;
+    return (skewFraction(product >>> 33) & ~ENTRY_MASK) | ((int) (product >>> 20) & ENTRY_MASK);
   }
 
   Slabs getSlabs() {
-    return slabs;
+    return buckets;
   }
 
   /** Removes all keys, and creates enough buckets that few split below {@code expectedSize}. */
-  void reset(long expectedSize) {
+  void reset(int expectedSize) {
+    for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
+      int location = buckets.getLocation(ordinal);
+      int base = getBase(location);
+      Arrays.fill(buckets.getSlab(location), base, base + ENTRY_MASK + 1, 0);
+    }
     bucketCount = 0;
-    directoryDepth = Long.SIZE - Long.numberOfLeadingZeros(expectedSize >>> ENTRY_BITS);
-    directory = new long[1 << directoryDepth][];
-    for (int i = 0; i < directory.length; i++) {
-      directory[i] = addBucket(directoryDepth);
-    }
+    directoryDepth = Integer.SIZE - Integer.numberOfLeadingZeros(expectedSize / MAX_BUCKET_SIZE);
+    directory = new long[1 << directoryDepth];
+    Arrays.setAll(directory, _ -> addBucket(directoryDepth));
   }
 
-  int findRow(long key) {
+  int findRow(long key, long secondKey, long thirdKey) {
     int hash = hashKey(key);
-    long[] bucket = getBucket(hash);
-    return getRow(bucket[findEntryOffset(bucket, hash, key)]);
-  }
-
-  /** Returns the first row that {@link #findRow} would read, or {@link LongTable#ABSENT}. */
-  int findCandidateRow(int hash) {
-    long[] bucket = getBucket(hash);
-    return getRow(bucket[getOffset(findCandidate(bucket, hash, hash))]);
-  }
-
-  /** Loads the first entries that the searches for {@code count} of {@code hashes} read. */
-  void prefetchSearches(int[] hashes, int count, SlabLoads loads) {
-    for (int i = 0; i < count; i++) {
-      loads.addLocation(getPrefix(hashes[i], directoryDepth), getOffset(hashes[i]));
+    int location = (int) getBucket(hash);
+    long[] slab = buckets.getSlab(location);
+    int base = getBase(location);
+    long entry;
+    for (int i = hash; (entry = slab[base + (i & ENTRY_MASK)]) != 0; i++) {
+      if (getHash(entry) == hash && rows.hasKey(getRow(entry), key, secondKey, thirdKey)) {
+        break;
+      }
     }
-    loads.loadLocations(directory, PREFETCH_DISTANCE);
+    return getRow(entry);
+  }
+
+  /** Returns the first row that a search for {@code hash} reads, or {@link LongTable#ABSENT}. */
+  int findCandidateRow(int hash) {
+    int location = (int) getBucket(hash);
+    long[] slab = buckets.getSlab(location);
+    int base = getBase(location);
+    int i = hash;
+    long entry;
+    while ((entry = slab[base + (i & ENTRY_MASK)]) != 0 && getHash(entry) != hash) {
+      i++;
+    }
+    return getRow(entry);
+  }
+
+  /** Like {@link Rows#loadRows}, for the first entries that the searches for the hashes read. */
+  long loadEntries(int[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int location = (int) getBucket(hashes[i]);
+      long[] slab = buckets.getSlab(location);
+      int offset = getBase(location) + (hashes[i] & ENTRY_MASK);
+      sum += slab[offset] + slab[offset + PREFETCH_DISTANCE];
+    }
+    return sum;
   }
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
-    addEntry(splitUntilNotFull(hash), createEntry(hash, row));
-  }
-
-  /** Adds {@code row} under {@code key}, unless another row has that key. */
-  boolean tryAddRow(long key, int row) {
-    int hash = hashKey(key);
-    long[] bucket = splitUntilNotFull(hash);
-    int offset = findEntryOffset(bucket, hash, key);
-    if (bucket[offset] != 0) {
-      return false;
+    long bucket = getBucket(hash);
+    while (bucketSizes[getOrdinal(bucket)] == MAX_BUCKET_SIZE) {
+      splitBucket(hash);
+      bucket = getBucket(hash);
     }
-    bucket[offset] = createEntry(hash, row);
-    bucket[SIZE]++;
-    return true;
+    addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L));
   }
 
   /** Removes {@code row}, and shifts later entries back, so that no probe sequence has a gap. */
   void removeRow(int hash, int row) {
-    long[] bucket = getBucket(hash);
+    long bucket = getBucket(hash);
+    long[] slab = buckets.getSlab((int) bucket);
+    int base = getBase((int) bucket);
     int gap = hash;
-    while (getRow(bucket[getOffset(gap)]) != row) {
+    while (getRow(slab[base + (gap & ENTRY_MASK)]) != row) {
       gap++;
     }
     long entry;
-    for (int i = gap + 1; (entry = bucket[getOffset(i)]) != 0; i++) {
-      bucket[getOffset(gap)] = entry;
+    for (int i = gap + 1; (entry = slab[base + (i & ENTRY_MASK)]) != 0; i++) {
+      slab[base + (gap & ENTRY_MASK)] = entry;
       // An entry whose search starts after the gap stays. A branch on that would be mispredicted.
       int stayMask = (((i - getHash(entry)) & ENTRY_MASK) - (i - gap)) >> (Integer.SIZE - 1);
       gap += (i - gap) & ~stayMask;
     }
-    bucket[getOffset(gap)] = 0;
-    bucket[SIZE]--;
+    slab[base + (gap & ENTRY_MASK)] = 0;
+    bucketSizes[getOrdinal(bucket)]--;
   }
 
-  /** Returns the offset of the entry of {@code key}, or of the vacant one that ends the search. */
-  private int findEntryOffset(long[] bucket, int hash, long key) {
-    for (int i = hash; ; i++) {
-      i = findCandidate(bucket, hash, i);
-      long entry = bucket[getOffset(i)];
-      if (entry == 0 || rows.getKey(getRow(entry)) == key) {
-        return getOffset(i);
-      }
-    }
+  private void addEntry(long bucket, long entry) {
+    long[] slab = buckets.getSlab((int) bucket);
+    int base = getBase((int) bucket);
+    slab[base + findVacancy(slab, base, getHash(entry))] = entry;
+    bucketSizes[getOrdinal(bucket)]++;
   }
 
-  /** Returns the index of the first entry from {@code start} on that is vacant or has the hash. */
-  private static int findCandidate(long[] bucket, int hash, int start) {
+  /** Returns the index in its bucket of the first vacant entry from {@code start} on. */
+  private static int findVacancy(long[] slab, int base, int start) {
     int i = start;
-    long entry;
-    while ((entry = bucket[getOffset(i)]) != 0 && getHash(entry) != hash) {
+    while (slab[base + (i & ENTRY_MASK)] != 0) {
       i++;
     }
-    return i;
-  }
-
-  private static int findVacancy(long[] bucket, int start) {
-    int i = start;
-    while (bucket[getOffset(i)] != 0) {
-      i++;
-    }
-    return i;
-  }
-
-  private static void addEntry(long[] bucket, long entry) {
-    bucket[getOffset(findVacancy(bucket, getHash(entry)))] = entry;
-    bucket[SIZE]++;
-  }
-
-  /** Returns the bucket of {@code hash}. */
-  private long[] splitUntilNotFull(int hash) {
-    long[] bucket = getBucket(hash);
-    while (bucket[SIZE] == MAX_BUCKET_SIZE) {
-      splitBucket(hash);
-      bucket = getBucket(hash);
-    }
-    return bucket;
+    return i & ENTRY_MASK;
   }
 
   /** Moves the upper half of the prefixes of the bucket that holds {@code hash} to a new one. */
   private void splitBucket(int hash) {
-    long[] bucket = getBucket(hash);
-    int depth = (int) ++bucket[DEPTH];
+    long bucket = getBucket(hash);
+    int depth = ++bucketDepths[getOrdinal(bucket)];
     if (depth > directoryDepth) {
       doubleDirectory();
     }
@@ -172,56 +168,60 @@ final class KeyIndex {
     int spanBits = directoryDepth - depth;
     Arrays.fill(
         directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, addBucket(depth));
+    long[] slab = buckets.getSlab((int) bucket);
+    int base = getBase((int) bucket);
     // From a vacant entry on, no entry is reinserted after its former index.
-    int start = findVacancy(bucket, 0);
-    bucket[SIZE] = 0;
+    int start = findVacancy(slab, base, 0);
+    bucketSizes[getOrdinal(bucket)] = 0;
     for (int i = start; i <= start + ENTRY_MASK; i++) {
-      long entry = bucket[getOffset(i)];
+      long entry = slab[base + (i & ENTRY_MASK)];
       if (entry != 0) {
-        bucket[getOffset(i)] = 0;
+        slab[base + (i & ENTRY_MASK)] = 0;
         addEntry(getBucket(getHash(entry)), entry);
       }
     }
   }
 
   private void doubleDirectory() {
-    long[][] previous = directory;
-    directory = new long[1 << ++directoryDepth][];
+    long[] previous = directory;
+    directory = new long[1 << ++directoryDepth];
     for (int i = 0; i < directory.length; i++) {
       directory[i] = previous[i / 2];
     }
   }
 
-  private long[] addBucket(int depth) {
-    slabs.requireSlab(bucketCount);
-    long[] bucket = slabs.getSlab(bucketCount++);
-    Arrays.fill(bucket, 0);
-    bucket[DEPTH] = depth;
-    return bucket;
+  /** Returns the directory's value for an empty bucket. */
+  private long addBucket(int depth) {
+    int ordinal = bucketCount++;
+    if (ordinal == bucketSizes.length) {
+      bucketSizes = Arrays.copyOf(bucketSizes, 2 * bucketCount);
+      bucketDepths = Arrays.copyOf(bucketDepths, 2 * bucketCount);
+    }
+    bucketSizes[ordinal] = 0;
+    bucketDepths[ordinal] = (byte) depth;
+    return ((long) ordinal << Integer.SIZE) | buckets.requireUnit(ordinal);
   }
 
-  private long[] getBucket(int hash) {
+  private long getBucket(int hash) {
     return directory[getPrefix(hash, directoryDepth)];
   }
 
-  /** {@code index} wraps around at the end of the bucket. */
-  private static int getOffset(int index) {
-    return FIRST_ENTRY_OFFSET + (index & ENTRY_MASK);
+  /** Maps a fraction of 31 bits to one of 32 bits. */
+  private static int skewFraction(long fraction) {
+    return (int) ((((fraction * ((2L << 31) + fraction)) >>> 31) * ONE_THIRD) >>> 30);
   }
 
-  /**
-   * Returns the first {@code depth} bits of x * (2 + x) / 3, for the hash as a fraction x. So the
-   * lowest prefix has twice the keys of the highest, and the buckets split at a steady rate. With
-   * equal shares all would split at about the same size of the table.
-   */
   private static int getPrefix(int hash, int depth) {
-    long fraction = Integer.toUnsignedLong(hash) >>> ENTRY_BITS;
-    return (int)
-        ((fraction * ((2L << FRACTION_BITS) + fraction) * ONE_THIRD) >>> (PREFIX_BITS - depth));
+    return (int) ((Integer.toUnsignedLong(hash) << depth) >>> Integer.SIZE);
   }
 
-  private static long createEntry(int hash, int row) {
-    return ((long) hash << Integer.SIZE) | (row + 1L);
+  private static int getOrdinal(long bucket) {
+    return (int) (bucket >>> Integer.SIZE);
+  }
+
+  /** Returns the offset of a bucket's first entry in its slab. */
+  private static int getBase(int location) {
+    return Slabs.getUnitIndex(location) << ENTRY_BITS;
   }
 
   private static int getHash(long entry) {

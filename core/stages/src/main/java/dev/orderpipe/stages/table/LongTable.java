@@ -2,191 +2,199 @@ package dev.orderpipe.stages.table;
 
 import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
+import dev.orderpipe.io.Invariants;
 import java.util.List;
 
 /**
- * A map from a non-zero long to a fixed number of longs, with an order-independent content hash and
- * copy-on-write snapshots.
+ * Rows of longs with a unique key, a content hash and copy-on-write snapshots. The key is the first
+ * one, two or three columns. Column 0 is never 0, and should differ between nearly all keys,
+ * because only it is hashed. A {@link RowCursor} reads and changes a row.
  *
- * <p>Rows never move, a new key takes the lowest vacant one, and a snapshot preserves their
- * indexes. So a row index is valid until that row is removed, and is the same on all replicas.
+ * <p>Rows never move, and a snapshot preserves their locations. So the {@code int} that identifies
+ * a row is equal on all replicas, and another table may store it. A new key takes the row that was
+ * vacated last, which is still in the processor cache. A vacant row has 0 in every column, except
+ * that {@link #NEXT_VACANT} links it to the previous vacant row.
  */
 public final class LongTable {
   public static final int ABSENT = -1;
 
-  /** A row's share of the headers, directories and masks. */
-  private static final int OVERHEAD_BYTES_PER_ROW = 2;
+  /** In a vacant row: the next one plus 1. */
+  private static final int NEXT_VACANT = 1;
 
+  /** A row's share of the masks, the directory and the writer's values per segment. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 1;
+
+  /** The undo log is allocated in advance for half of the rows, up to this number. */
+  private static final int MAX_PREALLOCATED_UNDO_ENTRIES = 1 << 20;
+
+  private final int tableId;
+  private final int columnCount;
+  private final SharedTableState shared;
   private final Rows rows;
-  private final RowHasher hasher;
   private final TableCapture capture;
-  private final RowAllocator allocator;
   private final KeyIndex index;
-  private final HashSum contentHash;
-  private final RowCursor cursor;
-  private final long[] zeroValues;
-  private long size;
+  private int rowCount;
+  private int size;
+  private int firstVacantRow = ABSENT;
 
-  LongTable(int tableId, int columnCount, HashSum.Total totalHash) {
-    rows = new Rows(columnCount);
-    hasher = new RowHasher(tableId, columnCount);
-    capture = new TableCapture(rows);
-    allocator = new RowAllocator(rows, capture);
-    index = new KeyIndex(rows);
-    contentHash = new HashSum(totalHash);
-    cursor = createCursor();
-    zeroValues = new long[columnCount];
+  LongTable(
+      int tableId, int keyColumnCount, int columnCount, SharedTableState shared, long indexSeed) {
+    Invariants.check(
+        columnCount > NEXT_VACANT && columnCount <= Rows.MAX_COLUMN_COUNT,
+        "a table's column count is supported",
+        tableId,
+        columnCount);
+    this.tableId = tableId;
+    this.columnCount = columnCount;
+    this.shared = shared;
+    rows = new Rows(keyColumnCount, columnCount);
+    capture = new TableCapture(rows, shared);
+    index = new KeyIndex(rows, indexSeed);
   }
 
   /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
   public static int getMaxBytesPerRow(int columnCount) {
-    int width = 1 + columnCount;
-    return getResidentBytesPerRow(width) + Long.BYTES * UndoLog.getEntryLength(width);
+    return getResidentBytesPerRow(columnCount) + Long.BYTES * columnCount;
   }
 
-  private static int getResidentBytesPerRow(int width) {
-    return Long.BYTES * width + KeyIndex.MAX_BYTES_PER_KEY + OVERHEAD_BYTES_PER_ROW;
+  private static int getResidentBytesPerRow(int columnCount) {
+    return Long.BYTES * (1 + columnCount) + KeyIndex.MAX_BYTES_PER_KEY + OVERHEAD_BYTES_PER_ROW;
   }
 
-  /** Returns a cursor, which is faster than this class for several accesses to one row. */
   public RowCursor createCursor() {
-    return new RowCursor(rows, capture, hasher, contentHash);
+    return new RowCursor(tableId, rows, capture, shared);
   }
 
-  public long size() {
+  /** Returns the number of occupied rows. */
+  public int size() {
     return size;
   }
 
-  /** Returns the row of {@code key}, or {@link #ABSENT}. */
+  /** Returns the number of occupied and vacant rows, which never decreases. */
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the occupied or vacant row at {@code ordinal}, which is below the row count. */
+  public int getRowAt(int ordinal) {
+    return rows.getLocation(ordinal);
+  }
+
+  /** Returns the row of a key of one column, or {@link #ABSENT}. */
   public int findRow(long key) {
-    return index.findRow(key);
+    return index.findRow(key, 0, 0);
   }
 
-  /** Returns the first occupied row from {@code fromRow} on, or {@link #ABSENT}. */
-  public int findNextRow(int fromRow) {
-    return allocator.findOccupiedRow(fromRow);
+  public int findRow(long key, long secondKey) {
+    return index.findRow(key, secondKey, 0);
   }
 
-  /** Adds {@code key}, which must be absent, and returns its row. All its values are 0. */
-  public int insertRow(long key) {
-    return tryInsertRow(key, zeroValues);
+  public int findRow(long key, long secondKey, long thirdKey) {
+    return index.findRow(key, secondKey, thirdKey);
   }
 
-  /** Adds {@code key} with {@code values}. Returns its row, or {@link #ABSENT} if it had one. */
-  public int tryInsertRow(long key, long[] values) {
-    int row = allocator.allocateRow();
-    long[] slab = rows.getSlab(row);
-    if (!index.tryAddRow(key, row)) {
-      allocator.releaseRow(slab, row);
-      return ABSENT;
+  /** Returns the ordinal of the first occupied row from {@code ordinal} on, or {@link #ABSENT}. */
+  public int findOccupiedOrdinal(int ordinal) {
+    for (int i = ordinal; i < rowCount; i++) {
+      if (getValue(getRowAt(i), 0) != 0) {
+        return i;
+      }
     }
-    capture.recordChange(slab, row);
-    int offset = rows.getOffset(row);
-    slab[offset] = key;
-    System.arraycopy(values, 0, slab, offset + 1, zeroValues.length);
-    contentHash.addTerm(hasher.hashRow(slab, offset));
-    size++;
-    return row;
-  }
-
-  public int findOrInsertRow(long key) {
-    int row = findRow(key);
-    return row == ABSENT ? insertRow(key) : row;
-  }
-
-  public long getKey(int row) {
-    return rows.getKey(row);
+    return ABSENT;
   }
 
   /** Returns a value of {@code row}, or 0 if the row is {@link #ABSENT}. */
   public long getValue(int row, int column) {
-    return row == ABSENT ? 0 : rows.getValue(row, column);
+    return row == ABSENT ? 0 : rows.getSlab(row)[rows.getOffset(row) + column];
   }
 
-  public void setValue(int row, int column, long value) {
-    cursor.moveTo(row).setValue(column, value);
-  }
-
-  public void addToValue(int row, int column, long difference) {
-    cursor.moveTo(row).addToValue(column, difference);
+  /** Adds a row with all its {@code columns}, and returns it. Its key must be absent. */
+  public int insertRow(long[] columns) {
+    Invariants.check(columns[0] != 0, "column 0 of a key is not 0");
+    int row = firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
+    long[] slab = rows.getSlab(row);
+    int offset = rows.getOffset(row);
+    recordChange(slab, offset, row);
+    long link = slab[offset + NEXT_VACANT];
+    firstVacantRow = (int) link - 1;
+    long sum = -link * RowHasher.computeColumnWeight(NEXT_VACANT);
+    for (int column = 0; column < columnCount; column++) {
+      slab[offset + column] = columns[column];
+      sum += columns[column] * RowHasher.computeColumnWeight(column);
+    }
+    shared.contentHash += sum * RowHasher.computeRowWeight(tableId, row);
+    index.addRow(index.hashKey(columns[0]), row);
+    size++;
+    return row;
   }
 
   public void removeRow(int row) {
     long[] slab = rows.getSlab(row);
     int offset = rows.getOffset(row);
-    capture.recordChange(slab, row);
-    contentHash.addTerm(-hasher.hashRow(slab, offset));
-    allocator.releaseRow(slab, row);
-    index.removeRow(KeyIndex.hashKey(slab[offset]), row);
-    slab[offset] = 0;
+    Invariants.check(slab[offset] != 0, "a removed row is occupied", tableId, row);
+    recordChange(slab, offset, row);
+    index.removeRow(index.hashKey(slab[offset]), row);
+    long link = firstVacantRow + 1L;
+    long sum = link * RowHasher.computeColumnWeight(NEXT_VACANT);
+    for (int column = 0; column < columnCount; column++) {
+      sum -= slab[offset + column] * RowHasher.computeColumnWeight(column);
+      slab[offset + column] = 0;
+    }
+    slab[offset + NEXT_VACANT] = link;
+    shared.contentHash += sum * RowHasher.computeRowWeight(tableId, row);
+    firstVacantRow = row;
     size--;
   }
 
-  /** Removes all rows without visiting them, and keeps their memory for reuse. */
-  public void clear() {
-    allocator.clear();
-    index.reset(0);
-    size = 0;
-    contentHash.addTerm(-getContentHash());
-  }
-
-  /**
-   * Derives all else from the first {@code segmentCount} segments, which a load has written, and
-   * returns the hash of each.
-   */
-  long[] adoptLoadedRows(int segmentCount, long expectedSize) {
-    clear();
-    index.reset(expectedSize);
-    RowPrefetcher prefetcher = new RowPrefetcher(this, RowPrefetcher.Operation.INSERT);
-    long[] segmentHashes = new long[segmentCount];
-    for (int segment = 0; segment < segmentCount; segment++) {
-      segmentHashes[segment] = adoptLoadedSegment(segment, prefetcher);
-      contentHash.addTerm(segmentHashes[segment]);
+  /** Derives the index and the hash from the rows that a load has written to an empty table. */
+  void adoptLoadedRows(TableSummary summary, SegmentValues segmentHashes) {
+    rowCount = summary.rowCount();
+    size = summary.size();
+    firstVacantRow = summary.firstVacantRow();
+    index.reset(size);
+    RowPrefetcher prefetcher = new RowPrefetcher(this);
+    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
+      int firstRow = getRowAt(segment * SEGMENT_ROWS);
+      int count = summary.countRows(segment);
+      long hash = hashRows(firstRow, count, rows.getSlab(firstRow), rows.getOffset(firstRow));
+      segmentHashes.setValue(segment, hash);
+      shared.contentHash += hash;
+      indexRows(firstRow, firstRow + count, prefetcher);
     }
-    return segmentHashes;
   }
 
-  private long adoptLoadedSegment(int segment, RowPrefetcher prefetcher) {
-    capture.markLoaded(segment);
+  /** Thread-safe. Hashes consecutive rows, which {@code source} has in the layout of a slab. */
+  long hashRows(int firstRow, int count, long[] source, int firstOffset) {
     long hash = 0;
-    long occupiedMask = 0;
-    for (int row = segment * SEGMENT_ROWS; row < (segment + 1) * SEGMENT_ROWS; row++) {
-      if (rows.getKey(row) != 0) {
-        occupiedMask |= 1L << row;
-        hash += hasher.hashRow(rows.getSlab(row), rows.getOffset(row));
-        prefetcher.addKey(rows.getKey(row));
-      }
+    for (int i = 0; i < count; i++) {
+      hash +=
+          RowHasher.sumColumns(source, firstOffset + i * (1 + columnCount), columnCount)
+              * RowHasher.computeRowWeight(tableId, firstRow + i);
     }
-    prefetcher.prefetchRows();
-    for (long mask = occupiedMask; mask != 0; mask &= mask - 1) {
-      int row = Rows.getFirstRow(segment, mask);
-      index.addRow(KeyIndex.hashKey(rows.getKey(row)), row);
-    }
-    allocator.addSegment(occupiedMask);
-    size += Long.bitCount(occupiedMask);
     return hash;
   }
 
   void beginCapture() {
-    capture.begin(new TableSummary(allocator.getSegmentCount(), size, getContentHash()));
+    capture.begin(new TableSummary(rowCount, size, firstVacantRow));
   }
 
-  /** Returns the heap of the rows, the index and the undo log, without their first slabs. */
+  /** Returns the heap of the rows, the index and the undo log, without the spare slabs. */
   long getUsedBytes() {
-    return computeSlabBytes(rows.getSlabs().getLastRequiredIndex()) + capture.getUsedBytes();
+    return computeLoadedBytes(rowCount)
+        + (long) capture.getUndoLog().getRequiredUnitCount() * columnCount * Long.BYTES;
   }
 
-  /** Returns the result of {@link #getUsedBytes} after a load of {@code segmentCount} segments. */
-  long computeLoadedBytes(int segmentCount) {
-    return computeSlabBytes(Rows.getSlabIndex(Math.max(1, segmentCount) - 1));
+  /** Returns the result of {@link #getUsedBytes} after a load of {@code loadedRowCount} rows. */
+  long computeLoadedBytes(int loadedRowCount) {
+    return (long) loadedRowCount * getResidentBytesPerRow(columnCount);
   }
 
-  private long computeSlabBytes(long slabCount) {
-    return slabCount * Rows.SLAB_ROWS * getResidentBytesPerRow(rows.getWidth());
-  }
-
-  List<Slabs> listSlabs() {
-    return List.of(rows.getSlabs(), index.getSlabs(), capture.getSlabs());
+  List<SpareSlabs.Consumer> listSlabConsumers() {
+    return List.of(
+        new SpareSlabs.Consumer(rows, () -> 0),
+        new SpareSlabs.Consumer(index.getSlabs(), () -> 0),
+        new SpareSlabs.Consumer(
+            capture.getUndoLog(), () -> Math.min(rowCount / 2, MAX_PREALLOCATED_UNDO_ENTRIES)));
   }
 
   Rows getRows() {
@@ -197,15 +205,33 @@ public final class LongTable {
     return index;
   }
 
-  RowHasher getHasher() {
-    return hasher;
-  }
-
   TableCapture getCapture() {
     return capture;
   }
 
-  long getContentHash() {
-    return contentHash.getValue();
+  private void recordChange(long[] slab, int offset, int row) {
+    if (slab[offset + Rows.STAMP] < shared.epochStamp) {
+      capture.recordFirstChange(slab, offset, row);
+    }
+  }
+
+  /** The row may hold values of a preloaded snapshot, which the caller overwrites. */
+  private int appendVacantRow() {
+    int row = rows.requireUnit(rowCount++);
+    rows.getSlab(row)[rows.getOffset(row) + NEXT_VACANT] = 0;
+    return row;
+  }
+
+  private void indexRows(int firstRow, int endRow, RowPrefetcher prefetcher) {
+    prefetcher.clear();
+    for (int row = firstRow; row < endRow; row++) {
+      prefetcher.addKey(getValue(row, 0));
+    }
+    prefetcher.loadIndexEntries();
+    for (int row = firstRow; row < endRow; row++) {
+      if (getValue(row, 0) != 0) {
+        index.addRow(index.hashKey(getValue(row, 0)), row);
+      }
+    }
   }
 }

@@ -19,29 +19,15 @@ final class PackedLongReader {
 
   private final Buffer buffer = new Buffer(bytes);
   private final StoredFileReader input;
-  private final boolean isPacked;
   private int count;
   private int nextIndex;
 
   PackedLongReader(StoredFileReader input) {
-    this(input, /* isPacked= */ true);
-  }
-
-  /** A file of format version 1 is not packed: it has 8 bytes per value. */
-  PackedLongReader(StoredFileReader input, boolean isPacked) {
     this.input = input;
-    this.isPacked = isPacked;
-  }
-
-  boolean hasNext() throws IOException {
-    return nextIndex < count || input.hasRemaining();
   }
 
   long readLong() throws IOException {
     if (nextIndex == count) {
-      if (!isPacked) {
-        return input.readLong();
-      }
       readBlock();
     }
     return values[nextIndex++];

@@ -1,36 +1,34 @@
 package dev.orderpipe.stages.table;
 
-import dev.orderpipe.protocol.BatchDigest;
-import java.util.Arrays;
-
 /**
- * Computes the terms of a table's content hash, which is the weighted sum of all its values.
- * Thread-safe.
+ * The terms of a content hash, which is the sum of all values, each multiplied by a weight of its
+ * row and one of its column. So a change needs only its difference, and a column of zeros, such as
+ * one that a later version adds, changes no hash. The weights are odd, and lose no bit of a value.
  */
 final class RowHasher {
   /** 2^64 divided by the golden ratio. */
   static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private final long[] columnSeeds;
+  private RowHasher() {}
 
-  RowHasher(int tableId, int columnCount) {
-    columnSeeds = new long[columnCount];
-    Arrays.setAll(
-        columnSeeds, column -> BatchDigest.HASHER.hashIntIntIntToLong(tableId, column, 0));
+  static long computeRowWeight(int tableId, int row) {
+    return toWeight((((long) (tableId + 1) << Integer.SIZE) + row) * MULTIPLIER);
   }
 
-  /** The weight is odd, so the product loses no bit of {@code value}. */
-  long hashValue(long key, int column, long value) {
-    long input = key ^ columnSeeds[column];
-    return value * ((Math.multiplyHigh(input, MULTIPLIER) ^ (input * MULTIPLIER)) | 1);
+  static long computeColumnWeight(int column) {
+    return toWeight((column + 1) * MULTIPLIER);
   }
 
-  /** Hashes the row whose key is at {@code offset}. */
-  long hashRow(long[] source, int offset) {
-    long hash = 0;
-    for (int column = 0; column < columnSeeds.length; column++) {
-      hash += hashValue(source[offset], column, source[offset + 1 + column]);
+  /** Returns the weighted sum of the columns from {@code offset}, without the row's weight. */
+  static long sumColumns(long[] source, int offset, int columnCount) {
+    long sum = 0;
+    for (int column = 0; column < columnCount; column++) {
+      sum += source[offset + column] * computeColumnWeight(column);
     }
-    return hash;
+    return sum;
+  }
+
+  private static long toWeight(long product) {
+    return (product ^ (product >>> 29)) | 1;
   }
 }

@@ -1,23 +1,26 @@
 package dev.orderpipe.stages.table;
 
-/**
- * One long per segment of a table, initially 0. One array would exceed the limit of {@link Slabs}.
- */
-final class SegmentValues {
-  private static final int SLAB_LENGTH = 1024;
+import java.util.ArrayList;
+import java.util.List;
 
-  private final Slabs slabs = new Slabs(SLAB_LENGTH);
+/** One long per segment of a table, initially 0, in arrays that stay small; see {@link Slabs}. */
+final class SegmentValues {
+  private static final int ARRAY_LENGTH = 1024;
+
+  private final List<long[]> arrays = new ArrayList<>();
 
   long getValue(int segment) {
-    return getSlab(segment)[segment % SLAB_LENGTH];
+    return getArray(segment)[segment % ARRAY_LENGTH];
   }
 
   void setValue(int segment, long value) {
-    getSlab(segment)[segment % SLAB_LENGTH] = value;
+    getArray(segment)[segment % ARRAY_LENGTH] = value;
   }
 
-  private long[] getSlab(int segment) {
-    slabs.requireSlab(segment / SLAB_LENGTH);
-    return slabs.getSlab(segment / SLAB_LENGTH);
+  private long[] getArray(int segment) {
+    while (arrays.size() <= segment / ARRAY_LENGTH) {
+      arrays.add(new long[ARRAY_LENGTH]);
+    }
+    return arrays.get(segment / ARRAY_LENGTH);
   }
 }

@@ -1,85 +1,146 @@
 package dev.orderpipe.stages.table;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
- * Memory that grows by arrays of equal length, so that growth copies no content. No array exceeds
- * 256 KB, because ZGC would commit 32 MB for it in the allocating thread.
+ * A growing sequence of equal units, such as rows, in arrays that are never copied. A unit has an
+ * <i>ordinal</i>, which counts from 0, and a <i>location</i>: its slab's index above its index in
+ * that slab. Locations ascend with the ordinals, and resolving one takes a shift and a mask.
+ *
+ * <p>The first {@link #SMALL_SLAB_COUNT} slabs must not exceed 256 KB, and the later ones should
+ * exceed 4 MB. ZGC relocates an array between these sizes in any thread that loads it, and may
+ * commit 32 MB to do so. Large slabs also keep the array headers, which every bounds check reads,
+ * in the processor cache.
  */
-final class Slabs {
-  /** Doubling this reaches 30,720 references before the array exceeds 256 KB. */
-  private static final int INITIAL_CAPACITY = 15;
+class Slabs {
+  static final int SMALL_SLAB_COUNT = 512;
+  static final int UNIT_INDEX_BITS = 17;
+  private static final int UNIT_INDEX_MASK = (1 << UNIT_INDEX_BITS) - 1;
 
-  /** They last for over 50 ms at 400,000 requests/s, and take at most 4 MB. */
-  private static final int MAX_SPARE_COUNT = 32;
+  /** In small slabs. They last for over 50 ms at 2,000,000 requests/s. */
+  private static final int MAX_SPARE_COUNT = 64;
 
-  private final int slabLength;
-  private long[][] slabs = new long[INITIAL_CAPACITY][];
+  private final int smallSlabUnits;
+  private final int largeSlabUnits;
+  private final IntUnaryOperator lengthOfUnits;
+  private long[][] slabs = new long[Long.BYTES][];
   private volatile long[][] publishedSlabs = slabs;
-  private int allocatedCount;
-  private int requiredCount;
+  private int slabCount;
+  private int requiredUnitCount;
 
-  Slabs(int slabLength) {
-    this.slabLength = slabLength;
+  /** {@code lengthOfUnits} maps a slab's number of units to the length of its array. */
+  Slabs(int smallSlabUnits, int largeSlabUnits, IntUnaryOperator lengthOfUnits) {
+    this.smallSlabUnits = smallSlabUnits;
+    this.largeSlabUnits = largeSlabUnits;
+    this.lengthOfUnits = lengthOfUnits;
   }
 
-  long[] getSlab(int index) {
-    return slabs[index];
+  static int getUnitIndex(int location) {
+    return location & UNIT_INDEX_MASK;
   }
 
-  long[][] getAllSlabs() {
-    return slabs;
+  final long[] getSlab(int location) {
+    return slabs[location >>> UNIT_INDEX_BITS];
   }
 
   /** Like {@link #getSlab}, for a worker. */
-  long[] getPublishedSlab(int index) {
-    return publishedSlabs[index];
+  final long[] getPublishedSlab(int location) {
+    return publishedSlabs[location >>> UNIT_INDEX_BITS];
   }
 
-  /** Returns the highest index that has been required, or 0. */
-  int getLastRequiredIndex() {
-    return Math.max(0, requiredCount - 1);
+  final int getLocation(int ordinal) {
+    int largeOrdinal = ordinal - SMALL_SLAB_COUNT * smallSlabUnits;
+    return largeOrdinal < 0
+        ? computeLocation(0, ordinal, smallSlabUnits)
+        : computeLocation(SMALL_SLAB_COUNT, largeOrdinal, largeSlabUnits);
+  }
+
+  final int getOrdinal(int location) {
+    return (int) countUnits(location >>> UNIT_INDEX_BITS) + getUnitIndex(location);
+  }
+
+  /** Returns the highest number of units that has been required. */
+  final int getRequiredUnitCount() {
+    return requiredUnitCount;
+  }
+
+  /** Ensures that the unit at {@code ordinal} has memory, and returns its location. */
+  final int requireUnit(int ordinal) {
+    int location = getLocation(ordinal);
+    requiredUnitCount = Math.max(requiredUnitCount, ordinal + 1);
+    while (slabCount <= location >>> UNIT_INDEX_BITS) {
+      addSlab(slabCount, allocateSlab(slabCount));
+    }
+    return location;
   }
 
   /** Frees all slabs. No worker may be reading. */
-  void releaseSlabs() {
+  final void releaseSlabs() {
     Arrays.fill(slabs, null);
-    allocatedCount = 0;
-    requiredCount = 0;
+    slabCount = 0;
+    requiredUnitCount = 0;
   }
 
-  /** Ensures that the slab at {@code index} and its predecessors exist. */
-  void requireSlab(int index) {
-    requiredCount = Math.max(requiredCount, index + 1);
-    while (allocatedCount < requiredCount) {
-      addSlab(new long[slabLength]);
-    }
+  final int getSlabCount() {
+    return slabCount;
+  }
+
+  /** Returns the number of slabs that hold {@code unitCount} units. */
+  final int countSlabs(int unitCount) {
+    return unitCount == 0 ? 0 : (getLocation(unitCount - 1) >>> UNIT_INDEX_BITS) + 1;
   }
 
   /**
-   * Returns how many spare slabs to add now, so that growth does not allocate. They are at most a
-   * quarter of the required ones.
+   * Returns how many slabs to add now, so that the polling thread need not allocate one.
+   *
+   * @param expectedUnitCount is provided for even if fewer units have been required
    */
-  int countMissingSpares() {
-    int targetCount = Math.clamp(requiredCount / 4, 1, MAX_SPARE_COUNT);
-    int missingCount = requiredCount + targetCount - allocatedCount;
-    return missingCount > targetCount / 4 ? missingCount : 0;
+  final int countMissingSpares(int expectedUnitCount) {
+    int unitCount = Math.max(requiredUnitCount, expectedUnitCount);
+    int spareCount = Math.clamp(unitCount / 4, smallSlabUnits, MAX_SPARE_COUNT * smallSlabUnits);
+    return countUnits(slabCount) >= unitCount + spareCount - spareCount / 4
+        ? 0
+        : countSlabs(unitCount + spareCount) - slabCount;
   }
 
-  /** Thread-safe. When the heap grows, a slab takes up to 20 ms on a virtual machine. */
-  long[][] allocateSlabs(int count) {
-    long[][] spares = new long[count][];
+  /** Thread-safe. When the heap grows, a slab can take milliseconds on a virtual machine. */
+  final long[] allocateSlab(int slabIndex) {
+    return new long
+        [lengthOfUnits.applyAsInt(slabIndex < SMALL_SLAB_COUNT ? smallSlabUnits : largeSlabUnits)];
+  }
+
+  /** Thread-safe. */
+  final List<long[]> allocateSlabs(int firstSlabIndex, int count) {
+    List<long[]> spares = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      spares[i] = new long[slabLength];
+      spares.add(allocateSlab(firstSlabIndex + i));
     }
     return spares;
   }
 
-  void addSlab(long[] slab) {
-    if (allocatedCount == slabs.length) {
-      slabs = Arrays.copyOf(slabs, 2 * allocatedCount);
+  /** Appends {@code slab}, unless {@code slabIndex} is no longer the next index. */
+  final void addSlab(int slabIndex, long[] slab) {
+    if (slabIndex != slabCount) {
+      return;
     }
-    slabs[allocatedCount++] = slab;
+    if (slabCount == slabs.length) {
+      slabs = Arrays.copyOf(slabs, 2 * slabCount);
+    }
+    slabs[slabCount++] = slab;
     publishedSlabs = slabs;
+  }
+
+  private long countUnits(int slabCount) {
+    return (long) Math.min(slabCount, SMALL_SLAB_COUNT) * smallSlabUnits
+        + (long) Math.max(0, slabCount - SMALL_SLAB_COUNT) * largeSlabUnits;
+  }
+
+  /** {@code slabUnits} is a power of two. */
+  private static int computeLocation(int firstSlabIndex, int ordinal, int slabUnits) {
+    int slabIndex = firstSlabIndex + (ordinal >>> Integer.numberOfTrailingZeros(slabUnits));
+    return (slabIndex << UNIT_INDEX_BITS) | (ordinal & (slabUnits - 1));
   }
 }

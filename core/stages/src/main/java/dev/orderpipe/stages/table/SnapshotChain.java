@@ -2,6 +2,7 @@ package dev.orderpipe.stages.table;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.replica.stage.InsufficientMemoryException;
+import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.StoredFileReader;
@@ -10,12 +11,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The pinned files of the tables' newest snapshot, oldest first: the fewest that include all {@link
- * Stripes}. A file holds its checkpoint number, its stripes, and each table's part. All methods
+ * Stripes}. A file holds its checkpoint number, its stripes, the number of tables, and each table's part. Tables that a file lacks are empty. All methods
  * block, and one thread at a time calls them. See journal/incremental-snapshots.md.
  */
 final class SnapshotChain {
@@ -68,17 +70,22 @@ final class SnapshotChain {
     }
     loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
     for (int i = 0; i < tables.size(); i++) {
-      writers.get(i).setSegmentHashes(readers.get(i).finishTable());
+      readers.get(i).finishTable(writers.get(i).getSegmentHashes());
     }
     files.forEach(store::pin);
     links.addAll(loadedLinks);
     return links.getLast().checkpointNumber();
   }
 
-  /** Saves and ends the tables' captures. Returns the snapshot's files, each pinned once more. */
-  List<StoredFile> appendFile(long checkpointNumber) throws IOException {
+  /**
+   * Saves and ends the tables' captures. Returns the snapshot's files, each pinned once more.
+   *
+   * @throws CorruptFileException if the captured rows do not add up to {@code contentHash}
+   */
+  List<StoredFile> appendFile(long checkpointNumber, long contentHash) throws IOException {
     try {
-      links.add(writeFile(checkpointNumber, collectChangesAndSelectStripes(checkpointNumber)));
+      int stripes = collectChangesAndSelectStripes(checkpointNumber);
+      links.add(writeFile(checkpointNumber, stripes, contentHash));
     } finally {
       tables.forEach(table -> table.getCapture().end());
     }
@@ -112,13 +119,18 @@ final class SnapshotChain {
         | Stripes.getDueStripes(links.getLast().checkpointNumber(), checkpointNumber);
   }
 
-  private Link writeFile(long checkpointNumber, int stripes) throws IOException {
-    try (StoredFileWriter file = store.createWriter("tables/" + checkpointNumber)) {
+  private Link writeFile(long checkpointNumber, int stripes, long contentHash) throws IOException {
+    try (StoredFileWriter file = store.createWriter("risk/" + checkpointNumber)) {
       PackedLongWriter output = new PackedLongWriter(file);
       output.writeLong(checkpointNumber);
       output.writeLong(stripes);
+      output.writeLong(writers.size());
+      long writtenHash = 0;
       for (TableWriter writer : writers) {
-        writer.writeTable(stripes, output);
+        writtenHash += writer.writeTable(stripes, output);
+      }
+      if (writtenHash != contentHash) {
+        throw new CorruptFileException("snapshot", "the rows differ from the state hash");
       }
       output.flush();
       return new Link(file.finish(), checkpointNumber, stripes);
@@ -144,20 +156,25 @@ final class SnapshotChain {
     try {
       List<PackedLongReader> inputs = new ArrayList<>();
       List<Link> readLinks = new ArrayList<>();
+      List<Long> tableCounts = new ArrayList<>();
       for (StoredFile file : files) {
         streams.add(store.openReader(file));
         inputs.add(new PackedLongReader(streams.getLast()));
         readLinks.add(
             new Link(file, inputs.getLast().readLong(), (int) inputs.getLast().readLong()));
+        tableCounts.add(inputs.getLast().readLong());
+        inputs.getLast().checkContent(tableCounts.getLast() <= tables.size());
       }
       long maxBytes = memoryLimit.getAsLong();
       long requiredBytes = 0;
-      for (TableReader reader : readers) {
-        requiredBytes += reader.readCounts(inputs);
+      for (int tableId = 0; tableId < readers.size(); tableId++) {
+        TableReader reader = readers.get(tableId);
+        List<PackedLongReader> tableInputs = selectInputs(inputs, tableCounts, tableId);
+        requiredBytes += reader.readSummaries(tableInputs);
         if (requiredBytes <= maxBytes) {
-          reader.readRows(inputs, files.stream().mapToLong(StoredFile::length).sum());
+          reader.readRows(tableInputs, files.stream().mapToLong(StoredFile::length).sum());
         } else {
-          reader.skipRows(inputs);
+          reader.skipRows(tableInputs);
         }
       }
       // A corrupt count must not pass for a lack of memory.
@@ -173,6 +190,14 @@ final class SnapshotChain {
         stream.close();
       }
     }
+  }
+
+  private static List<PackedLongReader> selectInputs(
+      List<PackedLongReader> inputs, List<Long> tableCounts, int tableId) {
+    return IntStream.range(0, inputs.size())
+        .filter(i -> tableId < tableCounts.get(i))
+        .mapToObj(inputs::get)
+        .toList();
   }
 
   private void releaseLinks(List<Link> released) {

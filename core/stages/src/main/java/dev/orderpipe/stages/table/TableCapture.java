@@ -1,109 +1,127 @@
 package dev.orderpipe.stages.table;
 
-import static dev.orderpipe.stages.table.Rows.EVEN_CHANGED_MASK;
-import static dev.orderpipe.stages.table.Rows.ODD_CHANGED_MASK;
+import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
+import static dev.orderpipe.stages.table.Rows.STAMP;
+
+import java.lang.invoke.VarHandle;
 
 /**
  * Lets a worker read one table as it was at a checkpoint, while the polling thread changes it.
+ * Neither waits for the other, and {@link #begin} takes constant time.
  *
- * <p>Each segment has two masks of changed rows, which swap roles at each {@link #begin}: the
- * polling thread fills one, and the worker empties the other. So a checkpoint takes constant time.
+ * <p>An <i>epoch</i> lasts from one capture to the next. A row's first change in an epoch sets its
+ * bit in the mask of that epoch's parity, and stamps the row. If the worker has yet to read the
+ * row, that change also copies it to the undo log, and the stamp ends with the copy's location.
  */
 final class TableCapture {
+  private static final int SMALL_SLAB_ENTRIES = 1024;
   private static final int PROGRESS_STEP_SEGMENTS = 64;
 
   private final Rows rows;
-  private final UndoLog undoLog;
-  private int changedMaskField = EVEN_CHANGED_MASK;
+  private final SharedTableState shared;
+  private final int columnCount;
+  private final Slabs undoLog;
+  private int undoEntryCount;
 
-  /** The most segments that the table has had. No other segment has a changed row. */
-  private int maxSegmentCount;
-
-  // The table at the last call of begin.
-  private int capturedMaskField = ODD_CHANGED_MASK;
-  private int capturedMaxSegmentCount;
+  // The state at the last call of begin.
   private TableSummary summary = TableSummary.EMPTY;
+  private int capturedEndRow;
+  private int capturedParity;
+  private long firstLaterStamp;
 
-  /** The worker has finished with all earlier segments. */
-  private volatile int firstPendingSegment = Integer.MAX_VALUE;
+  /** The worker has finished with all earlier rows. */
+  private volatile int firstPendingRow = Integer.MAX_VALUE;
 
-  TableCapture(Rows rows) {
+  TableCapture(Rows rows, SharedTableState shared) {
     this.rows = rows;
-    undoLog = new UndoLog(rows);
+    this.shared = shared;
+    columnCount = rows.getColumnCount();
+    undoLog =
+        new Slabs(SMALL_SLAB_ENTRIES, Rows.LARGE_SLAB_ROWS, entryCount -> entryCount * columnCount);
   }
 
-  Slabs getSlabs() {
-    return undoLog.getSlabs();
+  Slabs getUndoLog() {
+    return undoLog;
   }
 
-  long getUsedBytes() {
-    return undoLog.getUsedBytes();
-  }
-
-  /** Must precede the first {@link #recordChange} in {@code segment}. */
-  void includeSegment(int segment) {
-    maxSegmentCount = Math.max(maxSegmentCount, segment + 1);
-  }
-
-  /** Declares that {@code segment} equals its content in the loaded snapshot. */
-  void markLoaded(int segment) {
-    includeSegment(segment);
-    rows.setHeaderField(segment, changedMaskField, 0);
-  }
-
-  /** Must precede every change of {@code row}, which is in {@code slab}, also of a vacant one. */
-  void recordChange(long[] slab, int row) {
-    int offset = Rows.getHeaderOffset(Rows.getSegment(row), changedMaskField);
-    if ((slab[offset] & (1L << row)) == 0) {
-      slab[offset] |= 1L << row;
-      saveRowIfPending(row);
+  /** Must precede the change of a row whose stamp is below the epoch's. */
+  void recordFirstChange(long[] slab, int offset, int row) {
+    slab[Rows.getMaskOffset(slab, row, shared.getEpochParity())] |= 1L << row;
+    long stamp = shared.epochStamp;
+    if (row >= firstPendingRow && row < capturedEndRow) {
+      int location = undoLog.requireUnit(undoEntryCount++);
+      System.arraycopy(
+          slab, offset, undoLog.getSlab(location), getUndoOffset(location), columnCount);
+      stamp += location;
+      VarHandle.storeStoreFence();
     }
-  }
-
-  private void saveRowIfPending(int row) {
-    int segment = Rows.getSegment(row);
-    if (segment >= firstPendingSegment && segment < summary.segmentCount()) {
-      undoLog.saveRow(row);
-    }
+    slab[offset + STAMP] = stamp;
+    VarHandle.storeStoreFence();
   }
 
   /**
-   * Captures the table. A worker must then call {@link #moveChangesTo}, may read segments in
-   * ascending order, and must call {@link #end}.
+   * Captures the table, just after a new epoch has begun. A worker must then call {@link
+   * #moveChangesTo}, may read segments in ascending order, and must call {@link #end}.
    */
   void begin(TableSummary summary) {
     this.summary = summary;
-    capturedMaxSegmentCount = maxSegmentCount;
-    int emptyMaskField = capturedMaskField;
-    capturedMaskField = changedMaskField;
-    changedMaskField = emptyMaskField;
-    undoLog.clear();
-    firstPendingSegment = 0;
+    capturedEndRow = rows.getLocation(summary.rowCount());
+    capturedParity = 1 - shared.getEpochParity();
+    firstLaterStamp = shared.epochStamp;
+    undoEntryCount = 0;
+    firstPendingRow = 0;
   }
 
   TableSummary getSummary() {
     return summary;
   }
 
-  /** Adds the rows that changed before the capture to {@code masks}. */
+  /** Adds the rows that changed in the captured epoch to {@code masks}. */
   void moveChangesTo(SegmentValues masks) {
-    for (int segment = 0; segment < capturedMaxSegmentCount; segment++) {
-      long mask = rows.takeHeaderField(segment, capturedMaskField);
-      if (segment < summary.segmentCount()) {
-        masks.setValue(segment, masks.getValue(segment) | mask);
+    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
+      int row = rows.getLocation(segment * SEGMENT_ROWS);
+      long[] slab = rows.getPublishedSlab(row);
+      int offset = Rows.getMaskOffset(slab, row, capturedParity);
+      if (slab[offset] != 0) {
+        masks.setValue(segment, masks.getValue(segment) | slab[offset]);
+        slab[offset] = 0;
       }
     }
   }
 
+  /** Copies the captured rows of {@code segment}, each after an arbitrary stamp. */
   void readSegment(int segment, long[] target) {
-    undoLog.copyOriginalSegment(segment, target);
+    int firstRow = rows.getLocation(segment * SEGMENT_ROWS);
+    long[] slab = rows.getPublishedSlab(firstRow);
+    int start = rows.getOffset(firstRow) + STAMP;
+    int length = summary.countRows(segment) * (1 + columnCount);
+    System.arraycopy(slab, start, target, 0, length);
+    // A row is stamped before it changes, so these stamps reveal every change in the copy.
+    VarHandle.loadLoadFence();
+    for (int offset = 0; offset < length; offset += 1 + columnCount) {
+      long stamp = slab[start + offset];
+      if (stamp >= firstLaterStamp) {
+        VarHandle.loadLoadFence();
+        int location = (int) stamp;
+        System.arraycopy(
+            undoLog.getPublishedSlab(location),
+            getUndoOffset(location),
+            target,
+            offset + 1,
+            columnCount);
+      }
+    }
     // Each update costs the polling thread a cache miss.
-    if (segment - firstPendingSegment >= PROGRESS_STEP_SEGMENTS) {
-      firstPendingSegment = segment;
+    if (firstRow - firstPendingRow >= PROGRESS_STEP_SEGMENTS * SEGMENT_ROWS) {
+      firstPendingRow = firstRow;
     }
   }
 
   void end() {
-    firstPendingSegment = Integer.MAX_VALUE;
+    firstPendingRow = Integer.MAX_VALUE;
+  }
+
+  private int getUndoOffset(int location) {
+    return Slabs.getUnitIndex(location) * columnCount;
   }
 }

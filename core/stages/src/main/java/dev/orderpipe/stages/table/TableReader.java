@@ -1,46 +1,65 @@
 package dev.orderpipe.stages.table;
 
+import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
+
 import dev.orderpipe.io.Environment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Loads what a {@link TableWriter} wrote. It copies each row to its index, without a lookup, so a
- * later file overwrites an earlier one.
+ * Loads what a {@link TableWriter} wrote. It copies each row to its location, without a lookup, so
+ * a later file overwrites an earlier one. Columns that a file lacks are 0, so a new version can
+ * append columns to a table without converting its snapshots.
  */
 final class TableReader {
   private final Environment environment;
   private final LongTable table;
   private final Rows rows;
-  private final SlabSupplier slabs;
-  private int segmentCount;
-  private long rowCount;
+
+  /** By slab index. Another thread takes the page faults of the slabs that the load fills. */
+  private final Map<Integer, long[]> allocatedSlabs = new ConcurrentHashMap<>();
+
+  private TableSummary summary = TableSummary.EMPTY;
+
+  /** By index of the input. */
+  private int[] storedColumnCounts = {};
 
   TableReader(Environment environment, LongTable table) {
     this.environment = environment;
     this.table = table;
     rows = table.getRows();
-    slabs = new SlabSupplier(rows);
   }
 
   /**
    * Reads the start of the table's part of consecutive files of a chain, and returns the heap that
    * {@link #readRows} would take. That or {@link #skipRows} must follow.
    */
-  long readCounts(List<PackedLongReader> inputs) throws IOException {
-    for (PackedLongReader input : inputs) {
-      segmentCount = (int) input.readLong();
-      rowCount = input.readLong();
+  long readSummaries(List<PackedLongReader> inputs) throws IOException {
+    storedColumnCounts = new int[inputs.size()];
+    for (int i = 0; i < inputs.size(); i++) {
+      PackedLongReader input = inputs.get(i);
+      storedColumnCounts[i] = (int) input.readLong();
+      input.checkContent(
+          storedColumnCounts[i] > 0 && storedColumnCounts[i] <= rows.getColumnCount());
+      summary =
+          new TableSummary((int) input.readLong(), (int) input.readLong(), (int) input.readLong());
     }
-    return table.computeLoadedBytes(segmentCount);
+    return table.computeLoadedBytes(summary.rowCount());
   }
 
   void skipRows(List<PackedLongReader> inputs) throws IOException {
-    for (PackedLongReader input : inputs) {
-      for (int segment = readSegmentIndex(input, -1);
+    for (int i = 0; i < inputs.size(); i++) {
+      PackedLongReader input = inputs.get(i);
+      for (int segment = readSegmentOrdinal(input, -1);
           segment != TableWriter.END_OF_TABLE;
-          segment = readSegmentIndex(input, segment)) {
-        skipSegment(input);
+          segment = readSegmentOrdinal(input, segment)) {
+        for (int count = Long.bitCount(input.readLong()) * storedColumnCounts[i];
+            count > 0;
+            count--) {
+          input.readLong();
+        }
       }
     }
   }
@@ -50,26 +69,31 @@ final class TableReader {
    * at a time, so that another thread can allocate the memory ahead.
    */
   void readRows(List<PackedLongReader> inputs, long totalBytes) throws IOException {
-    // The counts are not verified yet, but a row takes more than a long.
-    int maxRowCount = Math.clamp(totalBytes / Long.BYTES, 0, Integer.MAX_VALUE);
+    // The counts are not verified yet, but nearly every row takes more than four bytes.
+    int maxRowCount = Math.clamp(totalBytes / Integer.BYTES, 0, Integer.MAX_VALUE);
+    int firstSlabIndex = rows.getSlabCount();
+    int endSlabIndex = rows.countSlabs(Math.clamp(summary.rowCount(), 0, maxRowCount));
     environment.runConcurrently(
         () -> readSegments(inputs.toArray(PackedLongReader[]::new)),
         () -> {
-          slabs.allocateAhead(Math.clamp(segmentCount, 0, Rows.getSegment(maxRowCount)));
-          table.getIndex().reset(Math.clamp(rowCount, 0, maxRowCount));
+          for (int slabIndex = firstSlabIndex; slabIndex < endSlabIndex; slabIndex++) {
+            allocatedSlabs.computeIfAbsent(slabIndex, rows::allocateSlab);
+          }
+          table.getIndex().reset(Math.clamp(summary.size(), 0, maxRowCount));
         });
+    allocatedSlabs.clear();
   }
 
-  /** Makes the table usable after the last file, and returns the hash of each segment. */
-  long[] finishTable() {
-    return table.adoptLoadedRows(segmentCount, rowCount);
+  /** Makes the table usable after the last file, and sets the hash of each segment. */
+  void finishTable(SegmentValues segmentHashes) {
+    table.adoptLoadedRows(summary, segmentHashes);
   }
 
   /** Returns the number of segments through the last one that any file has. */
   private int readSegments(PackedLongReader[] inputs) throws IOException {
     int[] nextSegments = new int[inputs.length];
     for (int i = 0; i < inputs.length; i++) {
-      nextSegments[i] = readSegmentIndex(inputs[i], -1);
+      nextSegments[i] = readSegmentOrdinal(inputs[i], -1);
     }
     int segment = 0;
     while (tryMergeSegment(segment, inputs, nextSegments)) {
@@ -85,48 +109,35 @@ final class TableReader {
     for (int i = 0; i < inputs.length; i++) {
       hasRemaining |= nextSegments[i] != TableWriter.END_OF_TABLE;
       if (nextSegments[i] == segment) {
-        // A segment that the table has lost is saved in full when it returns.
-        if (segment < segmentCount) {
-          readSegment(segment, inputs[i]);
-        } else {
-          skipSegment(inputs[i]);
-        }
-        nextSegments[i] = readSegmentIndex(inputs[i], segment);
+        inputs[i].checkContent(segment < summary.getSegmentCount());
+        readSegment(segment, inputs[i], storedColumnCounts[i]);
+        nextSegments[i] = readSegmentOrdinal(inputs[i], segment);
       }
     }
     return hasRemaining;
   }
 
-  private static int readSegmentIndex(PackedLongReader input, int previous) throws IOException {
+  private static int readSegmentOrdinal(PackedLongReader input, int previous) throws IOException {
     int segment = (int) input.readLong();
-    // Every file has a stripe, so a corrupt index cannot allocate much memory.
+    // Every file has a stripe, so a corrupt ordinal cannot allocate much memory.
     input.checkContent(
         segment == TableWriter.END_OF_TABLE
             || (segment > previous && segment <= previous + Stripes.COUNT));
     return segment;
   }
 
-  private void skipSegment(PackedLongReader input) throws IOException {
-    input.readLong();
-    long occupiedMask = input.readLong();
-    for (int i = Long.bitCount(occupiedMask) * rows.getWidth(); i > 0; i--) {
-      input.readLong();
+  private void readSegment(int segment, PackedLongReader input, int storedColumnCount)
+      throws IOException {
+    int firstOrdinal = segment * SEGMENT_ROWS;
+    for (int index = rows.getSlabCount(); index < rows.countSlabs(firstOrdinal + 1); index++) {
+      rows.addSlab(index, allocatedSlabs.computeIfAbsent(index, rows::allocateSlab));
     }
-  }
-
-  private void readSegment(int segment, PackedLongReader input) throws IOException {
-    slabs.requireSegment(segment);
-    long savedMask = input.readLong();
-    long occupiedMask = input.readLong();
-    for (long mask = savedMask & ~occupiedMask; mask != 0; mask &= mask - 1) {
-      rows.clearKey(Rows.getFirstRow(segment, mask));
-    }
-    for (long mask = occupiedMask; mask != 0; mask &= mask - 1) {
-      int row = Rows.getFirstRow(segment, mask);
-      long[] slab = rows.getSlab(row);
-      int offset = rows.getOffset(row);
-      for (int i = 0; i < rows.getWidth(); i++) {
-        slab[offset + i] = input.readLong();
+    int firstRow = rows.requireUnit(firstOrdinal);
+    long[] slab = rows.getSlab(firstRow);
+    for (long mask = input.readLong(); mask != 0; mask &= mask - 1) {
+      int offset = rows.getOffset(firstRow + Long.numberOfTrailingZeros(mask));
+      for (int column = 0; column < rows.getColumnCount(); column++) {
+        slab[offset + column] = column < storedColumnCount ? input.readLong() : 0;
       }
     }
   }

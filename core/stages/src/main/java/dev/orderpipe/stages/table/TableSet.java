@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.table;
 
-import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.replica.stage.InsufficientMemoryException;
@@ -12,19 +11,21 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** The tables of one state machine, with their common hash and their common snapshot. */
-public final class TableSet implements Agent, AutoCloseable {
+/**
+ * The tables of one state machine, with their common hash and their common snapshot. After the
+ * load, only the polling thread uses it.
+ */
+public final class TableSet implements AutoCloseable {
   private final FileStore store;
   private final LongSupplier memoryLimit;
   private final SnapshotChain chain;
   private final Worker writer;
-  private final Worker allocator;
+  private final SpareSlabs spareSlabs;
+  private final long indexSeed;
   private final List<LongTable> tables = new ArrayList<>();
-  private final List<Slabs> allSlabs = new ArrayList<>();
-  private final HashSum.Total contentHash = new HashSum.Total();
+  private final SharedTableState shared = new SharedTableState();
   private long checkpointNumber;
   private long snapshotNumber;
-  private boolean isAllocating;
   private boolean isWriting;
   private boolean isClosed;
 
@@ -38,57 +39,47 @@ public final class TableSet implements Agent, AutoCloseable {
     this.store = store;
     chain = new SnapshotChain(environment, store, memoryLimit);
     writer = environment.createWorker("table-writer", Environment.Priority.BACKGROUND);
-    allocator = environment.createWorker("table-allocator", Environment.Priority.BACKGROUND);
+    spareSlabs =
+        new SpareSlabs(
+            environment.createWorker("table-allocator", Environment.Priority.BACKGROUND));
+    indexSeed = environment.getRandom().nextLong();
   }
 
-  /** Returns whether {@code snapshot} has format version 2, and so the tables of that version. */
-  public static boolean isFormat2(List<StoredFile> snapshot) {
-    return !snapshot.isEmpty() && snapshot.getFirst().name().equals(Format2Reader.FILE_NAME);
-  }
-
-  /** Adds a table. The order of the calls is part of the snapshot format. */
-  public LongTable createTable(int columnCount) {
-    LongTable table = new LongTable(tables.size(), columnCount, contentHash);
+  /**
+   * Adds a table, whose {@code columnCount} includes those of its key. The order of the calls is
+   * part of the snapshot format, but a new version may append tables and columns.
+   */
+  public LongTable createTable(int keyColumnCount, int columnCount) {
+    LongTable table = new LongTable(tables.size(), keyColumnCount, columnCount, shared, indexSeed);
     tables.add(table);
     chain.addTable(table);
-    allSlabs.addAll(table.listSlabs());
+    spareSlabs.addConsumers(table.listSlabConsumers());
     return table;
   }
 
   public long getContentHash() {
-    return contentHash.getValue();
+    return shared.contentHash;
   }
 
   /** Prepares the one {@link #load} that must follow, of this or another snapshot. Blocking. */
   public void preload(List<StoredFile> localSnapshot) {
-    if (!isFormat2(localSnapshot)) {
-      chain.preloadFiles(localSnapshot);
-    }
+    chain.preloadFiles(localSnapshot);
   }
 
   /**
-   * Replaces all rows by those of {@code snapshot}, unless that is empty. A failure closes this
-   * set. Blocking.
+   * Fills the tables, which must be empty, from {@code snapshot}. A failure closes this set.
+   * Blocking.
    */
   public void load(List<StoredFile> snapshot) throws IOException {
     try {
-      loadRows(snapshot);
+      if (!snapshot.isEmpty()) {
+        snapshotNumber = chain.loadFiles(snapshot);
+        checkpointNumber = snapshotNumber;
+      }
     } catch (IOException e) {
       // No file is pinned yet, and only the polling thread may submit the job of close().
       closeWorkers();
       throw e;
-    }
-  }
-
-  private void loadRows(List<StoredFile> snapshot) throws IOException {
-    if (isFormat2(snapshot)) {
-      store.verify(snapshot.getFirst());
-      Format2Reader reader = new Format2Reader(tables, store, snapshot.getFirst());
-      checkMemoryLimit(reader.readRequiredBytes());
-      reader.loadTables();
-    } else if (!snapshot.isEmpty()) {
-      snapshotNumber = chain.loadFiles(snapshot);
-      checkpointNumber = snapshotNumber;
     }
   }
 
@@ -99,14 +90,22 @@ public final class TableSet implements Agent, AutoCloseable {
    * @throws InsufficientMemoryException if the rows alone exceed the limit
    */
   public boolean tryReserveMemory() throws InsufficientMemoryException {
-    if (getUsedBytes() > memoryLimit.getAsLong()) {
+    long maxBytes = memoryLimit.getAsLong();
+    if (getUsedBytes() > maxBytes) {
       if (isWriting) {
         return false;
       }
-      tables.forEach(table -> table.getCapture().getSlabs().releaseSlabs());
-      checkMemoryLimit(getUsedBytes());
+      tables.forEach(table -> table.getCapture().getUndoLog().releaseSlabs());
+      if (getUsedBytes() > maxBytes) {
+        throw new InsufficientMemoryException(getUsedBytes(), maxBytes);
+      }
     }
     return true;
+  }
+
+  /** Lets a worker allocate the memory for the tables' next growth. Call it after each batch. */
+  public void replenishSpareMemory() {
+    spareSlabs.replenishSlabs();
   }
 
   /** Counts a checkpoint record, so that a skipped snapshot does not change all later files. */
@@ -119,12 +118,9 @@ public final class TableSet implements Agent, AutoCloseable {
    * other snapshot may start before one of the callbacks.
    */
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
-    tables.forEach(LongTable::beginCapture);
-    long number = Math.max(checkpointNumber, snapshotNumber + 1);
-    snapshotNumber = number;
     isWriting = true;
     writer.submit(
-        store.getTurns().delayTask(() -> chain.appendFile(number)),
+        store.getTurns().delayTask(captureTables()),
         files -> {
           isWriting = false;
           onSuccess.accept(files);
@@ -135,19 +131,14 @@ public final class TableSet implements Agent, AutoCloseable {
         });
   }
 
-  @Override
-  public int doWork(long nowNs) {
-    for (int i = 0; i < allSlabs.size() && !isAllocating && !isClosed; i++) {
-      if (allSlabs.get(i).countMissingSpares() > 0) {
-        allocateSpareSlabs(allSlabs.get(i));
-      }
+  /** Saves the tables and closes this set, without a polling thread. Blocking. */
+  public List<StoredFile> writeFinalSnapshot() throws IOException {
+    try {
+      return captureTables().call();
+    } finally {
+      chain.releaseFiles();
+      closeWorkers();
     }
-    return 0;
-  }
-
-  @Override
-  public long getNextDeadlineNs() {
-    return Long.MAX_VALUE;
   }
 
   @Override
@@ -165,10 +156,22 @@ public final class TableSet implements Agent, AutoCloseable {
     closeWorkers();
   }
 
+  /** Returns the task that saves the tables as they are now. */
+  private Worker.Task<List<StoredFile>> captureTables() {
+    shared.beginEpoch();
+    for (LongTable table : tables) {
+      table.beginCapture();
+    }
+    long number = Math.max(checkpointNumber, snapshotNumber + 1);
+    long contentHash = shared.contentHash;
+    snapshotNumber = number;
+    return () -> chain.appendFile(number, contentHash);
+  }
+
   private void closeWorkers() {
     isClosed = true;
     writer.close();
-    allocator.close();
+    spareSlabs.close();
   }
 
   private long getUsedBytes() {
@@ -177,26 +180,5 @@ public final class TableSet implements Agent, AutoCloseable {
       usedBytes += tables.get(i).getUsedBytes();
     }
     return usedBytes;
-  }
-
-  private void checkMemoryLimit(long requiredBytes) throws InsufficientMemoryException {
-    long maxBytes = memoryLimit.getAsLong();
-    if (requiredBytes > maxBytes) {
-      throw new InsufficientMemoryException(requiredBytes, maxBytes);
-    }
-  }
-
-  private void allocateSpareSlabs(Slabs slabs) {
-    isAllocating = true;
-    int count = slabs.countMissingSpares();
-    allocator.submit(
-        () -> slabs.allocateSlabs(count),
-        spares -> {
-          for (long[] slab : spares) {
-            slabs.addSlab(slab);
-          }
-          isAllocating = false;
-        },
-        _ -> isAllocating = false);
   }
 }

@@ -1,6 +1,20 @@
 package dev.orderpipe.stages.table;
 
-/** The extent and the hash of a table at a checkpoint. */
-record TableSummary(int segmentCount, long rowCount, long contentHash) {
-  static final TableSummary EMPTY = new TableSummary(0, 0, 0);
+/**
+ * The scalar state of a table at a checkpoint.
+ *
+ * @param rowCount includes the vacant rows
+ * @param size the number of occupied rows
+ */
+record TableSummary(int rowCount, int size, int firstVacantRow) {
+  static final TableSummary EMPTY = new TableSummary(0, 0, LongTable.ABSENT);
+
+  int getSegmentCount() {
+    return Math.ceilDiv(rowCount, Rows.SEGMENT_ROWS);
+  }
+
+  /** Returns the number of rows that {@code segment} has. */
+  int countRows(int segment) {
+    return Math.clamp(rowCount - (long) segment * Rows.SEGMENT_ROWS, 0, Rows.SEGMENT_ROWS);
+  }
 }

@@ -14,7 +14,6 @@ import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.ReplyNakEncoder;
 import dev.orderpipe.protocol.record.AccountStateEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DecisionEncoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.OrderStateEncoder;
@@ -183,7 +182,10 @@ class ReplyStateMachineTest {
   void orderStateOfARejectedOrderHasItsDecision() {
     new DecisionEncoder()
         .wrap(body, 0)
-        .reason((byte) (Reason.KILL_SWITCH.code() | BatchWriter.ORDER_DECISION_FLAG));
+        .reason(
+            (byte)
+                (Reason.KILL_SWITCH.code()
+                    | dev.orderpipe.protocol.record.StageOutputs.ORDER_FLAG));
     applyRequest(DecisionEncoder.TEMPLATE_ID);
     new OrderStateEncoder().wrap(body, 0).sequence(sequence).status(OrderStatus.CANCELLED.code());
     applyRequest(OrderStateEncoder.TEMPLATE_ID);

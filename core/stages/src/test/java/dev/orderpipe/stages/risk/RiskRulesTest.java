@@ -223,7 +223,7 @@ class RiskRulesTest {
       for (int i = 0; i < limit; i++) {
         assertOrder(1, 1, 1, "ok");
         assertThat(getRiskMetric("risk_order_rows"))
-            .isLessThanOrEqualTo((long) (limit * OpenOrders.MAX_ROWS_PER_OPEN_ORDER));
+            .isLessThanOrEqualTo((long) (limit * OrderSweeper.MAX_ROWS_PER_OPEN_ORDER));
       }
       assertOrder(1, 1, 1, "too_many_open_orders");
       long rowCount = getRiskMetric("risk_order_rows");

@@ -1,40 +1,53 @@
 package dev.orderpipe.stages.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LongTableTest {
-  /** Needs three summary words of the allocator, and about 70 buckets. */
-  private static final int ROW_COUNT = 600_000;
+  /** Needs large slabs for the rows and for the buckets of the index. */
+  private static final int ROW_COUNT = 2_500_000;
 
-  private final LongTable table = new LongTable(0, 1, new HashSum.Total());
+  private final SharedTableState shared = new SharedTableState();
 
   @Test
-  void largeTableFindsEveryKeyAndReusesItsLowestRows() {
-    IntStream.range(0, ROW_COUNT).forEach(row -> table.insertRow(row + 1L));
-    List<Integer> vacatedRows = List.of(7, 262_143, 262_144, 599_999);
+  void largeTableFindsEveryKeyAndReusesTheRowVacatedLast() {
+    LongTable table = new LongTable(0, 1, 2, shared, 1);
+    IntStream.range(0, ROW_COUNT).forEach(ordinal -> table.insertRow(new long[] {ordinal + 1, 0}));
+    assertThat(table.getIndex().getSlabs().getSlabCount()).isGreaterThan(Slabs.SMALL_SLAB_COUNT);
+    List<Integer> vacated = List.of(7, 1_048_575, 1_048_576, ROW_COUNT - 1);
+    vacated.forEach(ordinal -> table.removeRow(table.getRowAt(ordinal)));
+    assertThat(vacated).allMatch(ordinal -> table.findRow(ordinal + 1L) == LongTable.ABSENT);
 
-    vacatedRows.reversed().forEach(table::removeRow);
-    assertThat(vacatedRows).allMatch(row -> table.findRow(row + 1L) == LongTable.ABSENT);
-    vacatedRows.forEach(row -> table.insertRow(row + 1L));
-    table.insertRow(ROW_COUNT + 1L);
-
-    assertThat(IntStream.rangeClosed(0, ROW_COUNT).filter(row -> table.findRow(row + 1L) != row))
+    vacated.reversed().forEach(ordinal -> table.insertRow(new long[] {ordinal + 1, 0}));
+    table.insertRow(new long[] {ROW_COUNT + 1, 0});
+    assertThat(
+            IntStream.rangeClosed(0, ROW_COUNT)
+                .filter(ordinal -> table.findRow(ordinal + 1L) != table.getRowAt(ordinal)))
         .isEmpty();
   }
 
   @Test
-  void insertOfAPresentKeyChangesNothing() {
-    int row = table.tryInsertRow(5, new long[] {1});
-    long hash = table.getContentHash();
+  void keysThatDifferInAnyKeyColumnHaveTheirOwnRows() {
+    LongTable table = new LongTable(0, 3, 4, shared, 1);
+    List<long[]> keys =
+        List.of(new long[] {5, 1, 1, 0}, new long[] {5, 2, 1, 0}, new long[] {5, 1, 2, 0});
+    List<Integer> rows = keys.stream().map(table::insertRow).toList();
+    table.removeRow(rows.getFirst());
 
-    assertThat(table.tryInsertRow(5, new long[] {2})).isEqualTo(LongTable.ABSENT);
+    assertThat(keys.stream().map(key -> table.findRow(key[0], key[1], key[2])))
+        .containsExactly(LongTable.ABSENT, rows.get(1), rows.get(2));
+  }
 
-    assertThat(table.getValue(row, 0)).isEqualTo(1);
-    assertThat(table.getContentHash()).isEqualTo(hash);
-    assertThat(table.insertRow(6)).isEqualTo(row + 1);
+  @Test
+  void changeOfTheAbsentRowThrowsAndChangesNothing() {
+    RowCursor cursor = new LongTable(0, 1, 2, shared, 1).createCursor();
+
+    assertThatThrownBy(() -> cursor.addToValue(1, 1)).isInstanceOf(RuntimeException.class);
+    assertThat(cursor.getValue(1)).isZero();
+    assertThat(shared.contentHash).isZero();
   }
 }

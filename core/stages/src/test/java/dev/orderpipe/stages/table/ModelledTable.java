@@ -2,26 +2,27 @@ package dev.orderpipe.stages.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** A table of two columns, and a model of its values and row indexes. */
-final class ModelledTable {
+/** A table of a key and two values, and a model of its values and rows. */
+final class ModelledTable implements Agent {
   record Row(int index, long value) {}
 
-  record Content(Map<Long, Row> rowsByKey, long hash) {}
+  record Content(Map<Long, Row> rowsByKey, List<Integer> vacantRows, long hash) {}
 
   private final TableSet tables;
   private final LongTable table;
   private final Map<Long, Row> rowsByKey = new HashMap<>();
-  private final BitSet occupiedRows = new BitSet();
+  private final List<Integer> vacantRows = new ArrayList<>();
 
   ModelledTable(Environment environment, FileStore store) {
     this(new TableSet(environment, store));
@@ -29,7 +30,18 @@ final class ModelledTable {
 
   ModelledTable(TableSet tables) {
     this.tables = tables;
-    table = tables.createTable(2);
+    table = tables.createTable(1, 3);
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    tables.replenishSpareMemory();
+    return 0;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    return Long.MAX_VALUE;
   }
 
   TableSet getTables() {
@@ -41,24 +53,29 @@ final class ModelledTable {
   }
 
   Content copyContent() {
-    return new Content(new HashMap<>(rowsByKey), tables.getContentHash());
+    return new Content(new HashMap<>(rowsByKey), List.copyOf(vacantRows), tables.getContentHash());
   }
 
   /** Loads {@code snapshot}, and asserts that it holds {@code expected}. */
   void loadSnapshot(List<StoredFile> snapshot, Content expected) throws IOException {
     tables.load(snapshot);
     rowsByKey.putAll(expected.rowsByKey());
-    rowsByKey.values().forEach(row -> occupiedRows.set(row.index()));
+    vacantRows.addAll(expected.vacantRows());
     assertContent();
     assertThat(tables.getContentHash()).isEqualTo(expected.hash());
   }
 
   void setValue(long key, long value) {
-    table.setValue(table.findOrInsertRow(key), 1, value);
     Row previous = rowsByKey.get(key);
-    int index = previous == null ? occupiedRows.nextClearBit(0) : previous.index();
-    occupiedRows.set(index);
-    rowsByKey.put(key, new Row(index, value));
+    int row;
+    if (previous == null) {
+      table.insertRow(new long[] {key, 0, value});
+      row = vacantRows.isEmpty() ? table.getRowAt(rowsByKey.size()) : vacantRows.removeLast();
+    } else {
+      table.createCursor().moveTo(table.findRow(key)).setValue(2, value);
+      row = previous.index();
+    }
+    rowsByKey.put(key, new Row(row, value));
   }
 
   void changeRandomRows(int changeCount, int keyCount, RandomGenerator random) {
@@ -67,25 +84,28 @@ final class ModelledTable {
       if (random.nextInt(3) > 0) {
         setValue(key, random.nextLong());
       } else if (rowsByKey.containsKey(key)) {
-        occupiedRows.clear(rowsByKey.remove(key).index());
-        table.removeRow(table.findRow(key));
+        removeKey(key);
       }
     }
   }
 
   void clear() {
-    table.clear();
-    rowsByKey.clear();
-    occupiedRows.clear();
+    rowsByKey.keySet().stream().sorted().toList().forEach(this::removeKey);
+  }
+
+  private void removeKey(long key) {
+    vacantRows.add(rowsByKey.remove(key).index());
+    table.removeRow(table.findRow(key));
   }
 
   void assertContent() {
     Map<Long, Row> actual = new HashMap<>();
-    for (int row = table.findNextRow(0);
-        row != LongTable.ABSENT;
-        row = table.findNextRow(row + 1)) {
-      long key = table.getKey(row);
-      actual.put(key, new Row(table.findRow(key), table.getValue(row, 0) + table.getValue(row, 1)));
+    for (int ordinal = table.findOccupiedOrdinal(0);
+        ordinal != LongTable.ABSENT;
+        ordinal = table.findOccupiedOrdinal(ordinal + 1)) {
+      int row = table.getRowAt(ordinal);
+      long key = table.getValue(row, 0);
+      actual.put(key, new Row(table.findRow(key), table.getValue(row, 1) + table.getValue(row, 2)));
     }
     assertThat(actual.equals(rowsByKey)).as("the table equals its model").isTrue();
     assertThat(table.size()).isEqualTo(rowsByKey.size());

@@ -46,7 +46,7 @@ class PackedLongWriterTest {
     LongStream.Builder actual = LongStream.builder();
     try (StoredFileReader bytes = store.openReader(file)) {
       PackedLongReader input = new PackedLongReader(bytes);
-      while (input.hasNext()) {
+      for (int i = Arrays.stream(blocks).mapToInt(block -> block.length).sum(); i > 0; i--) {
         actual.add(input.readLong());
       }
     }

@@ -10,13 +10,15 @@ class TableCaptureTest {
   private static final int COLUMN_COUNT = 5;
   private static final int KEY_COUNT = 2000;
 
-  private final LongTable table = new LongTable(0, COLUMN_COUNT, new HashSum.Total());
+  private final SharedTableState shared = new SharedTableState();
+  private final LongTable table = new LongTable(0, 1, COLUMN_COUNT, shared, 1);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
   void anotherThreadReadsTheCapturedRowsWhileTheyChange() {
     for (int round = 0; round < 200; round++) {
-      long expectedHash = table.getContentHash();
+      long expectedHash = shared.contentHash;
+      shared.beginEpoch();
       table.beginCapture();
       CompletableFuture<Boolean> started = new CompletableFuture<>();
       CompletableFuture<Long> hash =
@@ -39,7 +41,9 @@ class TableCaptureTest {
     long key = 1L + random.nextInt(KEY_COUNT);
     int row = table.findRow(key);
     if (row == LongTable.ABSENT) {
-      table.setValue(table.insertRow(key), random.nextInt(COLUMN_COUNT), random.nextLong());
+      table.insertRow(new long[] {key, 0, 0, 0, random.nextLong()});
+    } else if (random.nextBoolean()) {
+      table.createCursor().moveTo(row).addToValues(2, random.nextLong(), 1);
     } else {
       table.removeRow(row);
     }
@@ -50,11 +54,10 @@ class TableCaptureTest {
     long[] rows = new long[Rows.SEGMENT_ROWS * (1 + COLUMN_COUNT)];
     long hash = 0;
     capture.moveChangesTo(new SegmentValues());
-    for (int segment = 0; segment < capture.getSummary().segmentCount(); segment++) {
+    for (int segment = 0; segment < capture.getSummary().getSegmentCount(); segment++) {
       capture.readSegment(segment, rows);
-      for (int offset = 0; offset < rows.length; offset += 1 + COLUMN_COUNT) {
-        hash += rows[offset] == 0 ? 0 : table.getHasher().hashRow(rows, offset);
-      }
+      int firstRow = table.getRowAt(segment * Rows.SEGMENT_ROWS);
+      hash += table.hashRows(firstRow, capture.getSummary().countRows(segment), rows, 1);
     }
     capture.end();
     return hash;

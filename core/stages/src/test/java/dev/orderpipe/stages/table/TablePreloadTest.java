@@ -29,7 +29,7 @@ class TablePreloadTest {
   private final SplittableRandom random = new SplittableRandom(2);
 
   TablePreloadTest() throws IOException {
-    process.start(table.getTables());
+    process.start(table);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TableSetTest {
@@ -31,11 +32,11 @@ class TableSetTest {
   private final SplittableRandom random = new SplittableRandom(2);
 
   TableSetTest() throws IOException {
-    process.start(table.getTables());
+    process.start(table);
   }
 
   @Test
-  void behavesLikeAMapAndAllocatesTheLowestVacantRow() {
+  void behavesLikeAMapAndReusesTheRowVacatedLast() {
     for (int round = 0; round < 10; round++) {
       changeRandomRows(20_000);
       table.assertContent();
@@ -65,7 +66,7 @@ class TableSetTest {
   }
 
   @Test
-  void loadedTableAllocatesTheLowestVacantRow() throws IOException {
+  void loadedTableReusesTheRowVacatedLast() throws IOException {
     changeRandomRows(200_000);
     ModelledTable loaded = assertSnapshotExcludes(() -> {});
 
@@ -230,18 +231,40 @@ class TableSetTest {
   }
 
   @Test
-  void contentHashDistinguishesKeysColumnsAndValues() {
-    LongTable rows = table.getTable();
+  void contentHashDistinguishesRowsKeysColumnsAndValues() {
     List<Long> hashes = new ArrayList<>();
-    for (int bits = 0; bits < 8; bits++) {
-      int row = rows.findOrInsertRow(1 + (bits & 1));
-      rows.setValue(row, (bits >> 1) & 1, 1 + (bits >> 2));
-      hashes.add(rows.getContentHash());
-      rows.removeRow(row);
+    for (int bits = 0; bits < 16; bits++) {
+      long[] columns = {1 + (bits & 1), 0, 0};
+      columns[1 + ((bits >> 1) & 1)] = 1 + ((bits >> 2) & 1);
+      List<long[]> rows = List.of(columns, new long[] {3, 0, 0});
+      ModelledTable other = new ModelledTable(process, store);
+      (bits < 8 ? rows : rows.reversed()).forEach(other.getTable()::insertRow);
+      hashes.add(other.getTables().getContentHash());
     }
-
     assertThat(hashes).doesNotHaveDuplicates();
-    assertThat(rows.getContentHash()).isZero();
+  }
+
+  @Test
+  void laterVersionLoadsASnapshotWithFewerColumnsAndTables() throws IOException {
+    table.setValue(7, 8);
+    TableSet later = new TableSet(process, store);
+    LongTable wider = later.createTable(1, 5);
+    LongTable added = later.createTable(1, 2);
+    later.load(writeSnapshot(table, () -> {}));
+
+    assertThat(later.getContentHash()).isEqualTo(table.getTables().getContentHash());
+    assertThat(IntStream.range(0, 5).mapToLong(column -> wider.getValue(wider.findRow(7), column)))
+        .containsExactly(7L, 0L, 8L, 0L, 0L);
+    assertThat(added.size()).isZero();
+  }
+
+  @Test
+  void snapshotOfLargeSlabsExcludesChangesMadeWhileItIsWritten() throws IOException {
+    int keyCount = Slabs.SMALL_SLAB_COUNT * Rows.SMALL_SLAB_ROWS + 1000;
+    IntStream.rangeClosed(1, keyCount).forEach(key -> table.setValue(key, key));
+    assertSnapshotExcludes(
+        () -> IntStream.rangeClosed(keyCount / 3, keyCount).forEach(key -> table.setValue(key, 1)));
+    assertSnapshotExcludes(() -> {});
   }
 
   private void changeRandomRows(int changeCount) {

@@ -19,7 +19,7 @@ public final class FileScope {
   private final FileStore store;
   private final Set<RandomFileReader> readers = Collections.synchronizedSet(new LinkedHashSet<>());
 
-  FileScope(FileStore store) {
+  public FileScope(FileStore store) {
     this.store = store;
   }
 
@@ -51,7 +51,7 @@ public final class FileScope {
     reader.close();
   }
 
-  void closeAllReaders() throws IOException {
+  public void closeAllReaders() throws IOException {
     for (RandomFileReader reader : List.copyOf(readers)) {
       closeReader(reader);
     }

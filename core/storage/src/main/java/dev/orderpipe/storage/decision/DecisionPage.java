@@ -1,7 +1,6 @@
 package dev.orderpipe.storage.decision;
 
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.storage.CachePolicy;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.StoredFile;
@@ -16,41 +15,47 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The decisions of consecutive sequence numbers, in memory. The polling thread appends, while the
- * writer reads what was appended before its job was submitted.
+ * One page of a {@link PageLog}, in memory. The polling thread appends, while the writer reads what
+ * was appended before its job was submitted. Its hash is a weighted sum of its 8-byte words.
  */
 final class DecisionPage {
-  static final String FILE_PREFIX = "decisions/page/";
-  static final String TAIL_PREFIX = "decisions/tail/";
+  private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private final FileScope files;
   private final PageLayout layout;
   private final long number;
-  private final long firstSequence;
-  private final ByteBuffer decisions;
+  private final long firstPosition;
+  private final ByteBuffer bytes;
+  private final int capacity;
   private final TailFiles tailFiles;
-  private int count;
+  private int length;
   private long hashSum;
 
-  DecisionPage(FileScope files, PageLayout layout, long number, ByteBuffer decisions) {
+  /** {@code bytes} is little-endian. */
+  DecisionPage(FileScope files, PageLayout layout, long number, ByteBuffer bytes) {
     this.files = files;
     this.layout = layout;
     this.number = number;
-    firstSequence = layout.getFirstSequence(number);
-    this.decisions = decisions;
-    tailFiles = new TailFiles(files, TAIL_PREFIX, number, decisions);
+    firstPosition = layout.getFirstPosition(number);
+    this.bytes = bytes;
+    capacity = bytes.capacity();
+    tailFiles = new TailFiles(files, layout.getTailPrefix(), number, bytes);
   }
 
   long getNumber() {
     return number;
   }
 
-  ByteBuffer getDecisions() {
-    return decisions;
+  ByteBuffer getBytes() {
+    return bytes;
   }
 
-  long getNextSequence() {
-    return firstSequence + count;
+  int getLength() {
+    return length;
+  }
+
+  long getEndPosition() {
+    return firstPosition + length;
   }
 
   long getHashSum() {
@@ -58,62 +63,82 @@ final class DecisionPage {
   }
 
   boolean isFull() {
-    return count == decisions.capacity();
+    return length == capacity;
   }
 
-  void append(byte decision) {
-    hashSum += hashDecision(count, decision);
-    decisions.put(count++, decision);
+  void appendByte(byte value) {
+    hashSum += hashByte(length, value);
+    bytes.put(length++, value);
+  }
+
+  /** Requires that the length is a multiple of 8. */
+  void appendLong(long value) {
+    hashSum += hashWord(length, value);
+    bytes.putLong(length, value);
+    length += Long.BYTES;
   }
 
   /** Fills the empty page from a snapshot. Blocking. */
   void load(FileSeries tail) throws IOException {
-    count = tailFiles.load(tail);
-    hashSum = computeHashSum(count);
+    length = tailFiles.load(tail);
+    hashSum = computeHashSum(length);
   }
 
-  /** Returns the writer's task that saves the decisions appended so far. */
+  /** Returns the writer's task that saves the bytes appended so far. */
   Worker.Task<List<StoredFile>> captureSnapshot() {
-    int capturedCount = count;
+    int capturedLength = length;
     long capturedHashSum = hashSum;
     return () -> {
-      checkHashSum(capturedCount, capturedHashSum);
-      return tailFiles.write(capturedCount);
+      checkHashSum(capturedLength, capturedHashSum);
+      return tailFiles.write(capturedLength);
     };
   }
 
   /** Writes the full page as one file, which supersedes its snapshot files. Blocking. */
   BlockFile flush() throws IOException {
-    checkHashSum(count, hashSum);
+    checkHashSum(length, hashSum);
     tailFiles.close();
     Block block = new Block();
     int blockBytes = layout.getBlockBytes();
     try (BlockFileWriter output =
-        new BlockFileWriter(
-            files, FILE_PREFIX + number, layout.getBlockCount(), CachePolicy.KEEP)) {
-      for (int offset = 0; offset < count; offset += blockBytes) {
-        decisions.get(offset, block.reset(blockBytes).byteArray(), 0, blockBytes);
+        new BlockFileWriter(files, getFileName(), layout.getBlockCount(), CachePolicy.KEEP)) {
+      for (int offset = 0; offset < length; offset += blockBytes) {
+        bytes.get(offset, block.reset(blockBytes).byteArray(), 0, blockBytes);
         output.appendBlock(block);
       }
       return output.finish(hashSum);
     }
   }
 
-  private void checkHashSum(int decisionCount, long expected) throws CorruptFileException {
-    if (computeHashSum(decisionCount) != expected) {
-      throw new CorruptFileException(FILE_PREFIX + number, "memory differs from the state hash");
+  private String getFileName() {
+    return layout.getPagePrefix() + number;
+  }
+
+  private void checkHashSum(int byteCount, long expected) throws CorruptFileException {
+    if (computeHashSum(byteCount) != expected) {
+      throw new CorruptFileException(getFileName(), "memory differs from the state hash");
     }
   }
 
-  private long computeHashSum(int decisionCount) {
+  private long computeHashSum(int byteCount) {
     long sum = 0;
-    for (int i = 0; i < decisionCount; i++) {
-      sum += hashDecision(i, decisions.get(i));
+    int offset = 0;
+    for (; offset + Long.BYTES <= byteCount; offset += Long.BYTES) {
+      sum += hashWord(offset, bytes.getLong(offset));
+    }
+    for (; offset < byteCount; offset++) {
+      sum += hashByte(offset, bytes.get(offset));
     }
     return sum;
   }
 
-  private long hashDecision(int offset, byte decision) {
-    return BatchDigest.HASHER.hashLongLongToLong(firstSequence + offset, decision);
+  private long hashByte(int offset, byte value) {
+    return hashWord(offset, Byte.toUnsignedLong(value) << (offset * Byte.SIZE));
+  }
+
+  /** The weight is odd, so the product loses no bit of {@code word}. */
+  private long hashWord(int offset, long word) {
+    long product = ((firstPosition + offset) | (Long.BYTES - 1)) * MULTIPLIER;
+    return word * ((product ^ (product >>> 29)) | 1);
   }
 }

@@ -7,6 +7,7 @@ import dev.orderpipe.storage.block.ReadPool;
 import dev.orderpipe.storage.decision.PageArchive.PageFile;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,28 +16,81 @@ final class DecisionRead implements ReadPool.Read {
   private final PageLayout layout;
   private final Long2LongHashMap results;
   private final Block block = new Block();
+  private final IntToLongFunction blockEntries = i -> block.getBuffer().getLong(i * Long.BYTES);
   private @Nullable PageFile page;
   private long sequence;
 
+  // The range of a page of PermanentDecisions, or 0 for a page with one byte per sequence number.
+  private long startSequence;
+  private long endSequence;
+
+  private byte decision;
+
+  /** Both kinds of page have the sizes of {@code layout}. */
   DecisionRead(PageLayout layout, Long2LongHashMap results) {
     this.layout = layout;
     this.results = results;
   }
 
-  void setTarget(PageFile page, long sequence) {
+  void setRecentTarget(PageFile page, long sequence) {
+    setPermanentTarget(page, sequence, 0, 0);
+  }
+
+  /** The page's entries and {@code sequence} are from {@code start} to before {@code end}. */
+  void setPermanentTarget(PageFile page, long sequence, long start, long end) {
     this.page = page;
     this.sequence = sequence;
+    startSequence = start;
+    endSequence = end;
   }
 
   @Override
   public boolean execute(ReadMode mode) throws IOException {
     BlockFile file = Objects.requireNonNull(page).getFile();
-    return file.readBlock(layout.getOffsetInPage(sequence) / layout.getBlockBytes(), block, mode);
+    return endSequence == 0 ? readByte(file, mode) : searchEntries(file, mode);
   }
 
   @Override
   public void deliverResult() {
-    int offsetInBlock = layout.getOffsetInPage(sequence) % layout.getBlockBytes();
-    results.put(sequence, block.getBuffer().getByte(offsetInBlock));
+    results.put(sequence, decision);
+  }
+
+  private boolean readByte(BlockFile file, ReadMode mode) throws IOException {
+    int offset = layout.getOffsetInPage(sequence - 1);
+    if (!file.readBlock(offset / layout.getBlockBytes(), block, mode)) {
+      return false;
+    }
+    decision = block.getBuffer().getByte(offset % layout.getBlockBytes());
+    return true;
+  }
+
+  /** Interpolation takes about two reads for evenly spread entries. Bisection bounds the rest. */
+  private boolean searchEntries(BlockFile file, ReadMode mode) throws IOException {
+    int entryCount = layout.getBlockBytes() / Long.BYTES;
+    int startBlock = 0;
+    int endBlock = layout.getBlockCount();
+    long start = startSequence;
+    long end = endSequence;
+    decision = DecisionStore.NOT_KEPT;
+    for (int step = 1; startBlock < endBlock; step++) {
+      double fraction = step % 3 == 0 ? 0.5 : (double) (sequence - start) / (end - start);
+      int index = Math.min(endBlock - 1, startBlock + (int) (fraction * (endBlock - startBlock)));
+      if (!file.readBlock(index, block, mode)) {
+        return false;
+      }
+      long first = PermanentDecisions.getSequence(blockEntries.applyAsLong(0));
+      long last = PermanentDecisions.getSequence(blockEntries.applyAsLong(entryCount - 1));
+      if (sequence < first) {
+        endBlock = index;
+        end = first;
+      } else if (sequence > last) {
+        startBlock = index + 1;
+        start = last + 1;
+      } else {
+        decision = PermanentDecisions.searchEntries(blockEntries, entryCount, sequence);
+        break;
+      }
+    }
+    return true;
   }
 }

@@ -6,13 +6,9 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.block.FileSeries;
 import dev.orderpipe.storage.block.ReadPool;
 import dev.orderpipe.storage.block.StoreRuntime;
-import dev.orderpipe.storage.block.TailFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,33 +16,34 @@ import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * One byte per sequence number: the newest pages in memory, all full pages on disk. After the load,
- * only the polling thread uses it, and no method blocks.
+ * The decisions by sequence number. A <i>recent</i> log has one byte for each, from the first kept
+ * sequence number on. The {@link PermanentDecisions} are stored a second time, and never dropped.
+ * After the load, only the polling thread uses it, and no method blocks.
  *
  * <p>For each batch, call {@link #request} with every sequence number that the batch reads, until
  * {@link #isReady} returns true. Then apply the batch with {@link #get} and {@link #append}.
  */
 public final class DecisionStore implements AutoCloseable {
-  private static final int MIN_RESIDENT_PAGES = 2;
-  private static final int MAX_RESIDENT_PAGES = 8;
+  /** Stands for a decision that has been dropped. No stored decision has this value. */
+  public static final byte NOT_KEPT = 0;
+
   private static final long NOT_REQUESTED = Long.MIN_VALUE;
   private static final long PENDING = Long.MAX_VALUE;
 
   private final StoreRuntime runtime;
   private final PageLayout layout;
-  private final PageArchive archive;
+  private final PageLog recentLog;
+  private final PageLog permanentLog;
+  private final PermanentDecisions permanent;
   private final ReadPool<DecisionRead> reads;
   private final AtomicLong writeStallCount;
-
-  /** Consecutive pages. The last one takes appends; every page without a file is included. */
-  private final List<DecisionPage> residentPages = new ArrayList<>();
-
-  private final ArrayDeque<ByteBuffer> freeBuffers = new ArrayDeque<>();
 
   /** The current batch's decisions from pages that are not resident: at most one per record. */
   private final Long2LongHashMap coldDecisions = new Long2LongHashMap(NOT_REQUESTED);
 
-  private DecisionPage activePage;
+  private long firstKeptSequence;
+  private long nextSequence;
+  private long stateHash;
 
   /** A round is a series of requests and the call of {@link #isReady} that ends it. */
   private boolean isInRound;
@@ -54,31 +51,46 @@ public final class DecisionStore implements AutoCloseable {
   private boolean hasAppended;
   private boolean hasDeferredRequest;
 
-  private DecisionStore(StoreRuntime runtime, PageLayout layout, List<StoredFile> snapshot)
+  private DecisionStore(
+      StoreRuntime runtime, int pageBits, List<StoredFile> snapshot, long firstKeptSequence)
       throws IOException {
     this.runtime = runtime;
-    this.layout = layout;
+    this.firstKeptSequence = firstKeptSequence;
+    layout = PageLayout.createRecent(pageBits);
     reads =
         new ReadPool<>(
             runtime, ReadPool.Purpose.STAMPED, () -> new DecisionRead(layout, coldDecisions));
     writeStallCount = runtime.registerMetric("write_stalls_total");
-    FileSeries tail = new FileSeries(snapshot, DecisionPage.TAIL_PREFIX);
-    FileSeries pages = new FileSeries(snapshot, DecisionPage.FILE_PREFIX);
-    long activePageNumber = TailFiles.getBufferNumber(tail);
-    archive = new PageArchive(runtime, layout, pages, activePageNumber);
-    activePage = addPage(activePageNumber);
-    if (!tail.getNumbers().isEmpty()) {
-      activePage.load(tail);
-    }
+    recentLog = new PageLog(runtime, layout, snapshot);
+    permanentLog = new PageLog(runtime, PageLayout.createPermanent(pageBits), snapshot);
+    permanent = new PermanentDecisions(permanentLog);
+    nextSequence = recentLog.getEndPosition() + 1;
+    stateHash = computeStateHash();
   }
 
-  /** Loads the files of {@code snapshot} whose names start with "decisions/". Blocking. */
+  /**
+   * Loads the files of {@code snapshot} whose names start with "decisions/". Blocking.
+   *
+   * @param firstKeptSequence what {@link #getFirstKeptSequence} returned for the snapshot, or 1
+   */
   public static DecisionStore load(
-      Environment environment, FileStore store, StorageSettings settings, List<StoredFile> snapshot)
+      Environment environment,
+      FileStore store,
+      StorageSettings settings,
+      List<StoredFile> snapshot,
+      long firstKeptSequence)
       throws IOException {
-    PageLayout layout = new PageLayout(settings.decisionPageBits());
     return StoreRuntime.load(
-        "decisions", environment, store, runtime -> new DecisionStore(runtime, layout, snapshot));
+        "decisions",
+        environment,
+        store,
+        runtime ->
+            new DecisionStore(runtime, settings.decisionPageBits(), snapshot, firstKeptSequence));
+  }
+
+  /** Returns the most memory that the pages of a store take, which is behind a slow disk. */
+  public static long getMaxMemoryBytes(StorageSettings settings) {
+    return (2L * PageLog.MAX_RESIDENT_PAGES) << settings.decisionPageBits();
   }
 
   /** Announces that the next batch reads {@code sequence}, which that batch itself may append. */
@@ -115,46 +127,54 @@ public final class DecisionStore implements AutoCloseable {
     boolean hasAllResults = !hasDeferredRequest && !reads.hasPendingResults();
     hasDeferredRequest = false;
     isInRound = false;
-    if (residentPages.size() >= MAX_RESIDENT_PAGES) {
+    if (recentLog.isStalled() || permanentLog.isStalled()) {
       writeStallCount.incrementAndGet();
       return false;
     }
     return hasAllResults;
   }
 
-  /** Returns the decision at {@code sequence}, which was requested for the current batch. */
+  /** Returns the decision at the requested {@code sequence}, or {@link #NOT_KEPT}. */
   public byte get(long sequence) {
-    long pageIndex = layout.getPageNumber(sequence) - residentPages.getFirst().getNumber();
-    if (pageIndex < 0) {
+    Invariants.check(sequence < nextSequence, "a decision was appended", sequence, nextSequence);
+    if (isCold(sequence)) {
       long decision = coldDecisions.get(sequence);
       Invariants.check(decision == (byte) decision, "a cold decision was read", sequence, decision);
       return (byte) decision;
     }
-    Invariants.check(
-        sequence < getNextSequence(), "a decision was appended", sequence, getNextSequence());
-    return residentPages.get((int) pageIndex).getDecisions().get(layout.getOffsetInPage(sequence));
+    if (sequence >= firstKeptSequence) {
+      DecisionPage page = recentLog.getResidentPage(layout.getPageNumber(sequence - 1));
+      return page.getBytes().get(layout.getOffsetInPage(sequence - 1));
+    }
+    int pageNumber = permanent.findPage(sequence);
+    return pageNumber < 0 ? NOT_KEPT : permanent.searchResidentPage(pageNumber, sequence);
   }
 
   /** Records the decision at the next sequence number. */
-  public void append(long sequence, byte decision) {
-    Invariants.check(
-        sequence == getNextSequence(), "decisions are consecutive", sequence, getNextSequence());
+  public void append(long sequence, byte decision, boolean isPermanent) {
+    Invariants.check(sequence == nextSequence, "decisions are consecutive", sequence, nextSequence);
     hasAppended = true;
-    DecisionPage page = activePage;
-    page.append(decision);
-    if (page.isFull()) {
-      archive.appendPage(page);
-      activePage = addPage(page.getNumber() + 1);
+    nextSequence++;
+    recentLog.appendByte(decision);
+    if (isPermanent) {
+      permanent.appendDecision(sequence, decision);
     }
+    stateHash = computeStateHash();
   }
 
-  /** Drops the pages that end before {@code sequence}. No earlier decision may be read again. */
+  /** Keeps only the permanent decisions before {@code sequence}. Call it between two batches. */
   public void dropBefore(long sequence) {
-    archive.dropBefore(layout.getPageNumber(sequence));
+    firstKeptSequence = Math.clamp(sequence, firstKeptSequence, nextSequence);
+    recentLog.getArchive().dropBefore(layout.getPageNumber(firstKeptSequence - 1));
+    stateHash = computeStateHash();
+  }
+
+  public long getFirstKeptSequence() {
+    return firstKeptSequence;
   }
 
   public long getStateHash() {
-    return archive.getHashSum() + activePage.getHashSum() + getNextSequence();
+    return stateHash;
   }
 
   /**
@@ -165,11 +185,10 @@ public final class DecisionStore implements AutoCloseable {
       Worker.Task<StoredFile> ownerFile,
       Consumer<List<StoredFile>> onSuccess,
       Consumer<IOException> onFailure) {
-    runtime.writeSnapshot(
-        List.of(archive.captureSnapshot(), activePage.captureSnapshot()),
-        ownerFile,
-        onSuccess,
-        onFailure);
+    List<Worker.Task<List<StoredFile>>> tasks = new ArrayList<>();
+    recentLog.captureSnapshot(tasks);
+    permanentLog.captureSnapshot(tasks);
+    runtime.writeSnapshot(tasks, ownerFile, onSuccess, onFailure);
   }
 
   @Override
@@ -177,27 +196,33 @@ public final class DecisionStore implements AutoCloseable {
     runtime.close();
   }
 
-  private long getNextSequence() {
-    return activePage.getNextSequence();
+  private long computeStateHash() {
+    return recentLog.getHashSum()
+        + Long.rotateLeft(permanentLog.getHashSum() + firstKeptSequence, Integer.SIZE)
+        + nextSequence;
   }
 
   private boolean isCold(long sequence) {
-    long pageNumber = layout.getPageNumber(sequence);
-    return pageNumber >= archive.getFirstPageNumber()
-        && pageNumber < residentPages.getFirst().getNumber();
+    if (sequence >= firstKeptSequence) {
+      return !recentLog.isResident(layout.getPageNumber(sequence - 1));
+    }
+    int pageNumber = permanent.findPage(sequence);
+    return pageNumber >= 0 && !permanentLog.isResident(pageNumber);
   }
 
   private void setReadTarget(long sequence) {
-    reads.getIdleRead().setTarget(archive.getPageFile(layout.getPageNumber(sequence)), sequence);
-  }
-
-  private DecisionPage addPage(long number) {
-    ByteBuffer buffer =
-        freeBuffers.isEmpty()
-            ? runtime.getMemory().allocate(layout.getPageBytes())
-            : freeBuffers.pop();
-    residentPages.add(new DecisionPage(runtime.getFiles(), layout, number, buffer));
-    return residentPages.getLast();
+    DecisionRead read = reads.getIdleRead();
+    if (sequence >= firstKeptSequence) {
+      read.setRecentTarget(
+          recentLog.getArchive().getPageFile(layout.getPageNumber(sequence - 1)), sequence);
+    } else {
+      int pageNumber = permanent.findPage(sequence);
+      read.setPermanentTarget(
+          permanentLog.getArchive().getPageFile(pageNumber),
+          sequence,
+          permanent.getFirstSequence(pageNumber, nextSequence),
+          permanent.getFirstSequence(pageNumber + 1, nextSequence));
+    }
   }
 
   /** Releases pages only here, so a page that a request found resident stays so for its batch. */
@@ -210,9 +235,7 @@ public final class DecisionStore implements AutoCloseable {
       hasAppended = false;
       coldDecisions.clear();
     }
-    int keptPageCount = Math.max(MIN_RESIDENT_PAGES, archive.getPendingFlushCount() + 1);
-    while (residentPages.size() > keptPageCount) {
-      freeBuffers.push(residentPages.removeFirst().getDecisions());
-    }
+    recentLog.releasePages();
+    permanentLog.releasePages();
   }
 }

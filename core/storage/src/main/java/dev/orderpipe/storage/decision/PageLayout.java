@@ -1,8 +1,29 @@
 package dev.orderpipe.storage.decision;
 
-/** Maps sequence numbers, which count from 1, to pages and blocks, which count from 0. */
-record PageLayout(int pageBits) {
+/**
+ * Maps the byte positions of a {@link PageLog} to its pages and blocks, and names their files. All
+ * count from 0.
+ */
+record PageLayout(String name, int pageBits) {
   private static final int MAX_BLOCK_BYTES = 2048;
+
+  /** One byte per sequence number. */
+  static PageLayout createRecent(int pageBits) {
+    return new PageLayout("decisions/recent", pageBits);
+  }
+
+  /** See {@link PermanentDecisions}. */
+  static PageLayout createPermanent(int pageBits) {
+    return new PageLayout("decisions/permanent", pageBits);
+  }
+
+  String getPagePrefix() {
+    return name + "/page/";
+  }
+
+  String getTailPrefix() {
+    return name + "/tail/";
+  }
 
   int getPageBytes() {
     return 1 << pageBits;
@@ -16,15 +37,15 @@ record PageLayout(int pageBits) {
     return getPageBytes() / getBlockBytes();
   }
 
-  long getFirstSequence(long pageNumber) {
-    return (pageNumber << pageBits) + 1;
+  long getFirstPosition(long pageNumber) {
+    return pageNumber << pageBits;
   }
 
-  long getPageNumber(long sequence) {
-    return (sequence - 1) >> pageBits;
+  long getPageNumber(long position) {
+    return position >> pageBits;
   }
 
-  int getOffsetInPage(long sequence) {
-    return (int) (sequence - 1) & (getPageBytes() - 1);
+  int getOffsetInPage(long position) {
+    return (int) position & (getPageBytes() - 1);
   }
 }

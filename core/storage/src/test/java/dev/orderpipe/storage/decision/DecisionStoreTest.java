@@ -48,8 +48,7 @@ class DecisionStoreTest {
     for (int i = 0; i < 150; i++) {
       int appendCount = random.nextInt(1, 1 << settings.decisionPageBits());
       applyBatch(
-          appendCount,
-          random.longs(random.nextInt(200), firstSequence, nextSequence + appendCount).toArray());
+          appendCount, random.longs(random.nextInt(200), 1, nextSequence + appendCount).toArray());
       runRandomEvent();
     }
     store.close();
@@ -67,7 +66,7 @@ class DecisionStoreTest {
     assertThat(before)
         .filteredOn(file -> !after.contains(file) && !host.getStore().contains(file))
         .extracting(StoredFile::name)
-        .containsExactly("decisions/page/0", "decisions/page/1");
+        .containsExactly("decisions/recent/page/0", "decisions/recent/page/1");
   }
 
   @Example
@@ -78,7 +77,7 @@ class DecisionStoreTest {
 
     assertThatThrownBy(() -> applyBatch(1, 4))
         .isInstanceOf(CorruptFileException.class)
-        .hasMessageContaining("decisions/page/0");
+        .hasMessageContaining("decisions/recent/page/0");
   }
 
   @Property(generation = GenerationMode.EXHAUSTIVE)
@@ -113,7 +112,7 @@ class DecisionStoreTest {
     assertReportedAndDeleted(
         page,
         isReloaded
-            ? () -> DecisionStore.load(host.getProcess(), host.getStore(), settings, files)
+            ? () -> DecisionStore.load(host.getProcess(), host.getStore(), settings, files, 1)
             : () -> host.getStore().verify(page));
   }
 
@@ -133,10 +132,10 @@ class DecisionStoreTest {
   @Example
   void stateHashDependsOnTheDecision() throws IOException {
     createStore(1, 4);
-    store.append(1, (byte) 1);
+    store.append(1, (byte) 1, false);
     long otherHash = store.getStateHash();
     createStore(1, 4);
-    store.append(1, (byte) 2);
+    store.append(1, (byte) 2, false);
     assertThat(store.getStateHash()).isNotEqualTo(otherHash);
   }
 
@@ -152,7 +151,7 @@ class DecisionStoreTest {
     host = new SimulatedHost(seed);
     settings = new StorageSettings(4, pageBits, 0);
     snapshotFiles = List.of();
-    store = DecisionStore.load(host.getProcess(), host.getStore(), settings, snapshotFiles);
+    store = DecisionStore.load(host.getProcess(), host.getStore(), settings, snapshotFiles, 1);
     firstSequence = 1;
     nextSequence = 1;
     snapshotState = captureState();
@@ -165,10 +164,12 @@ class DecisionStoreTest {
           return store.isReady();
         });
     for (int i = 0; i < appendCount; i++, nextSequence++) {
-      store.append(nextSequence, computeDecision(nextSequence));
+      store.append(nextSequence, computeDecision(nextSequence), isPermanent(nextSequence));
     }
     for (long sequence : readSequences) {
-      assertEquals(computeDecision(sequence), store.get(sequence));
+      boolean isKept = sequence >= firstSequence || isPermanent(sequence);
+      assertEquals(
+          isKept ? computeDecision(sequence) : DecisionStore.NOT_KEPT, store.get(sequence));
     }
   }
 
@@ -205,7 +206,13 @@ class DecisionStoreTest {
   }
 
   private void loadSnapshot() throws IOException {
-    store = DecisionStore.load(host.getProcess(), host.getStore(), settings, snapshotFiles);
+    store =
+        DecisionStore.load(
+            host.getProcess(),
+            host.getStore(),
+            settings,
+            snapshotFiles,
+            snapshotState.firstSequence());
     firstSequence = snapshotState.firstSequence();
     nextSequence = snapshotState.nextSequence();
     assertThat(store.getStateHash()).isEqualTo(snapshotState.hash());
@@ -213,6 +220,12 @@ class DecisionStoreTest {
 
   private State captureState() {
     return new State(firstSequence, nextSequence, store.getStateHash());
+  }
+
+  /** After the first 1,000, stretches without, with few and with only permanent decisions. */
+  private static boolean isPermanent(long sequence) {
+    long stretch = sequence / 1000 % 4;
+    return stretch == 1 || (stretch > 1 && BatchDigest.HASHER.hashLongToLong(-sequence) % 9 == 0);
   }
 
   private static byte computeDecision(long sequence) {

@@ -6,7 +6,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.DecisionEncoder;
-import dev.orderpipe.protocol.record.NewOrderEncoder;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
@@ -46,7 +46,7 @@ public final class WrongDecisionMachine implements StateMachine {
 
   /** Leaves {@link #reader} before its first record. */
   private void corruptRecords() {
-    int targetType = role == Role.ORDER ? NewOrderEncoder.TEMPLATE_ID : DecisionEncoder.TEMPLATE_ID;
+    int targetType = role == Role.ORDER ? ForwardedRequest.ORDER_CODE : DecisionEncoder.TEMPLATE_ID;
     while (reader.next()) {
       if (reader.getType() == targetType && trigger.getAsBoolean()) {
         corruptBody(reader.getBuffer(), reader.getBodyOffset());
@@ -62,7 +62,7 @@ public final class WrongDecisionMachine implements StateMachine {
       Reason wrongReason = isOverflow ? Reason.INSUFFICIENT_FUNDS : Reason.OVERFLOW;
       new DecisionEncoder().wrap(buffer, offset).reason(wrongReason.code());
     } else {
-      new NewOrderEncoder().wrap(buffer, offset).account(Integer.MAX_VALUE);
+      ForwardedRequest.clearAccount(reader);
     }
   }
 

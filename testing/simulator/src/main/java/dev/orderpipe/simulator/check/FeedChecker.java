@@ -2,7 +2,7 @@ package dev.orderpipe.simulator.check;
 
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.ReplyDecoder;
+import dev.orderpipe.protocol.record.StageOutputs;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -45,17 +45,12 @@ public final class FeedChecker {
 
   /** Takes the output of a reply replica whose state is not tainted. */
   void recordReplies(BatchReader replies) {
-    ReplyDecoder reply = new ReplyDecoder();
     while (replies.next()) {
       if (replies.getSequence() == decisions.size() + 1) {
-        reply.wrap(
-            replies.getBuffer(),
-            replies.getBodyOffset(),
-            ReplyDecoder.BLOCK_LENGTH,
-            ReplyDecoder.SCHEMA_VERSION);
-        long originalSequence = reply.duplicate() == 0 ? 0 : reply.sequence();
-        decisions.addLong(packDecision(reply.reason(), originalSequence));
-        requests.checkReply(replies.getSequence(), reply.reason(), originalSequence);
+        byte reason = StageOutputs.getReplyReason(replies);
+        long originalSequence = StageOutputs.getOriginalSequence(replies);
+        decisions.addLong(packDecision(reason, originalSequence));
+        requests.checkReply(replies.getSequence(), reason, originalSequence);
       }
     }
   }

@@ -1,0 +1,56 @@
+package dev.orderpipe.stages.reply;
+
+import dev.orderpipe.io.Worker;
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
+import dev.orderpipe.storage.StoredFileReader;
+import dev.orderpipe.storage.StoredFileWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** The file of a snapshot that has the reply stage's state beside the pages of its decisions. */
+record ReplyStateFile(long firstKeptSequence, SessionTable sessions) {
+  private static final String NAME = "reply-state";
+
+  /** Returns the initial state if {@code snapshot} is empty. Blocking. */
+  static ReplyStateFile read(FileStore store, List<StoredFile> snapshot) throws IOException {
+    SessionTable sessions = new SessionTable();
+    for (StoredFile file : snapshot) {
+      if (file.name().equals(NAME)) {
+        try (StoredFileReader reader = store.openReader(file)) {
+          DataInputStream input =
+              new DataInputStream(new ByteArrayInputStream(reader.readAllBytes()));
+          long firstKeptSequence = input.readLong();
+          sessions.readFrom(input);
+          return new ReplyStateFile(firstKeptSequence, sessions);
+        }
+      }
+    }
+    return new ReplyStateFile(1, sessions);
+  }
+
+  /**
+   * Returns the task that writes the file. It copies the sessions at once: they hold only the
+   * replies that are still in flight.
+   */
+  Worker.Task<StoredFile> captureFile(FileStore store) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (DataOutputStream output = new DataOutputStream(bytes)) {
+      output.writeLong(firstKeptSequence);
+      sessions.writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return () -> {
+      try (StoredFileWriter output = store.createWriter(NAME)) {
+        output.write(bytes.toByteArray());
+        return output.finish();
+      }
+    };
+  }
+}

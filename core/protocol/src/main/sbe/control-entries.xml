@@ -95,8 +95,4 @@
   <sbe:message name="VersionActivated" id="34">
     <field name="version" id="1" type="uint8"/>
   </sbe:message>
-
-  <!-- Never logged. They go with their last users. -->
-  <sbe:message name="DayPlanned" id="38"/>
-  <sbe:message name="DayStarted" id="30"/>
 </sbe:messageSchema>

@@ -145,7 +145,7 @@
     <field name="lostCounts" id="13" type="NodeCounters"/>
     <field name="stateNonce" id="14" type="int32"/>
     <!-- What it has memory for: open orders in a risk replica, undated IDs in an order replica. -->
-    <field name="openOrderCapacity" id="50" type="int64"/>
+    <field name="tableCapacity" id="50" type="int64"/>
     <!-- This process has written or read every file of the checkpoint at checkpointIndex. -->
     <field name="filesVerified" id="70" type="int8"/>
     <field name="maxVersion" id="80" type="uint8"/>

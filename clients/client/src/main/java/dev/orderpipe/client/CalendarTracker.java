@@ -1,6 +1,5 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.LastEndOfDay;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
@@ -13,7 +12,6 @@ final class CalendarTracker {
 
   private static final long NO_TIME = SessionStatusDecoder.clusterTimeMicrosNullValue();
 
-  private final Clock clock;
   private volatile @Nullable TradingCalendar calendar;
   private BoundaryTable boundaries = BoundaryTable.EMPTY;
   private volatile long committedSequence;
@@ -21,11 +19,6 @@ final class CalendarTracker {
   private int latestDay;
   private int endOfDayNumber;
   private long timeMicros = NO_TIME;
-  private long receivedNs;
-
-  CalendarTracker(Clock clock) {
-    this.clock = clock;
-  }
 
   /** Returns null before the first status that has a date. Thread-safe. */
   @Nullable TradingCalendar getCalendar() {
@@ -37,16 +30,12 @@ final class CalendarTracker {
     return committedSequence;
   }
 
-  long getAgeNs() {
-    return clock.getMonotonicNs() - receivedNs;
-  }
-
   void applyStatus(SessionStatusDecoder status) {
     if (status.committedSequence() < committedSequence
         || status.currentDay() == BoundaryTable.NO_DAY) {
       return;
     }
-    receivedNs = clock.getMonotonicNs();
+
     long newTimeMicros = status.fromLeader() != 0 ? status.clusterTimeMicros() : timeMicros;
     if (calendar == null
         || newTimeMicros / TIME_RESOLUTION_MICROS != timeMicros / TIME_RESOLUTION_MICROS

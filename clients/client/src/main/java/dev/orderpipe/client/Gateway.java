@@ -233,11 +233,6 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions[partition].getCalendarSequence();
   }
 
-  /** Returns the time since the result of {@link #getCalendar} was received. */
-  public long getCalendarAgeNs(int partition) {
-    return partitions[partition].getCalendarAgeNs();
-  }
-
   /** See {@link GatewayClient#getCurrentDay}. Thread-safe. */
   public int getCurrentDay(long account) {
     return getTradingDay(getPartition(account));

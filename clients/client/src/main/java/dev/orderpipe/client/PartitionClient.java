@@ -44,7 +44,7 @@ final class PartitionClient {
     this.link = link;
     this.context = context;
     Environment environment = context.environment();
-    calendar = new CalendarTracker(environment.getClock());
+    calendar = new CalendarTracker();
     sequencers = context.createSequencerGroup();
     progress = new ProgressTimer(context.access().config());
     transport = link.getTransport();
@@ -195,10 +195,6 @@ final class PartitionClient {
 
   long getCalendarSequence() {
     return calendar.getCommittedSequence();
-  }
-
-  long getCalendarAgeNs() {
-    return calendar.getAgeNs();
   }
 
   long getOpenOrderLimit() {

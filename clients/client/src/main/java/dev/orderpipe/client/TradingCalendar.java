@@ -4,7 +4,6 @@ import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.LastEndOfDay;
 import dev.orderpipe.protocol.TradingDays;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -125,39 +124,5 @@ public final class TradingCalendar {
   public String toString() {
     return "TradingCalendar[currentDay=%d, currentDayEnd=%s, latestDay=%d, endOfDayCount=%d]"
         .formatted(currentDay, getCurrentDayEnd(), latestDay, getEndOfDayCount());
-  }
-
-  // The former API, which goes with its last users.
-
-  public TradingCalendar(int day, Instant start, Instant previousStart, Object... _unused) {
-    this(day, day, BoundaryTable.EMPTY, 0, LastEndOfDay.NONE, null);
-  }
-
-  public int currentDay() {
-    return currentDay;
-  }
-
-  public boolean isStartConfirmed() {
-    return true;
-  }
-
-  public boolean isStartUncertain() {
-    return false;
-  }
-
-  public @Nullable Instant clusterTime() {
-    return clusterTime;
-  }
-
-  public Instant currentDayStart() {
-    return Instant.EPOCH;
-  }
-
-  public Instant previousDayStart() {
-    return Instant.EPOCH;
-  }
-
-  public LocalDate currentDate() {
-    return LocalDate.ofEpochDay(currentEpochDay);
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * @param link the bounds of its input and output links
  * @param minFreeDiskBytes the free space below which it reports a low disk
- * @param openOrderCapacity supplies the memory that it reports for the risk tables
+ * @param tableCapacity supplies the open orders or undated IDs for which it reports memory
  * @param overlapsStages whether a stage emits a backlog in several steps. The extra datagrams cost
  *     more than they gain where consecutive stages share cores; see journal/data-path.md.
  * @param plansOnSecondThread whether a core is free to prepare the batches of a backlog
@@ -20,15 +20,15 @@ public record ReplicaSettings(
     LinkSettings link,
     TransferSettings transfer,
     long minFreeDiskBytes,
-    LongSupplier openOrderCapacity,
+    LongSupplier tableCapacity,
     boolean overlapsStages,
     boolean plansOnSecondThread) {
   public ReplicaSettings {
     checkAtLeast("minFreeDiskBytes", minFreeDiskBytes, 0);
   }
 
-  public ReplicaSettings withMemory(LinkSettings link, LongSupplier openOrderCapacity) {
+  public ReplicaSettings withMemory(LinkSettings link, LongSupplier tableCapacity) {
     return new ReplicaSettings(
-        link, transfer, minFreeDiskBytes, openOrderCapacity, overlapsStages, plansOnSecondThread);
+        link, transfer, minFreeDiskBytes, tableCapacity, overlapsStages, plansOnSecondThread);
   }
 }

@@ -46,7 +46,7 @@ final class Reporter {
   private final BatchHistory history;
   private final DiskSpaceMonitor diskSpace;
   private final LinkReceiver link;
-  private final LongSupplier openOrderCapacity;
+  private final LongSupplier tableCapacity;
   private final long busyIntervalNs;
   private final long maxUnreportedBytes;
   private final int maxUnreportedBatches;
@@ -73,7 +73,7 @@ final class Reporter {
     transport = context.transport();
     busyIntervalNs =
         context.self().role() == Role.REPLY ? BUSY_REPLY_INTERVAL_NS : BUSY_INTERVAL_NS;
-    openOrderCapacity = context.settings().openOrderCapacity();
+    tableCapacity = context.settings().tableCapacity();
     this.link = link;
     this.history = history;
     this.diskSpace = diskSpace;
@@ -142,7 +142,7 @@ final class Reporter {
         .stateNonce(stateNonce)
         .state(state)
         .lowDisk(Flags.encode(diskSpace.isLow()))
-        .openOrderCapacity(Math.max(1, openOrderCapacity.getAsLong()))
+        .tableCapacity(Math.max(1, tableCapacity.getAsLong()))
         .filesVerified(Flags.encode(filesVerified))
         .maxVersion((short) transport.getActiveVersion().getSupported().max())
         .appliedIndex(reportedIndex)

@@ -67,7 +67,7 @@ final class TestReplica implements ApplyObserver {
               TestPipeline.LINK,
               TRANSFER,
               MIN_FREE_BYTES,
-              /* openOrderCapacity= */ () -> 0,
+              /* tableCapacity= */ () -> 0,
               /* overlapsStages= */ true,
               /* plansOnSecondThread= */ true);
       ReplicaContext context =

@@ -105,7 +105,7 @@ final class FakeChain implements Agent, MessageHandler {
         .wrap(report, 0)
         .epoch(epoch)
         .stateNonce(1)
-        .openOrderCapacity(1_000_000)
+        .tableCapacity(1_000_000)
         .state(state)
         .appliedIndex(appliedIndex)
         .checkpointIndex(reportingCheckpoints ? checkpointIndex : 0);

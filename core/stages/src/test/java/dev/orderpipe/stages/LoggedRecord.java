@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
-import dev.orderpipe.protocol.record.DayPlannedEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchEncoder;
@@ -17,7 +16,6 @@ import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.RequestReader;
-import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
@@ -51,21 +49,11 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
                 .limit());
   }
 
-  /** Starts the rules of {@code rulesVersion}. Until then a log has {@link RulesVersion#FIRST}. */
-  public static LoggedRecord createSessionOpened(int rulesVersion) {
+  public static LoggedRecord createSessionOpened() {
     return encode(
         Sessions.SEQUENCER,
         SessionOpenedEncoder.TEMPLATE_ID,
-        body -> {
-          int length = new SessionOpenedEncoder().wrap(body, 0).sessionId(UNUSED_GATEWAY).limit();
-          body.putByte(length, (byte) rulesVersion);
-          return rulesVersion == RulesVersion.FIRST ? length : length + 1;
-        });
-  }
-
-  public static LoggedRecord createDayPlanned() {
-    return encode(
-        Sessions.SEQUENCER, DayPlannedEncoder.TEMPLATE_ID, _ -> DayPlannedEncoder.BLOCK_LENGTH);
+        body -> new SessionOpenedEncoder().wrap(body, 0).sessionId(UNUSED_GATEWAY).limit());
   }
 
   /** All three are epoch days. */

@@ -78,19 +78,19 @@ public record NodeSettings(
             link,
             transfer,
             minFreeDiskBytes,
-            /* openOrderCapacity= */ () -> Integer.MAX_VALUE,
+            /* tableCapacity= */ () -> Integer.MAX_VALUE,
             profile.batching().overlapsStages(),
             plansOnSecondThread),
         StorageSettings.createDefault(limits.indexMemoryMib() * MIB),
         profile);
   }
 
-  /** {@code openOrderCapacity} starts at the value of {@code budget}, and may fall. */
-  public NodeSettings withMemoryBudget(MemoryBudget budget, LongSupplier openOrderCapacity) {
+  /** {@code tableCapacity} starts at the value of {@code budget}, and may fall. */
+  public NodeSettings withMemoryBudget(MemoryBudget budget, LongSupplier tableCapacity) {
     return new NodeSettings(
         log,
         sequencer.withMaxRingBytes(budget.getSequencerRingBytes()),
-        replica.withMemory(createLinkSettings(budget.getRingBytes()), openOrderCapacity),
+        replica.withMemory(createLinkSettings(budget.getRingBytes()), tableCapacity),
         StorageSettings.createDefault(budget.getIndexMemoryBytes()),
         profile);
   }

@@ -106,7 +106,7 @@ record ServiceFactory(
       case RISK ->
           localFiles ->
               RiskStateMachine.preload(
-                  environment, store, localFiles, settings.replica().openOrderCapacity());
+                  environment, store, localFiles, settings.replica().tableCapacity());
       case REPLY ->
           _ ->
               files ->

@@ -131,7 +131,7 @@ public final class NodeRunner {
     BudgetMonitor monitor = new BudgetMonitor(node.id(), budget, this::readBudget, environment);
     NodeSettings settings =
         NodeSettings.createDefault(cluster.config(), node.partition(), profile)
-            .withMemoryBudget(budget, monitor::getOpenOrderCapacity);
+            .withMemoryBudget(budget, monitor::getTableCapacity);
 
     boolean isNewNode = disks.isNew();
     Node opened = opener.openNode(identity, settings, environment, disks);

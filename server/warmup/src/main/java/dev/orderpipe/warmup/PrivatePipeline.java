@@ -171,7 +171,7 @@ final class PrivatePipeline implements Agent, Closeable {
     return new NodeSettings(
         log,
         defaults.sequencer().withMaxRingBytes(LINK.ringBytes()),
-        defaults.replica().withMemory(LINK, defaults.replica().openOrderCapacity()),
+        defaults.replica().withMemory(LINK, defaults.replica().tableCapacity()),
         STORAGE,
         profile);
   }

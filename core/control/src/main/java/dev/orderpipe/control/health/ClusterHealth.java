@@ -43,7 +43,7 @@ public interface ClusterHealth {
   }
 
   /** Returns for how many open orders or undated IDs the node last reported memory, or 0. */
-  default long getOpenOrderCapacity(NodeId node) {
+  default long getTableCapacity(NodeId node) {
     return 0;
   }
 

@@ -34,7 +34,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final ObserverClock clock;
   private final ClusterClock clusterClock;
   private final int[] maxVersions = new int[NodeId.COUNT];
-  private final long[] openOrderCapacities = new long[NodeId.COUNT];
+  private final long[] tableCapacities = new long[NodeId.COUNT];
   private final boolean[] holdsAuditRecordBySlot = new boolean[NodeId.GROUP_SIZE];
   private final long[] lastLossNs = new long[NodeId.COUNT];
   private final TrackerTable trackers = new TrackerTable();
@@ -80,7 +80,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   /** Discards the reports of a slot's replaced occupant. */
   public void resetNode(NodeId node) {
     trackers.resetNode(node);
-    openOrderCapacities[node.index()] = 0;
+    tableCapacities[node.index()] = 0;
   }
 
   public void onReplicaReport(NodeId node, long bootId, ReplicaReportDecoder report) {
@@ -91,7 +91,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     NodeTracker tracker = trackers.getTracker(node);
     boolean inCurrentEpoch = report.epoch() == epoch;
     tracker.getDigestStatus().setStateNonce(report.stateNonce());
-    openOrderCapacities[node.index()] = report.openOrderCapacity();
+    tableCapacities[node.index()] = report.tableCapacity();
     maxVersions[node.index()] = report.maxVersion();
     tracker.setFilesVerified(report.filesVerified() != 0);
     tracker.recordCheckpoint(
@@ -203,8 +203,8 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   }
 
   @Override
-  public long getOpenOrderCapacity(NodeId node) {
-    return openOrderCapacities[node.index()];
+  public long getTableCapacity(NodeId node) {
+    return tableCapacities[node.index()];
   }
 
   @Override

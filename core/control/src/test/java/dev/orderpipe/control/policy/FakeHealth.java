@@ -17,7 +17,7 @@ public final class FakeHealth implements ClusterHealth {
   public final Set<NodeId> unverifiedNodes = new HashSet<>();
   public final Set<NodeId> lowDiskNodes = new HashSet<>();
   public final Map<NodeId, NodeCondition> conditions = new HashMap<>();
-  final Map<NodeId, Long> openOrderCapacities = new HashMap<>();
+  final Map<NodeId, Long> tableCapacities = new HashMap<>();
   private final Map<NodeId, Boolean> auditRecordStates = new HashMap<>();
   final Map<NodeId, Integer> maxVersions = new HashMap<>();
   final Map<NodeId, EjectionCause> faults = new HashMap<>();
@@ -74,8 +74,8 @@ public final class FakeHealth implements ClusterHealth {
   }
 
   @Override
-  public long getOpenOrderCapacity(NodeId node) {
-    return openOrderCapacities.getOrDefault(node, 0L);
+  public long getTableCapacity(NodeId node) {
+    return tableCapacities.getOrDefault(node, 0L);
   }
 
   @Override

@@ -99,7 +99,7 @@ class OpenOrderLimitPolicyTest {
 
   private List<ControlRecord> reportCapacities(long... capacitiesBySlot) {
     for (int slot = 0; slot < capacitiesBySlot.length; slot++) {
-      runner.health.openOrderCapacities.put(NodeId.of(Role.RISK, slot), capacitiesBySlot[slot]);
+      runner.health.tableCapacities.put(NodeId.of(Role.RISK, slot), capacitiesBySlot[slot]);
     }
     return runner.runForMillis(100);
   }

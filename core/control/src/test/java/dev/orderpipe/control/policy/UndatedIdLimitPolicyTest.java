@@ -29,7 +29,7 @@ class UndatedIdLimitPolicyTest {
 
   private List<ControlRecord> reportCapacities(long... capacities) {
     for (int slot = 0; slot < capacities.length; slot++) {
-      runner.health.openOrderCapacities.put(NodeId.of(Role.ORDER, slot), capacities[slot]);
+      runner.health.tableCapacities.put(NodeId.of(Role.ORDER, slot), capacities[slot]);
     }
     return runner.runForMillis(100);
   }

@@ -56,8 +56,6 @@ public enum RecordType {
   OPEN_ORDER_LIMIT(
       OpenOrderLimitEncoder.TEMPLATE_ID, OpenOrderLimitEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   TEST_CLUSTER(TestClusterEncoder.TEMPLATE_ID, TestClusterEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
-  DAY_PLANNED(DayPlannedEncoder.TEMPLATE_ID, DayPlannedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
-  DAY_STARTED(DayStartedEncoder.TEMPLATE_ID, DayStartedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   TRADING_DAY_CHANGED(
       TradingDayChangedEncoder.TEMPLATE_ID,
       TradingDayChangedEncoder.BLOCK_LENGTH,

@@ -4,7 +4,6 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RulesVersion;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.simulatedio.FuzzInput;
 import dev.orderpipe.stages.LoggedRecord;
@@ -29,9 +28,7 @@ final class RecordGenerator {
     return switch (input.readChoice(64)) {
       case 1 -> LoggedRecord.createEndOfDay(day++);
       case 2 -> readArbitraryRecord();
-      case 9 ->
-          LoggedRecord.createSessionOpened(
-              RulesVersion.FIRST + input.readChoice(RulesVersion.CURRENT));
+      case 9 -> LoggedRecord.createSessionOpened();
       case 3, 4, 5, 6, 7, 8 -> mutateRecord(readTypedRecord());
       default -> readTypedRecord();
     };

@@ -5,6 +5,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -31,7 +32,7 @@ public final class BudgetMonitor {
   private final Worker worker;
   private final long initialIndexBytes;
   private long indexBytes;
-  private volatile long openOrderCapacity;
+  private volatile long tableCapacity;
   private long nextCheckNs;
   private boolean reading;
 
@@ -47,11 +48,12 @@ public final class BudgetMonitor {
     worker = environment.createWorker("memory-budget", Environment.Priority.BACKGROUND);
     initialIndexBytes = initial.getIndexMemoryBytes();
     indexBytes = initialIndexBytes;
-    openOrderCapacity = initial.getOpenOrderCapacity();
+    tableCapacity = selectCapacity(initial);
   }
 
-  public long getOpenOrderCapacity() {
-    return openOrderCapacity;
+  /** Returns the undated IDs of an order replica, or the open orders of a risk replica. */
+  public long getTableCapacity() {
+    return tableCapacity;
   }
 
   /** Returns an agent that runs {@code node} and this monitor, and throws if the node must exit. */
@@ -93,12 +95,17 @@ public final class BudgetMonitor {
 
   private void lowerBudget(MemoryBudget budget) {
     reading = false;
-    if (budget.getIndexMemoryBytes() < indexBytes
-        || budget.getOpenOrderCapacity() < openOrderCapacity) {
+    if (budget.getIndexMemoryBytes() < indexBytes || selectCapacity(budget) < tableCapacity) {
       indexBytes = Math.min(indexBytes, budget.getIndexMemoryBytes());
-      openOrderCapacity = Math.min(openOrderCapacity, budget.getOpenOrderCapacity());
+      tableCapacity = Math.min(tableCapacity, selectCapacity(budget));
       LOG.info("This machine has taken more slots, and now has memory for {}", budget);
     }
+  }
+
+  private long selectCapacity(MemoryBudget budget) {
+    return self.role() == Role.ORDER
+        ? budget.getUndatedIdCapacity()
+        : budget.getOpenOrderCapacity();
   }
 
   private void checkIndexMemory(Supplier<NodeStatus> status) {

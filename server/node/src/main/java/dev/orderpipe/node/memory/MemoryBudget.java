@@ -48,6 +48,9 @@ public final class MemoryBudget {
   /** The least that a request index gets for its locators. */
   private static final long MIN_INDEX_SHARE_BYTES = 32 * MIB;
 
+  /** A locator of 2.75 bytes, and a sixteenth more for the reserve of cancels and fills. */
+  private static final long BYTES_PER_UNDATED_ID = 3;
+
   private static final long MIN_RING_BYTES = 16 * MIB;
 
   /** The least that a risk replica's tables get. */
@@ -151,6 +154,11 @@ public final class MemoryBudget {
     return Math.min(
         MIN_INDEX_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
         cluster.limits().indexMemoryMib() * MIB + EARLIER_DAYS_BYTES);
+  }
+
+  /** Returns how many undated IDs fit {@link #getIndexMemoryBytes}, beside their reserve. */
+  public long getUndatedIdCapacity() {
+    return getIndexMemoryBytes() / BYTES_PER_UNDATED_ID;
   }
 
   /** Returns how many open orders each risk replica can hold if it holds no account. */

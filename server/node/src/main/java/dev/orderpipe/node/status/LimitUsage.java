@@ -14,6 +14,7 @@ public record LimitUsage(Limit limit, long used, long max) {
     CONTROLS("controls", "risk_controls", "risk_max_controls"),
     CLIENT_KILL_SWITCHES(
         "kill switches of clients", "risk_client_kill_switches", "risk_max_client_kill_switches"),
+    LONG_SYMBOLS("long symbols", "risk_long_symbols", "risk_max_long_symbols"),
     FILL_TOTALS("fill totals of closed orders", "risk_fill_totals", "risk_max_fill_totals");
 
     private final String description;

@@ -42,11 +42,11 @@ class BudgetMonitorTest implements Agent {
   @Test
   void lowersTheCapacityAndNeverRaisesIt() {
     runWithBudget(INITIAL);
-    assertThat(monitor.getOpenOrderCapacity()).isGreaterThan(LOWERED.getOpenOrderCapacity());
+    assertThat(monitor.getTableCapacity()).isGreaterThan(LOWERED.getUndatedIdCapacity());
 
     runWithBudget(LOWERED);
     runWithBudget(INITIAL);
-    assertThat(monitor.getOpenOrderCapacity()).isEqualTo(LOWERED.getOpenOrderCapacity());
+    assertThat(monitor.getTableCapacity()).isEqualTo(LOWERED.getUndatedIdCapacity());
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.orderpipe.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.node.NodeSettings;
@@ -22,11 +20,13 @@ import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.tuning.TuningProfile;
+import dev.orderpipe.workload.generator.Range;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of a simulated cluster, and the settings of each partition's nodes.
@@ -34,7 +34,8 @@ import java.util.stream.IntStream;
  * @param undatedIdCapacity if not 0, the capacity that the order replicas report. An {@link
  *     IdReusingClient} then has the last accounts
  */
-public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPartition, long undatedIdCapacity) {
+public record ClusterSpec(
+    ClusterConfig config, List<NodeSettings> settingsByPartition, long undatedIdCapacity) {
   private static final int ID_REUSE_ACCOUNT_COUNT = 2;
   private static final int BASE_PORT = 9100;
   private static final int MAX_ACCOUNT_COUNT = 40;
@@ -119,7 +120,10 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
                 Draws.drawElement(random, List.of(Limits.MIN_DATAGRAM_BYTES, 1472, 8972)))
             .withLimits(limits);
     boolean sharesCores = random.nextInt(4) == 0;
-    return createDefault(schedule == null ? config : config.withEndOfDay(schedule), /* nodesPerCore= */ sharesCores ? 4 : 1).withTinySettings(random);
+    return createDefault(
+            schedule == null ? config : config.withEndOfDay(schedule),
+            /* nodesPerCore= */ sharesCores ? 4 : 1)
+        .withTinySettings(random);
   }
 
   /** Draws the sizes of rings, logs and indexes. */
@@ -131,16 +135,20 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
                 settings ->
                     shrinkSettings(
                         settings, Limits.getMaxPayloadBytes(config.datagramBytes()), random))
-            .toList(), undatedIdCapacity);
+            .toList(),
+        undatedIdCapacity);
   }
 
   /** Adds an {@link IdReusingClient}, unless the load would be left without an account. */
   public ClusterSpec withIdReuse(long newUndatedIdCapacity) {
-    return config.accountCount() > ID_REUSE_ACCOUNT_COUNT ? new ClusterSpec(config, settingsByPartition, newUndatedIdCapacity) : this;
+    return config.accountCount() > ID_REUSE_ACCOUNT_COUNT
+        ? new ClusterSpec(config, settingsByPartition, newUndatedIdCapacity)
+        : this;
   }
 
   Range getLoadAccounts() {
-    return new Range(1, (int) config.accountCount() - (undatedIdCapacity == 0 ? 0 : ID_REUSE_ACCOUNT_COUNT));
+    return new Range(
+        1, (int) config.accountCount() - (undatedIdCapacity == 0 ? 0 : ID_REUSE_ACCOUNT_COUNT));
   }
 
   NodeSettings getSettings(int partition, Role role) {
@@ -149,7 +157,12 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
       return settings;
     }
     ReplicaSettings replica = settings.replica();
-    return new NodeSettings(settings.log(), settings.sequencer(), replica.withMemory(replica.link(), () -> undatedIdCapacity), settings.storage(), settings.profile());
+    return new NodeSettings(
+        settings.log(),
+        settings.sequencer(),
+        replica.withMemory(replica.link(), () -> undatedIdCapacity),
+        settings.storage(),
+        settings.profile());
   }
 
   public ClusterSpec withSpares(int spareCount, Duration refillDelay) {
@@ -228,7 +241,7 @@ public record ClusterSpec(ClusterConfig config, List<NodeSettings> settingsByPar
             link,
             transfer,
             sequencer.minFreeDiskBytes(),
-            /* openOrderCapacity= */ () -> 1_000_000,
+            /* tableCapacity= */ () -> 1_000_000,
             /* overlapsStages= */ true,
             /* plansOnSecondThread= */ true),
         new StorageSettings(

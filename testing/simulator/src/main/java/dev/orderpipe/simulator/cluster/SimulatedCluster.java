@@ -1,15 +1,10 @@
 package dev.orderpipe.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.workload.generator.Range;
-import dev.orderpipe.workload.generator.GeneratedRequest;
-import dev.orderpipe.workload.history.Answer;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.node.NodeIdentity;
-import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
@@ -20,6 +15,9 @@ import dev.orderpipe.simulatedio.SimulatedCore;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.PartitionCheckers;
+import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.load.LoadAgent;
 import dev.orderpipe.workload.load.LoadPlan;
 import java.io.IOException;
@@ -33,6 +31,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +74,17 @@ public final class SimulatedCluster {
     counts.addSource(loadProcess.getMetrics());
     List<ClusterAccess> accesses =
         IntStream.rangeClosed(1, config.gatewayCount()).mapToObj(this::createAccess).toList();
-    load = new LoadAgent(loadProcess, accesses, gatewaySettings, plan, spec.getLoadAccounts(), checkers.stream().map(partition -> partition.getRequestChecker().getControlLog()).toList(), this::findDecision);
+    load =
+        new LoadAgent(
+            loadProcess,
+            accesses,
+            gatewaySettings,
+            plan,
+            spec.getLoadAccounts(),
+            checkers.stream()
+                .map(partition -> partition.getRequestChecker().getControlLog())
+                .toList(),
+            this::findDecision);
     for (int partition = 0; partition < config.getPartitionCount(); partition++) {
       load.setMemoryLimit(partition, computeMemoryLimit(partition));
     }
@@ -83,14 +92,15 @@ public final class SimulatedCluster {
     if (spec.undatedIdCapacity() != 0) {
       SimulatedProcess process = simulation.createProcess("id-reuse");
       Range accounts = new Range(spec.getLoadAccounts().last() + 1, (int) config.accountCount());
-      idReusingClients.add(new IdReusingClient(process, createAccess(Principals.OPERATOR), accounts));
+      idReusingClients.add(
+          new IdReusingClient(process, createAccess(Principals.OPERATOR), accounts));
       process.start(idReusingClients.getFirst());
     }
   }
 
   /** Returns the open orders that fit beside the accounts, by the rule of docs/storage.md. */
   private long computeMemoryLimit(int partition) {
-    long capacity = spec.getSettings(partition, Role.RISK).replica().openOrderCapacity().getAsLong();
+    long capacity = spec.getSettings(partition, Role.RISK).replica().tableCapacity().getAsLong();
     long accountRows = config.accountCount() / config.getPartitionCount() + 100_000;
     return capacity == 0 ? Long.MAX_VALUE : capacity - 2 * Math.min(accountRows, capacity / 4);
   }
@@ -213,7 +223,7 @@ public final class SimulatedCluster {
               simulation,
               core,
               identity,
-spec.getSettings(partition, node.id().role()),
+              spec.getSettings(partition, node.id().role()),
               checkers.get(partition),
               counts);
       nodesByName.merge(node.name(), created, this::selectNewerOccupant);

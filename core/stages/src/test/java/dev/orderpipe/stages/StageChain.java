@@ -89,10 +89,7 @@ public final class StageChain implements AutoCloseable {
         decideRecord(
             LoggedRecord.createDecisionQuery(day, account, orderId)
                 .withType(RecordType.ORDER_STATUS_QUERY));
-    var state =
-        new OrderStateDecoder()
-            .wrap(
-                riskOutput.getBuffer(), riskOutput.getBodyOffset(), riskOutput.getBodyLength(), 0);
+    OrderStateDecoder state = decodeOrderState();
     return reason.equals("ok")
         ? "%s %d %d"
             .formatted(
@@ -100,12 +97,29 @@ public final class StageChain implements AutoCloseable {
         : reason;
   }
 
-  /** Returns the filled quantity and value that the acceptance of {@code cancel} has, if any. */
+  /** Returns the symbol that the last {@link #queryOrder} has found. */
+  public String getQueriedSymbol() {
+    return decodeOrderState().symbol();
+  }
+
+  private OrderStateDecoder decodeOrderState() {
+    return new OrderStateDecoder()
+        .wrap(
+            riskOutput.getBuffer(), riskOutput.getBodyOffset(), OrderStateDecoder.BLOCK_LENGTH, 0);
+  }
+
+  /**
+   * Returns the order's day, filled quantity and value that the acceptance of {@code cancel} has,
+   * if any.
+   */
   public List<Long> cancelOrder(LoggedRecord cancel) {
     assertThat(decideRecord(cancel)).isEqualTo("ok");
     return riskOutput.getBodyLength() == RecordType.DECISION.getBlockLength()
         ? List.of()
         : List.of(
+            (long)
+                CancelDecisions.getOrderEpochDay(
+                    riskOutput.getBuffer(), riskOutput.getBodyOffset()),
             CancelDecisions.getFilledQuantity(riskOutput.getBuffer(), riskOutput.getBodyOffset()),
             CancelDecisions.getFilledValue(riskOutput.getBuffer(), riskOutput.getBodyOffset()));
   }

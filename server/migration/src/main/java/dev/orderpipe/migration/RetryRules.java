@@ -1,27 +1,28 @@
 package dev.orderpipe.migration;
 
-import dev.orderpipe.stages.order.MigratedRequests;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.migration.order.RetrySearch;
-import dev.orderpipe.protocol.record.RecordType;
-import org.agrona.collections.IntArrayList;
-import dev.orderpipe.protocol.TextField;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.BatchLayout;
-import java.io.IOException;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.TradingDays;
-import dev.orderpipe.protocol.record.RequestReader;
-import dev.orderpipe.protocol.record.ForwardedRequest;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.migration.order.Upgrade;
-
 import dev.orderpipe.migration.order.RetrySearch.Entry;
+import dev.orderpipe.migration.order.Upgrade;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.stages.order.MigratedRequests;
+import java.io.IOException;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Decides what the requests of a release imply for a request that this build has not seen. None that
- * the release would have recognized is executed again. {@code docs/formats.md} states the rules.
+ * Decides what the requests of a release imply for a request that this build has not seen. None
+ * that the release would have recognized is executed again. {@code docs/formats.md} states the
+ * rules.
  *
  * <p>The release's open day counts as the date {@link Upgrade#lastDay}, and stays open until the
  * next {@code EndOfDay}. Its orders are undated in the risk stage.
@@ -139,6 +140,7 @@ final class RetryRules implements MigratedRequests {
         keyHigh,
         keyLow,
         TradingDays.NONE,
+        /* isOrderDay= */ true,
         /* isPermanent= */ request.getEpochDay() == TradingDays.NONE,
         request.getQuantity(),
         request.getPriceOrAmount(),
@@ -193,8 +195,8 @@ final class RetryRules implements MigratedRequests {
   }
 
   /**
-   * Returns whether the request's date proves that it repeats {@code entry}. A client whose IDs start
-   * again each day may send a request that equals one of the day before the open one.
+   * Returns whether the request's date proves that it repeats {@code entry}. A client whose IDs
+   * start again each day may send a request that equals one of the day before the open one.
    */
   private boolean isOfDay(Entry entry) {
     int day = request.getEpochDay();

@@ -5,8 +5,7 @@ import dev.orderpipe.protocol.Reason;
 
 /**
  * The longer form of the {@code Decision} that accepts a cancel, which adds its order's date and
- * fill totals. The short form stands for an order without fills, of the date that the cancel names:
- * its {@code order_day}, or else its own.
+ * fill totals. The short form stands for an order without fills, of the cancel's own date.
  */
 public final class CancelDecisions {
   /** The filled quantity of an order whose totals the risk stage does not have. */

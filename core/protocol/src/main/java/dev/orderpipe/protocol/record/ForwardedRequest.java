@@ -11,8 +11,8 @@ import java.util.Arrays;
  * last. All types share one layout, so decoding does not branch on the type:
  *
  * <pre>
- * descriptor     2 bytes   the lengths of the three numbers, the side, and two flags
- * epochDay       2 bytes   the request's date, or a fill's order_day; 0 for none
+ * descriptor     2 bytes   the lengths of the three numbers, the side, and flags
+ * epochDay       2 bytes   the request's date or its order_day; 0 for none
  * order key     12 bytes   only in an order, a cancel and a fill
  * account        0 to 8 bytes, like the next two, without leading zero bytes
  * quantity
@@ -35,6 +35,7 @@ public final class ForwardedRequest {
   private static final int SIDE_MASK = 3;
   private static final int IS_PERMANENT = 1 << 11;
   private static final int HAS_CLIENT = 1 << 12;
+  private static final int IS_ORDER_DAY = 1 << 13;
 
   // The codes of the types. Those with an order key come first.
   public static final int ORDER_CODE = 60;
@@ -64,7 +65,8 @@ public final class ForwardedRequest {
    * bytes of {@code output} after the record.
    *
    * @param keyHigh with {@code keyLow}, the secret hash of the account and the order's ID
-   * @param epochDay the request's date as sent, but for a fill its {@code order_day}
+   * @param epochDay the request's date as sent, or its {@code order_day} if {@code isOrderDay}
+   * @param isOrderDay true for a fill, and for a cancel that has an {@code order_day}
    * @param isPermanent whether the permanent index holds the request
    * @param clientHash is used only by an order
    */
@@ -75,6 +77,7 @@ public final class ForwardedRequest {
       long keyHigh,
       int keyLow,
       int epochDay,
+      boolean isOrderDay,
       boolean isPermanent,
       long quantity,
       long priceOrAmount,
@@ -94,6 +97,7 @@ public final class ForwardedRequest {
             | (quantityCode << LENGTH_BITS)
             | (priceCode << (2 * LENGTH_BITS))
             | (sideCode << SIDE_SHIFT)
+            | (isOrderDay ? IS_ORDER_DAY : 0)
             | (isPermanent ? IS_PERMANENT : 0)
             | (hasClient ? HAS_CLIENT : 0);
     ByteArrays.putInt(target, bodyOffset, descriptor | (epochDay << (DAY_OFFSET * Byte.SIZE)));
@@ -185,6 +189,10 @@ public final class ForwardedRequest {
 
   public int getEpochDay() {
     return epochDay;
+  }
+
+  public boolean isOrderDay() {
+    return (descriptor & IS_ORDER_DAY) != 0;
   }
 
   public boolean isPermanent() {

@@ -152,6 +152,7 @@ final class BatchPlan {
         record.orderKeyHigh,
         record.orderKeyLow,
         forwardsOrderDay ? record.orderDay : record.day,
+        forwardsOrderDay,
         /* isPermanent= */ record.day == TradingDays.NONE,
         request.getQuantity(),
         request.getPriceOrAmount(),

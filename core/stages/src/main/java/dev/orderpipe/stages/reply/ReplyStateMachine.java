@@ -55,9 +55,6 @@ public final class ReplyStateMachine implements StateMachine {
   private final SessionTable sessions;
   private final ReplyCounters counters;
 
-  /** From a {@code DaysChanged} of the current batch, or 0. It applies after the batch. */
-  private long pendingFirstKeptSequence;
-
   private ReplyStateMachine(
       Environment environment, FileStore store, DecisionStore decisions, SessionTable sessions) {
     this.store = store;
@@ -96,6 +93,8 @@ public final class ReplyStateMachine implements StateMachine {
     while (batch.next()) {
       if (readsDecision(batch)) {
         decisions.request(getOriginalSequence(batch));
+      } else if (batch.getType() == DaysChangedDecoder.TEMPLATE_ID) {
+        decisions.announceDrop(getFirstKeptSequence(batch));
       }
     }
     return decisions.isReady();
@@ -115,11 +114,6 @@ public final class ReplyStateMachine implements StateMachine {
     int count = 0;
     while (input.next()) {
       count = applyRun(input, output, stateHashes, count);
-    }
-    if (pendingFirstKeptSequence != 0) {
-      decisions.dropBefore(pendingFirstKeptSequence);
-      pendingFirstKeptSequence = 0;
-      stateHashes[count - 1] = getStateHash();
     }
     counters.publishCounts();
   }
@@ -148,9 +142,7 @@ public final class ReplyStateMachine implements StateMachine {
     int decision = input.getBuffer().getByte(input.getBodyOffset());
     byte reason = (byte) (decision & REASON_MASK);
     decisions.append(
-        input.getSequence(),
-        (byte) (decision & ~PERMANENT_FLAG),
-        (decision & PERMANENT_FLAG) != 0);
+        input.getSequence(), (byte) (decision & ~PERMANENT_FLAG), (decision & PERMANENT_FLAG) != 0);
     StageOutputs.appendReply(output, reason);
     if (reason != NOT_FOUND) {
       counters.countReply(reason);
@@ -238,9 +230,7 @@ public final class ReplyStateMachine implements StateMachine {
       case SESSION_CLOSED ->
           sessions.closeSession(
               closed.wrap(buffer, offset, SessionClosedDecoder.BLOCK_LENGTH, VERSION).sessionId());
-      case DAYS_CHANGED ->
-          pendingFirstKeptSequence =
-              buffer.getLong(offset + DaysChangedDecoder.firstKeptSequenceEncodingOffset());
+      case DAYS_CHANGED -> decisions.dropBefore(getFirstKeptSequence(input));
       case END_OF_DAY, ACTIVATE_VERSION -> {}
       default -> {
         if (input.getRecordType().getSender() != RecordType.Sender.SEQUENCER) {
@@ -277,6 +267,11 @@ public final class ReplyStateMachine implements StateMachine {
     return input
         .getBuffer()
         .getLong(input.getBodyOffset() + RetryDecoder.originalSequenceEncodingOffset());
+  }
+
+  private static long getFirstKeptSequence(BatchReader daysChanged) {
+    int offset = daysChanged.getBodyOffset() + DaysChangedDecoder.firstKeptSequenceEncodingOffset();
+    return Math.min(daysChanged.getBuffer().getLong(offset), daysChanged.getSequence());
   }
 
   private ClientSession decodeSession(Buffer buffer, int offset) {

@@ -71,7 +71,7 @@ final class OpenOrders {
 
   /** Returns column 0 of the row of an order, which must not be 0. */
   static long toRowKey(long keyHigh) {
-    return keyHigh | 1;
+    return keyHigh == 0 ? 1 : keyHigh;
   }
 
   long getCount() {
@@ -182,8 +182,7 @@ final class OpenOrders {
 
   void fillOrder(long quantity, long value, long sequence) {
     // A fill above a notional order's value may have a better price, and leave shares open.
-    boolean closesOrder =
-        isNotional() ? value == getOpenQuantity() : quantity >= getOpenQuantity();
+    boolean closesOrder = isNotional() ? value == getOpenQuantity() : quantity >= getOpenQuantity();
     long consumedQuantity = computeConsumedQuantity(quantity, value);
     addToSums(closesOrder ? -1 : 0, -consumedQuantity * getPrice(), isStillEarly());
     cursor.addToValue(OPEN_QUANTITY, -consumedQuantity);

@@ -146,7 +146,9 @@ public final class RiskStateMachine implements StateMachine {
   }
 
   private void acceptCancel(long sequence, BatchWriter output) {
-    if (orders.getFilledQuantity() == 0 && orders.getEpochDay() == request.getEpochDay()) {
+    if (orders.getFilledQuantity() == 0
+        && orders.getEpochDay() == request.getEpochDay()
+        && !request.isOrderDay()) {
       StageOutputs.appendDecision(output, Reason.OK, /* isOrder= */ false, request.isPermanent());
     } else {
       CancelDecisions.appendAcceptance(

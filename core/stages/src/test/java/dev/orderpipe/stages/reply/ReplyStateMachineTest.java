@@ -19,6 +19,7 @@ import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.OrderStateEncoder;
 import dev.orderpipe.protocol.record.RetryEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
+import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.protocol.reply.ReplyRunReader;
 import dev.orderpipe.protocol.reply.ReplyRuns;
 import dev.orderpipe.protocol.transport.MessageHandler;
@@ -182,10 +183,7 @@ class ReplyStateMachineTest {
   void orderStateOfARejectedOrderHasItsDecision() {
     new DecisionEncoder()
         .wrap(body, 0)
-        .reason(
-            (byte)
-                (Reason.KILL_SWITCH.code()
-                    | dev.orderpipe.protocol.record.StageOutputs.ORDER_FLAG));
+        .reason((byte) (Reason.KILL_SWITCH.code() | StageOutputs.ORDER_FLAG));
     applyRequest(DecisionEncoder.TEMPLATE_ID);
     new OrderStateEncoder().wrap(body, 0).sequence(sequence).status(OrderStatus.CANCELLED.code());
     applyRequest(OrderStateEncoder.TEMPLATE_ID);

@@ -10,13 +10,12 @@ import static dev.orderpipe.stages.LoggedRecord.createKillSwitch;
 import static dev.orderpipe.stages.LoggedRecord.createOpenOrderLimit;
 import static dev.orderpipe.stages.LoggedRecord.createOrder;
 import static dev.orderpipe.stages.LoggedRecord.createOrderLimit;
+import static dev.orderpipe.stages.LoggedRecord.createTradingDayChanged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.ScratchAccounts;
-import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.RecordType;
@@ -26,6 +25,7 @@ import dev.orderpipe.stages.StageChain;
 import dev.orderpipe.stages.StageHost;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,9 +35,11 @@ class RiskRulesTest {
   private final StageChain chain = new StageChain(new StorageSettings(8, 8, Long.MAX_VALUE));
   private int day = 1;
   private int idCount;
+  private int endOfDayCount;
 
   RiskRulesTest() throws IOException {
     assertDecision(createConfigure(1), "ok");
+    assertDecision(createTradingDayChanged(day, day + 1, 0), "ok");
   }
 
   @AfterEach
@@ -149,7 +151,8 @@ class RiskRulesTest {
     assertCancel(1, "A", "ok");
     assertFill("A", 1, 1000, "late_fill");
     assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("cancelled 0 5");
-    assertDecision(createEndOfDay(day++), "ok");
+    expireOrders();
+    beginNextDay();
     assertThat(chain.queryAccount(1)).containsExactly(1000L, 1040L, 1040L, 0L);
     assertOrder(1, 1, 1, "insufficient_funds");
     assertAmount(RecordType.WITHDRAWAL, 1, 1, "insufficient_funds");
@@ -161,25 +164,133 @@ class RiskRulesTest {
   @Test
   void fillOfAnExpiredOrderLeavesTodaysOrderWithItsIdOpen() {
     openOrder("A");
-    assertDecision(createEndOfDay(day++), "ok");
+    expireOrders();
+    beginNextDay();
     openOrder("A");
     LoggedRecord fill = createFill(day, 1, "F", "A", 10, 10);
-    assertDecision(fill.withOrderDay(3), "malformed");
     assertDecision(fill.withOrderDay(1), "late_fill");
-    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 10");
     assertThat(chain.queryOrder(2, 1, "A")).isEqualTo("open 10 0");
   }
 
   @Test
-  void statusNamesNoCauseOnceFillTotalsAreOmitted() {
-    openOrder("A");
-    for (int i = 0; i < 1024; i++) {
+  void onlyClosedOrdersLoseTheirFillTotalsAndTheOldestFirst() {
+    List.of("open", "evicted", "unfilled", "kept").forEach(this::openOrder);
+    assertFill("open", 1, 10, "ok");
+    assertFill("evicted", 10, 10, "ok");
+    assertFill("kept", 10, 10, "ok");
+    assertCancel(1, "unfilled", "ok");
+    for (int i = 0; i < 1023; i++) {
       assertFill("other-" + i, 1, 1, "late_fill");
     }
-    assertFill("A", 1, 10, "ok");
-    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("partially_filled 9 0");
-    assertFill("A", 9, 10, "ok");
-    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
+    assertThat(getRiskMetric("risk_fill_totals"))
+        .isEqualTo(getRiskMetric("risk_max_fill_totals") + 1);
+    assertThat(chain.queryOrder(1, 1, "open")).isEqualTo("partially_filled 9 1");
+    assertThat(chain.queryOrder(1, 1, "kept")).isEqualTo("filled 0 10");
+    assertThat(chain.queryOrder(1, 1, "unfilled")).isEqualTo("closed 0 -1");
+    assertFill("evicted", 1, 10, "late_fill");
+    assertThat(chain.queryOrder(1, 1, "evicted")).isEqualTo("closed 0 -1");
+    openOrder("later");
+    assertCancel(1, "later", "ok");
+    assertThat(chain.queryOrder(1, 1, "later")).isEqualTo("cancelled 0 0");
+  }
+
+  @Test
+  void fillTotalsOutlastTheEndOfDayAndTheReuseOfTheId() {
+    openOrder("A");
+    openOrder("B");
+    assertFill("A", 10, 10, "ok");
+    assertFill("B", 3, 10, "ok");
+    expireOrders();
+    beginNextDay();
+    openOrder("A");
+    openOrder("B");
+    assertCancel(1, "A", "ok");
+
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("filled 0 10");
+    assertThat(chain.queryOrder(1, 1, "B")).isEqualTo("closed 0 3");
+    assertThat(chain.queryOrder(2, 1, "A")).isEqualTo("cancelled 0 0");
+    assertThat(chain.queryOrder(2, 1, "B")).isEqualTo("open 10 0");
+  }
+
+  @Test
+  void orderOfADroppedDateKeepsItsIdAndCanBeQueriedFilledAndCancelled() {
+    openOrder("A");
+    for (int i = 0; i < 4; i++) {
+      beginNextDay();
+      assertDecision(createOrder(day, 1, "A", 1, 1), "id_in_use");
+    }
+    assertDecision(createOrder(1, 1, "A", 10, 10), "day_expired");
+    assertThat(chain.queryOrder(0, 1, "A")).isEqualTo("open 10 0");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("open 10 0");
+    assertFill("A", 1, 10, "late_fill");
+    assertDecision(createFill(day, 1, "F", "A", 2, 9).withOrderDay(1), "ok");
+    assertThat(chain.cancelOrder(createCancel(0, 1, "C", "A"))).containsExactly(1L, 2L, 18L);
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("day_expired");
+  }
+
+  @Test
+  void undatedRequestsKeepTheirDecisionsAfterTheirDatesAreDropped() throws IOException {
+    assertDecision(createOrder(0, 1, "A", 1, 1), "insufficient_funds");
+    assertDecision(createDeposit(0, 1, "D", 5), "ok");
+    assertDecision(createOrder(0, 1, "B", 2, 1), "ok");
+    assertDecision(createFill(0, 1, "F", "B", 1, 1), "ok");
+    assertDecision(createCancel(0, 1, "C", "B"), "ok");
+    for (int i = 0; i < 1500; i++) {
+      if (i % 300 == 0) {
+        beginNextDay();
+      }
+      assertDecision(createDeposit(i % 3 == 0 ? 0 : day, 2, generateId(), 1), "ok");
+    }
+    chain.reloadFromSnapshots();
+
+    assertDecision(createOrder(0, 1, "A", 1, 1), "insufficient_funds, duplicate");
+    assertDecision(createDeposit(0, 1, "D", 5), "ok, duplicate");
+    assertDecision(createFill(0, 1, "F", "B", 1, 1), "ok, duplicate");
+    assertDecision(createCancel(0, 1, "C", "B"), "ok, duplicate");
+    assertThat(chain.queryOrder(0, 1, "B")).isEqualTo("cancelled 0 1");
+  }
+
+  @Test
+  void endOfDayKeepsAnOrderOfTheNextDateUntilThatDateHasBegun() {
+    openOrder("A");
+    assertDecision(createOrder(day + 1, 1, "B", 1, 7), "ok");
+    assertCancel(1, "B", "unknown_order");
+    expireOrders();
+    expireOrders();
+    beginNextDay();
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 7L, 0L, 1L);
+    expireOrders();
+    assertThat(chain.queryAccount(1)).containsExactly(1000L, 0L, 0L, 0L);
+  }
+
+  @Test
+  void repeatedEndOfDayExpiresNoNewerOrder() {
+    expireOrders();
+    openOrder("A");
+    assertDecision(createEndOfDay(endOfDayCount), "day_closed");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("open 10 0");
+  }
+
+  @Test
+  void longSymbolsAreComparedInFullAndHaveALimit() {
+    String symbol = "SPXW  270115C06000000~~";
+    assertDecision(createOpenOrderLimit(100_000, 1), "ok");
+    assertAmount(RecordType.DEPOSIT, 1, 100_000, "ok");
+    assertLongSymbolOrder("A", symbol + "A", "ok");
+    assertLongSymbolOrder("B", symbol + "B", "ok");
+    for (String other :
+        List.of(symbol, symbol + "B", "T" + symbol.substring(1) + "A", "SPXW  27")) {
+      assertDecision(
+          createCancel(1, 1, generateId(), "A").withCondition(other, Side.BUY), "order_mismatch");
+    }
+    for (long i = 2; i < getRiskMetric("risk_max_long_symbols"); i++) {
+      assertLongSymbolOrder(generateId(), "LONG-SYMBOL-" + i, "ok");
+    }
+    assertLongSymbolOrder("C", symbol + "C", "too_many_open_orders");
+    assertLongSymbolOrder("D", symbol + "B", "ok");
+    assertCancel(1, "A", "ok");
+    assertLongSymbolOrder("E", symbol + "C", "ok");
   }
 
   @Test
@@ -268,21 +379,12 @@ class RiskRulesTest {
   }
 
   @Test
-  void knowsTheScratchAccountsOnlyInOperatorSessions() {
-    assertAmount(RecordType.DEPOSIT, ScratchAccounts.FIRST, 1, "unknown_account");
-    assertDecision(
-        createDeposit(1, ScratchAccounts.FIRST, "D", 1).withSession(Sessions.FIRST_OPERATOR), "ok");
-    assertDecision(
-        createDeposit(1, ScratchAccounts.UNKNOWN, "D", 1).withSession(Sessions.FIRST_OPERATOR),
-        "unknown_account");
-  }
-
-  @Test
   void endOfDayExpiresOrdersAndKeepsBalances() {
     assertDecision(createOpenOrderLimit(1, 1), "ok");
     openOrder("A");
     assertOrder(1, 1, 10, "too_many_open_orders");
-    assertDecision(createEndOfDay(day++), "ok");
+    expireOrders();
+    beginNextDay();
     assertThat(chain.queryAccount(1)).containsExactly(1000L, 0L, 0L, 0L);
     assertCancel(1, "A", "unknown_order");
     assertOrder(1, 1, 1000, "ok");
@@ -311,8 +413,18 @@ class RiskRulesTest {
     openOrder("B");
     assertFill("A", 4, 9, "ok");
 
-    assertThat(chain.cancelOrder(createCancel(1, 1, "CA", "A"))).containsExactly(4L, 36L);
+    assertThat(chain.cancelOrder(createCancel(1, 1, "CA", "A"))).containsExactly(1L, 4L, 36L);
     assertThat(chain.cancelOrder(createCancel(1, 1, "CB", "B"))).isEmpty();
+  }
+
+  @Test
+  void acceptedCancelHasTheDayOfItsOrderUnlessThatIsItsOwn() {
+    openOrder("A");
+    openOrder("B");
+    beginNextDay();
+    assertThat(chain.cancelOrder(createCancel(2, 1, "CA", "A"))).containsExactly(1L, 0L, 0L);
+    assertThat(chain.cancelOrder(createCancel(2, 1, "CB", "B").withOrderDay(1)))
+        .containsExactly(1L, 0L, 0L);
   }
 
   @Test
@@ -322,7 +434,7 @@ class RiskRulesTest {
     assertCancel(1, "A", "ok");
     assertFill("A", 2, 10, "late_fill");
 
-    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 0");
+    assertThat(chain.queryOrder(1, 1, "A")).isEqualTo("closed 0 -1");
   }
 
   @Test
@@ -371,6 +483,19 @@ class RiskRulesTest {
     assertDecision(createOrder(day, 1, id, 10, 10), "ok");
   }
 
+  private void expireOrders() {
+    assertDecision(createEndOfDay(++endOfDayCount), "ok");
+  }
+
+  private void beginNextDay() {
+    day++;
+    assertDecision(createTradingDayChanged(day, day + 1, day - 1), "ok");
+  }
+
+  private void assertLongSymbolOrder(String id, String symbol, String expected) {
+    assertDecision(createOrder(day, 1, id, 1, 1).withCondition(symbol, Side.BUY), expected);
+  }
+
   private void applyMassCancel() {
     assertDecision(
         createDecisionQuery(day, 1, generateId()).withType(RecordType.MASS_CANCEL), "ok");
@@ -385,7 +510,8 @@ class RiskRulesTest {
   }
 
   private void assertFill(String orderId, long quantity, long price, String expected) {
-    assertDecision(createFill(day, 1, generateId(), orderId, quantity, price), expected);
+    assertDecision(
+        createFill(day, 1, generateId(), orderId, quantity, price).withOrderDay(day), expected);
   }
 
   private void assertAmount(RecordType type, long account, long amount, String expected) {

@@ -11,7 +11,10 @@ import java.util.function.IntToLongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one decision from a page's file into a map by sequence number. */
+/**
+ * Reads one decision from a page's file into a map, under the key that {@link DecisionStore}
+ * expects.
+ */
 final class DecisionRead implements ReadPool.Read {
   private final PageLayout layout;
   private final Long2LongHashMap results;
@@ -52,7 +55,7 @@ final class DecisionRead implements ReadPool.Read {
 
   @Override
   public void deliverResult() {
-    results.put(sequence, decision);
+    results.put(endSequence == 0 ? sequence : -sequence, decision);
   }
 
   private boolean readByte(BlockFile file, ReadMode mode) throws IOException {

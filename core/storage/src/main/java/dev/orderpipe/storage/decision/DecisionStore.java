@@ -38,10 +38,17 @@ public final class DecisionStore implements AutoCloseable {
   private final ReadPool<DecisionRead> reads;
   private final AtomicLong writeStallCount;
 
-  /** The current batch's decisions from pages that are not resident: at most one per record. */
+  /**
+   * The current batch's decisions from pages that are not resident: at most one per record. The key
+   * is the sequence number, which is negated for the permanent log.
+   */
   private final Long2LongHashMap coldDecisions = new Long2LongHashMap(NOT_REQUESTED);
 
   private long firstKeptSequence;
+
+  /** The value of {@link #firstKeptSequence} at the record of the next {@link #request}. */
+  private long announcedFirstKeptSequence;
+
   private long nextSequence;
   private long stateHash;
 
@@ -96,22 +103,30 @@ public final class DecisionStore implements AutoCloseable {
   /** Announces that the next batch reads {@code sequence}, which that batch itself may append. */
   public void request(long sequence) {
     beginRound();
-    if (!isCold(sequence) || coldDecisions.containsKey(sequence)) {
+    long key = toKey(sequence, announcedFirstKeptSequence);
+    if (!isCold(key) || coldDecisions.containsKey(key)) {
       return;
     }
     if (reads.hasIdleRead()) {
-      coldDecisions.put(sequence, PENDING);
-      setReadTarget(sequence);
+      coldDecisions.put(key, PENDING);
+      setReadTarget(key);
       reads.startRead();
     } else {
       hasDeferredRequest = true;
     }
   }
 
+  /** Announces a {@link #dropBefore} of the next batch, which precedes the further requests. */
+  public void announceDrop(long sequence) {
+    beginRound();
+    announcedFirstKeptSequence = Math.max(announcedFirstKeptSequence, sequence);
+  }
+
   /** Hints that a later batch reads {@code sequence}. */
   public void prefetch(long sequence) {
-    if (isCold(sequence) && reads.hasIdleRead()) {
-      setReadTarget(sequence);
+    long key = toKey(Math.max(1, sequence), firstKeptSequence);
+    if (isCold(key) && reads.hasIdleRead()) {
+      setReadTarget(key);
       reads.startPrefetch();
     }
   }
@@ -137,8 +152,9 @@ public final class DecisionStore implements AutoCloseable {
   /** Returns the decision at the requested {@code sequence}, or {@link #NOT_KEPT}. */
   public byte get(long sequence) {
     Invariants.check(sequence < nextSequence, "a decision was appended", sequence, nextSequence);
-    if (isCold(sequence)) {
-      long decision = coldDecisions.get(sequence);
+    long key = toKey(sequence, firstKeptSequence);
+    if (isCold(key)) {
+      long decision = coldDecisions.get(key);
       Invariants.check(decision == (byte) decision, "a cold decision was read", sequence, decision);
       return (byte) decision;
     }
@@ -162,9 +178,10 @@ public final class DecisionStore implements AutoCloseable {
     stateHash = computeStateHash();
   }
 
-  /** Keeps only the permanent decisions before {@code sequence}. Call it between two batches. */
+  /** Keeps only the permanent decisions before {@code sequence}. */
   public void dropBefore(long sequence) {
-    firstKeptSequence = Math.clamp(sequence, firstKeptSequence, nextSequence);
+    Invariants.check(sequence <= nextSequence, "a drop is of the past", sequence, nextSequence);
+    firstKeptSequence = Math.max(firstKeptSequence, sequence);
     recentLog.getArchive().dropBefore(layout.getPageNumber(firstKeptSequence - 1));
     stateHash = computeStateHash();
   }
@@ -202,17 +219,22 @@ public final class DecisionStore implements AutoCloseable {
         + nextSequence;
   }
 
-  private boolean isCold(long sequence) {
-    if (sequence >= firstKeptSequence) {
-      return !recentLog.isResident(layout.getPageNumber(sequence - 1));
+  private static long toKey(long sequence, long firstKeptSequence) {
+    return sequence >= firstKeptSequence ? sequence : -sequence;
+  }
+
+  private boolean isCold(long key) {
+    if (key > 0) {
+      return !recentLog.isResident(layout.getPageNumber(key - 1));
     }
-    int pageNumber = permanent.findPage(sequence);
+    int pageNumber = permanent.findPage(-key);
     return pageNumber >= 0 && !permanentLog.isResident(pageNumber);
   }
 
-  private void setReadTarget(long sequence) {
+  private void setReadTarget(long key) {
     DecisionRead read = reads.getIdleRead();
-    if (sequence >= firstKeptSequence) {
+    long sequence = Math.abs(key);
+    if (key > 0) {
       read.setRecentTarget(
           recentLog.getArchive().getPageFile(layout.getPageNumber(sequence - 1)), sequence);
     } else {
@@ -221,7 +243,7 @@ public final class DecisionStore implements AutoCloseable {
           permanentLog.getArchive().getPageFile(pageNumber),
           sequence,
           permanent.getFirstSequence(pageNumber, nextSequence),
-          permanent.getFirstSequence(pageNumber + 1, nextSequence));
+          permanent.getFirstSequence(pageNumber + 1, Math.max(nextSequence, sequence + 1)));
     }
   }
 
@@ -231,6 +253,7 @@ public final class DecisionStore implements AutoCloseable {
       return;
     }
     isInRound = true;
+    announcedFirstKeptSequence = firstKeptSequence;
     if (hasAppended) {
       hasAppended = false;
       coldDecisions.clear();

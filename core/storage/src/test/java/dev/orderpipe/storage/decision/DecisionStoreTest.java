@@ -70,6 +70,48 @@ class DecisionStoreTest {
   }
 
   @Example
+  void batchReadsADecisionBeforeAndAfterItsOwnDrop() throws IOException {
+    createStore(1, 4);
+    applyBatch(100);
+    for (int i = 0; i < 300; i++) {
+      applyBatch(7);
+    }
+    host.finishBackgroundWork();
+    host.waitUntil(
+        () -> {
+          LongStream.of(999, 1001).forEach(store::request);
+          store.announceDrop(2000);
+          LongStream.of(999, 1001).forEach(store::request);
+          return store.isReady();
+        });
+
+    assertThat(store.get(999)).isEqualTo(computeDecision(999)).isNotZero();
+    store.dropBefore(2000);
+    assertThat(store.get(999)).isEqualTo(DecisionStore.NOT_KEPT);
+    assertThat(store.get(1001)).isEqualTo(computeDecision(1001)).isNotZero();
+  }
+
+  @Example
+  void builtFilesLoadWithTheirDecisionsAndContinue() throws IOException {
+    createStore(1, 12);
+    DecisionFilesBuilder builder = new DecisionFilesBuilder(host.getStore(), settings);
+    for (long sequence = 1; sequence < 9000; sequence++) {
+      if (isPermanent(sequence)) {
+        builder.addDecision(sequence, computeDecision(sequence));
+      }
+    }
+    firstSequence = 9000;
+    nextSequence = 9000;
+    List<StoredFile> files = builder.writeFiles(nextSequence);
+    store = DecisionStore.load(host.getProcess(), host.getStore(), settings, files, firstSequence);
+
+    applyBatch(10, LongStream.range(1, 9010).toArray());
+    files.forEach(host.getStore()::unpin);
+    store.close();
+    host.assertNothingIsPinned();
+  }
+
+  @Example
   void corruptPageIsReported() throws IOException {
     createStore(1, 4);
     applyBatch(100);

@@ -165,6 +165,12 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
                 .limit());
   }
 
+  public static LoggedRecord createClientKillSwitch(String client, boolean engaged) {
+    LoggedRecord record = createKillSwitch(KillScope.CLIENT, 0, engaged);
+    int length = TextField.of(client).encodeTo(record.body, record.length);
+    return new LoggedRecord(record.sessionId, record.type, record.body, length);
+  }
+
   public static LoggedRecord createOrderLimit(long account, long maxQuantity, long maxValue) {
     return encode(
         Sessions.FIRST_OPERATOR,

@@ -13,12 +13,15 @@ import dev.orderpipe.stages.LoggedRecord;
  * random input reaches the business rules; the others have any type, length and content.
  */
 final class RecordGenerator {
+  static final int FIRST_DAY = 100;
+
   private static final long[] NUMBERS = {
     0, 1, 2, 3, 10, 1000, 1_000_000, 1L << 32, Long.MAX_VALUE / 2, Long.MAX_VALUE, Long.MIN_VALUE
   };
 
   private final FuzzInput input;
-  private int day = 1;
+  private int day = FIRST_DAY;
+  private int endOfDayCount;
 
   RecordGenerator(FuzzInput input) {
     this.input = input;
@@ -26,12 +29,20 @@ final class RecordGenerator {
 
   LoggedRecord readRecord() {
     return switch (input.readChoice(64)) {
-      case 1 -> LoggedRecord.createEndOfDay(day++);
+      case 1 -> LoggedRecord.createEndOfDay(++endOfDayCount);
       case 2 -> readArbitraryRecord();
-      case 9 -> LoggedRecord.createSessionOpened();
+      case 9 -> readDayChange();
       case 3, 4, 5, 6, 7, 8 -> mutateRecord(readTypedRecord());
       default -> readTypedRecord();
     };
+  }
+
+  /** One change in four goes back, as after a clock error. */
+  private LoggedRecord readDayChange() {
+    int previousDay = day;
+    day = Math.max(FIRST_DAY, day + (input.readChoice(4) == 1 ? -2 : 1));
+    return LoggedRecord.createTradingDayChanged(
+        day, day + input.readChoice(2), Math.min(previousDay, day));
   }
 
   private LoggedRecord readArbitraryRecord() {
@@ -55,16 +66,16 @@ final class RecordGenerator {
               KillScope.get((short) (1 + input.readChoice(3))),
               readNumber(),
               input.readChoice(4) == 1);
-      case 4 ->
-          LoggedRecord.createKillSwitch(KillScope.CLIENT, 0, input.readChoice(2) == 1)
-              .withClient(readClient());
+      case 4 -> LoggedRecord.createClientKillSwitch(readClient(), input.readChoice(2) == 1);
       case 5 -> LoggedRecord.createOrderLimit(readNumber(), readNumber(), readNumber());
       case 6 -> LoggedRecord.createControlQuery(readNumber());
       case 7, 8, 9, 10 -> readRequest().withClient(readClient());
       case 11, 12 ->
           readRequest()
               .withClient("")
-              .withCondition("BRK.B", Side.get((short) (1 + input.readChoice(2))));
+              .withCondition(
+                  input.readChoice(2) == 0 ? "BRK.B" : "AAPL  270115C00200000",
+                  Side.get((short) (1 + input.readChoice(2))));
       case 13, 14, 15, 16, 17, 18, 19, 20 -> readRequest().withoutDate();
       default -> readRequest();
     };
@@ -85,7 +96,8 @@ final class RecordGenerator {
       case 8 -> deposit.withType(RecordType.WITHDRAWAL);
       case 9 -> deposit.withType(RecordType.SETTLEMENT);
       case 10, 11 ->
-          LoggedRecord.createFill(requestDay, account, id, readId(), readNumber(), readNumber());
+          LoggedRecord.createFill(requestDay, account, id, readId(), readNumber(), readNumber())
+              .withOrderDay(input.readChoice(4) == 1 ? 0 : day - input.readChoice(2));
       default -> LoggedRecord.createOrder(requestDay, account, id, readNumber(), readNumber());
     };
   }
@@ -95,7 +107,7 @@ final class RecordGenerator {
   }
 
   private String readId() {
-    int number = input.readChoice(256);
+    int number = input.readChoice(64);
     return (number % 8 == 0 ? "x".repeat(Limits.MAX_ID_LENGTH - 3) : "") + number;
   }
 

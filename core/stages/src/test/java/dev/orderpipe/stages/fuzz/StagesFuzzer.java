@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.fuzz;
 
+import static dev.orderpipe.stages.fuzz.RecordGenerator.FIRST_DAY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.orderpipe.simulatedio.FuzzInput;
@@ -26,8 +27,10 @@ public final class StagesFuzzer {
     RecordGenerator generator = new RecordGenerator(input);
     try (StageChain reference = new StageChain(new StorageSettings(12, 4, Long.MAX_VALUE));
         StageChain subject = new StageChain(new StorageSettings(4, 4, 0))) {
-      reference.decideRecord(LoggedRecord.createConfigure(1));
-      subject.decideRecord(LoggedRecord.createConfigure(1));
+      for (StageChain chain : List.of(reference, subject)) {
+        chain.decideRecord(LoggedRecord.createConfigure(1));
+        chain.decideRecord(LoggedRecord.createTradingDayChanged(FIRST_DAY, FIRST_DAY, 0));
+      }
       while (input.hasRemaining()) {
         int recordCount = 1 + input.readChoice(MAX_BATCH_RECORDS);
         List<LoggedRecord> batch =

@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.risk;
 
 import static dev.orderpipe.stages.LoggedRecord.createCancel;
+import static dev.orderpipe.stages.LoggedRecord.createClientKillSwitch;
 import static dev.orderpipe.stages.LoggedRecord.createConfigure;
 import static dev.orderpipe.stages.LoggedRecord.createDecisionQuery;
 import static dev.orderpipe.stages.LoggedRecord.createDeposit;
@@ -453,15 +454,15 @@ class RiskRulesTest {
   void clientKillSwitchAppliesOnEveryGateway() throws IOException {
     String client = "c".repeat(Limits.MAX_ID_LENGTH);
     openOrder("A");
-    assertDecision(createKillSwitch(KillScope.CLIENT, 0, true).withClient(client), "ok");
-    assertDecision(createKillSwitch(KillScope.CLIENT, 0, true).withClient("x"), "ok");
+    assertDecision(createClientKillSwitch(client, true), "ok");
+    assertDecision(createClientKillSwitch("x", true), "ok");
     assertDecision(createOrderLimit(2, 7, 0), "ok");
     chain.reloadFromSnapshots();
     assertThat(chain.listControls())
         .containsExactly("ACCOUNT 2 0 7", "CLIENT " + client + " 1 0", "CLIENT x 1 0");
     assertDecision(createOrder(1, 1, "B", 1, 1).withClient(client).withSession(2), "kill_switch");
     assertDecision(createOrder(1, 1, "C", 1, 1).withClient("desk-b"), "ok");
-    assertDecision(createKillSwitch(KillScope.CLIENT, 0, false).withClient(client), "ok");
+    assertDecision(createClientKillSwitch(client, false), "ok");
     assertDecision(createOrder(1, 1, "D", 1, 1).withClient(client), "ok");
   }
 

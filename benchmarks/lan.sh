@@ -5,9 +5,12 @@
 
 server_count=$1 server_cores=$2
 mtu=${MTU:-1500}
-gateway_cores=$(($(nproc) - server_count * server_cores))
+# The processors of this process's affinity mask, in ascending order.
+mapfile -t processors < <(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status | tr , '\n' |
+  awk -F- '{ for (id = $1; id <= $NF; id++) print id }')
+gateway_cores=$((${#processors[@]} - server_count * server_cores))
 if ((gateway_cores < 1)); then
-  echo "error: $server_count servers of $server_cores cores leave none of $(nproc) for the gateways" >&2
+  echo "error: $server_count servers of $server_cores cores leave none of ${#processors[@]} for the gateways" >&2
   exit 2
 fi
 
@@ -18,7 +21,7 @@ run_on() {
   local first=0 count=$gateway_cores
   (($1 == 0)) || first=$((gateway_cores + ($1 - 1) * server_cores)) count=$server_cores
   ORDERPIPE_NODE_OPTIONS="-XX:MaxRAM=$((4 * count))g ${ORDERPIPE_NODE_OPTIONS:-}" \
-    nsenter --net="/run/netns/machine-$1" taskset -c "$first-$((first + count - 1))" "${@:2}"
+    nsenter --net="/run/netns/machine-$1" taskset -c "$(IFS=,; echo "${processors[*]:first:count}")" "${@:2}"
 }
 
 mkdir -p /run/netns

@@ -32,7 +32,7 @@ final class SpareGateway implements AutoCloseable {
   static LoadScope createLoadScope(ClusterConfig config, LoadPlan plan) {
     Range gateways = new Range(1, config.gatewayCount() - 1);
     Range accounts = new Range(1, Math.toIntExact(config.accountCount() - 1));
-    return new LoadScope(gateways, accounts, LoadScope.selectThreadCount(gateways, plan));
+    return new LoadScope(gateways, accounts, LoadScope.selectThreadCount(config, gateways, plan));
   }
 
   /** Deposits one unit of money. */

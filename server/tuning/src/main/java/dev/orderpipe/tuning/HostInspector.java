@@ -10,14 +10,19 @@ import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.agrona.SystemUtil;
 
 /**
@@ -75,6 +80,26 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   /** Returns the busy share of all processors since the previous call. */
   public static double readProcessorLoad() {
     return getSystemBean().getCpuLoad();
+  }
+
+  /** Returns the number of nodes that have a loopback address, or that of a local interface. */
+  public static int countNodesOnThisHost(ClusterConfig cluster) {
+    Set<InetAddress> addresses = listInterfaceAddresses();
+    return (int)
+        cluster.getNodes().stream()
+            .map(node -> node.address().getAddress())
+            .filter(address -> address.isLoopbackAddress() || addresses.contains(address))
+            .count();
+  }
+
+  private static Set<InetAddress> listInterfaceAddresses() {
+    try {
+      return NetworkInterface.networkInterfaces()
+          .flatMap(NetworkInterface::inetAddresses)
+          .collect(Collectors.toSet());
+    } catch (SocketException _) {
+      return Set.of();
+    }
   }
 
   /** Returns the profile of {@code node}, which runs on this host. */

@@ -61,7 +61,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Sender threads. The default depends on rate and cores.")
+      description = "Sender threads. The default depends on rate, gateways and cores.")
   private @Nullable Integer threadCount;
 
   @Option(
@@ -142,7 +142,9 @@ public final class BenchCommand implements Callable<Integer> {
       return new LoadScope(
           gatewayRange,
           getShare().divideRange(parseRange("--accounts", accounts, (int) config.accountCount())),
-          threadCount == null ? LoadScope.selectThreadCount(gatewayRange, plan) : threadCount);
+          threadCount == null
+              ? LoadScope.selectThreadCount(config, gatewayRange, plan)
+              : threadCount);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }

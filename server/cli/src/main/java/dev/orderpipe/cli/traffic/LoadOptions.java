@@ -70,7 +70,12 @@ public final class LoadOptions {
 
   @Option(
       names = "--separate-sockets",
-      description = "Give each gateway its own datagrams, as if it were a separate process.")
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description =
+          "Give each gateway its own datagrams, as if it were a separate process. Otherwise the"
+              + " gateways of a sender thread share theirs.")
   private boolean separateSockets;
 
   @Mixin private SeriesOption series;

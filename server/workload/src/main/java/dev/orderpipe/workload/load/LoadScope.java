@@ -14,6 +14,14 @@ import java.util.stream.IntStream;
 public record LoadScope(Range gateways, Range accounts, int threadCount) {
   private static final int RATE_PER_THREAD = 600_000;
 
+  /** Each of that many gateways exchanges datagrams in every round, or for every request. */
+  private static final int SOCKETS_PER_THREAD = 4;
+
+  private static final int UNBATCHED_RATE_PER_THREAD = 40_000;
+
+  /** For the checker and the JVM's own threads. */
+  private static final int RESERVED_CORES = 2;
+
   public LoadScope {
     if (threadCount < 1 || threadCount > gateways.getCount()) {
       throw new IllegalArgumentException(
@@ -27,16 +35,32 @@ public record LoadScope(Range gateways, Range accounts, int threadCount) {
   static LoadScope ofWholeCluster(ClusterConfig config, LoadPlan plan) {
     Range gateways = new Range(1, config.gatewayCount());
     return new LoadScope(
-        gateways, new Range(1, (int) config.accountCount()), selectThreadCount(gateways, plan));
+        gateways,
+        new Range(1, (int) config.accountCount()),
+        selectThreadCount(config, gateways, plan));
   }
 
   /**
-   * Takes between an eighth and a quarter of the cores, because the nodes may share the machine.
+   * Returns the number of sender threads that {@code plan} needs, as far as this host has cores.
    */
-  public static int selectThreadCount(Range gateways, LoadPlan plan) {
-    int cores = HostInspector.THIS_HOST.coreCount();
-    int count = Math.clamp(Math.ceilDiv(plan.getPeakRate(), RATE_PER_THREAD), cores / 8, cores / 4);
-    return Math.clamp(count, 1, gateways.getCount());
+  public static int selectThreadCount(ClusterConfig config, Range gateways, LoadPlan plan) {
+    int coreCount = HostInspector.THIS_HOST.coreCount();
+    boolean sharesHost = HostInspector.countNodesOnThisHost(config) > 0;
+    return selectThreadCount(
+        gateways.getCount(),
+        plan.getPeakRate(),
+        plan.sharesSockets(),
+        /* maxCount= */ sharesHost ? coreCount / 4 : coreCount - RESERVED_CORES);
+  }
+
+  static int selectThreadCount(int gatewayCount, int rate, boolean sharesSockets, int maxCount) {
+    int countForDatagrams =
+        Math.min(
+            Math.ceilDiv(gatewayCount, SOCKETS_PER_THREAD),
+            Math.ceilDiv(rate, UNBATCHED_RATE_PER_THREAD));
+    int count =
+        Math.max(Math.ceilDiv(rate, RATE_PER_THREAD), sharesSockets ? 1 : countForDatagrams);
+    return Math.clamp(Math.min(count, maxCount), 1, gatewayCount);
   }
 
   /** Returns consecutive IDs, which can share a socket. */

@@ -48,7 +48,7 @@ public final class GatewayLoop implements AutoCloseable {
     for (int id : gatewayIds) {
       accesses.add(new ClusterAccess(config, id, directory.getKeyFiles().readClientKey(id)));
     }
-    long localNodeCount = config.isSingleMachine() ? config.getNodes().size() : 0;
+    long localNodeCount = HostInspector.countNodesOnThisHost(config);
     environment = new SystemEnvironment(HostInspector.THIS_HOST.selectPolling(localNodeCount + 1));
     try {
       gateways = new GatewayGroup(environment, accesses, settings, tick, sharesSockets);

@@ -11,8 +11,7 @@ import java.time.Duration;
  * The settings of one member.
  *
  * @param pipelineDepth how many of the leader's writes may be in flight while entries are
- *     uncommitted. A higher value gives smaller batches and more datagrams. It gained nothing on a
- *     shared disk (journal/log-storage.md); try it on disks that sync in parallel.
+ *     uncommitted. A second write shortens the wait for the first; see journal/round-pacing.md.
  * @param repairBytes the size of the response to one repair request
  * @param heartbeatInterval applies under load
  * @param defersHandover whether the machine is too slow for a member that is warming up to take
@@ -46,7 +45,7 @@ public record LogSettings(
   }
 
   public static LogSettings createDefault(int maxPayloadBytes) {
-    return new LogSettings(StoreSettings.createDefault(maxPayloadBytes), 1, 128 << 10);
+    return new LogSettings(StoreSettings.createDefault(maxPayloadBytes), 2, 128 << 10);
   }
 
   /** Returns sizes at which a short simulation reaches every limit. */

@@ -55,6 +55,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final StallDetector stallDetector = new StallDetector();
   private final SequencerSettings settings;
   private final Environment environment;
+  private final Transport transport;
   private final ReplicatedLog log;
   private final AuditRecord auditRecord;
   private final ClusterMonitor monitor;
@@ -82,6 +83,7 @@ public final class SequencerService implements NodeService, LogListener {
       Disk dataDisk) {
     this.settings = settings;
     this.environment = environment;
+    this.transport = transport;
     this.log = log;
     this.auditRecord = auditRecord;
     Metrics metrics = environment.getMetrics();
@@ -164,12 +166,15 @@ public final class SequencerService implements NodeService, LogListener {
       }
       workCount++;
     }
-    if (leader != null) {
-      workCount += leader.stampBatches(nowNs);
+    // Committed batches leave before new ones are stamped, and those before the local write starts.
+    emitter.setEnabled(caughtUp);
+    workCount += emitter.doWork(nowNs);
+    int batchCount = leader == null ? 0 : leader.stampBatches(nowNs);
+    if (batchCount > 0) {
+      transport.flush();
     }
     log.flush();
-    emitter.setEnabled(caughtUp);
-    return workCount + emitter.doWork(nowNs);
+    return workCount + batchCount;
   }
 
   @Override

@@ -10,9 +10,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when the leader starts a round, which is the batches of one log write, and thereby their
- * size. A round costs every node datagrams and wake-ups whatever its size. So the interval follows
- * the time that the stages take after the commit, which grows when they lack processor time, and
- * excludes the disks and the distance between the sequencers. See journal/round-pacing.md.
+ * size. A round costs every node datagrams and wake-ups whatever its size. So rounds are at least
+ * {@link #MIN_INTERVAL_NS} apart, and further while the stages lack processor time. That shows in
+ * their delay after the commit, which excludes the disks and the distance between the sequencers.
+ * See journal/round-pacing.md.
  */
 public final class BatchController {
   /**
@@ -31,6 +32,12 @@ public final class BatchController {
 
   /** About 30 requests. Back-to-back rounds of fewer would fill a core with their fixed cost. */
   static final int SPARSE_ROUND_BYTES = 2 << 10;
+
+  /** Spreads the log's concurrent writes evenly, which would otherwise start back to back. */
+  static final long MIN_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** Stages that need not wait for a core have at most this delay, which pacing cannot shorten. */
+  static final long UNLOADED_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
   /** A report finds a round half done on average, so the interval settles at a round's duration. */
   private static final int INTERVAL_PER_DELAY = 2;
@@ -79,7 +86,7 @@ public final class BatchController {
   /** Discards all measurements, because this member begins to lead. */
   public void startView() {
     // A failover saturates a slow machine before the first samples arrive.
-    Arrays.fill(delaysNs, intervals.first().toNanos() / INTERVAL_PER_DELAY);
+    Arrays.fill(delaysNs, UNLOADED_DELAY_NS + intervals.first().toNanos() / INTERVAL_PER_DELAY);
     updateInterval();
     sampledIndex = 0;
     recordEmptyQueues();
@@ -133,7 +140,8 @@ public final class BatchController {
   /** Returns the time until which the queued requests should accumulate. */
   public long getNextRoundNs() {
     long minIntervalNs = queuedBytes < SPARSE_ROUND_BYTES ? intervals.sparse().toNanos() : 0;
-    return lastRoundNs + (isRoundComplete ? 0 : Math.max(minIntervalNs, intervalNs.get()));
+    return lastRoundNs
+        + (isRoundComplete ? MIN_INTERVAL_NS : Math.max(minIntervalNs, intervalNs.get()));
   }
 
   /**
@@ -150,10 +158,10 @@ public final class BatchController {
   }
 
   private void updateInterval() {
+    long pacedNs = INTERVAL_PER_DELAY * (getMedianDelayNs() - UNLOADED_DELAY_NS);
     long minNs = isRejoining ? REJOIN_INTERVAL_NS : 0;
     intervalNs.setRelease(
-        Math.min(
-            Math.max(INTERVAL_PER_DELAY * getMedianDelayNs(), minNs), intervals.max().toNanos()));
+        Math.max(MIN_INTERVAL_NS, Math.min(Math.max(pacedNs, minNs), intervals.max().toNanos())));
   }
 
   private long getMedianDelayNs() {

@@ -1,5 +1,7 @@
 package dev.orderpipe.sequencer.stream;
 
+import static dev.orderpipe.sequencer.stream.BatchController.MIN_INTERVAL_NS;
+import static dev.orderpipe.sequencer.stream.BatchController.UNLOADED_DELAY_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -26,10 +28,11 @@ class BatchControllerTest {
   @Test
   void followsDelayUpAndDown() {
     runRounds(SETTLING_ROUND_COUNT, DELAY, 2);
-    assertThat(measureIntervalNs()).isCloseTo(2 * DELAY.toNanos(), withinPercentage(1));
+    assertThat(measureIntervalNs())
+        .isCloseTo(2 * (DELAY.toNanos() - UNLOADED_DELAY_NS), withinPercentage(1));
 
     runRounds(SETTLING_ROUND_COUNT, DELAY, 0);
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @Test
@@ -39,21 +42,21 @@ class BatchControllerTest {
     assertThat(measureIntervalNs()).isEqualTo(BatchController.REJOIN_INTERVAL_NS);
     controller.setRejoining(false);
     runRounds(1, DELAY, 0);
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @Test
   void ignoresSlowestReplica() {
     runRounds(SETTLING_ROUND_COUNT, DELAY, 1);
 
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @Test
   void limitsEffectOfOneStall() {
     runRounds(1, Duration.ofSeconds(1), 3);
 
-    assertThat(measureIntervalNs()).isLessThan(2 * 100_000);
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @Test
@@ -62,7 +65,7 @@ class BatchControllerTest {
     assertThat(measureIntervalNs()).isEqualTo(MAX_INTERVAL.toNanos());
 
     controller.startView();
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @Test
@@ -75,37 +78,38 @@ class BatchControllerTest {
   }
 
   @Test
-  void startsAFullOrCompletedRoundAtOnce() {
+  void startsAFullOrCompletedRoundAfterTheMinimumInterval() {
     controller = createController(MAX_INTERVAL, MAX_INTERVAL);
     addRequests(BatchController.FULL_ROUND_BYTES - 1, 0);
     assertThat(measureIntervalNs()).isEqualTo(MAX_INTERVAL.toNanos());
     addRequests(1, 0);
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
 
     controller.recordEmptyQueues();
     assertThat(measureIntervalNs()).isEqualTo(MAX_INTERVAL.toNanos());
     controller.completeRound();
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @Test
-  void delaysOnlyASparseRoundByTheMinimumInterval() {
+  void delaysOnlyASparseRoundByTheSparseInterval() {
     controller =
         new BatchController(
             new BatchController.Intervals(Duration.ZERO, DELAY, MAX_INTERVAL),
             new WindowSize(1, 4),
             clock,
             new Metrics());
+    controller.startView();
     addRequests(BatchController.SPARSE_ROUND_BYTES - 1, 0);
     assertThat(measureIntervalNs()).isEqualTo(DELAY.toNanos());
 
     addRequests(1, 0);
-    assertThat(measureIntervalNs()).isZero();
+    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
   }
 
   @ParameterizedTest
   @CsvSource({"1, false, true", "2, false, false", "1, true, false"})
-  void startsAtOnceOnlyForTheLoneRequestOfASoleClient(
+  void skipsPacingOnlyForTheLoneRequestOfASoleClient(
       int sessionId, boolean hasRequestsInPipeline, boolean expected) {
     controller = createController(MAX_INTERVAL, MAX_INTERVAL);
     addRequests(1, 0);
@@ -113,7 +117,7 @@ class BatchControllerTest {
 
     controller.recordRequests(sessionId, 1, hasRequestsInPipeline, 0);
 
-    assertThat(measureIntervalNs() == 0).isEqualTo(expected);
+    assertThat(measureIntervalNs() == MIN_INTERVAL_NS).isEqualTo(expected);
   }
 
   @Test

@@ -28,7 +28,7 @@ import org.agrona.SystemUtil;
 /**
  * The only class that looks at the processors and the memory of this machine.
  *
- * @param hasCpuQuota whether {@code coreCount} is a container's quota, which spinning would exhaust
+ * @param hasCpuQuota whether a control group limits the CPU time, which spinning would exhaust
  * @param allowsSharedSpinning whether a thread that spins and yields takes no time from others
  */
 public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSharedSpinning) {
@@ -157,7 +157,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
     boolean hasFreeCores = coreCount >= 2 * threadCount;
     boolean canShareCores =
         allowsSharedSpinning && threadCount <= (long) MAX_UNSATURATED_THREADS_PER_CORE * coreCount;
-    return coreCount >= MIN_SPIN_CORES && (canShareCores || hasFreeCores)
+    return !hasCpuQuota && coreCount >= MIN_SPIN_CORES && (canShareCores || hasFreeCores)
         ? PollingSettings.create(SPIN_DURATION, /* spinsForDisk= */ hasFreeCores)
         : PollingSettings.createBlocking();
   }
@@ -213,7 +213,9 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
 
   private static HostInspector inspectHost() {
     int count = Runtime.getRuntime().availableProcessors();
-    boolean hasCpuQuota = count != readAffinityCount();
+    // The JVM rounds a fractional quota up.
+    boolean hasCpuQuota =
+        count != readAffinityCount() || CpuQuota.readCoreLimit(Path.of("/")) < count;
     return new HostInspector(
         count, hasCpuQuota, !hasCpuQuota && yieldsTimeSlice(System.getProperty("os.version", "")));
   }

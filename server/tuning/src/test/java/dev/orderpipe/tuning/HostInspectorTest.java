@@ -86,6 +86,12 @@ class HostInspectorTest {
   }
 
   @Test
+  void doesNotSpinUnderAQuota() {
+    assertThat(new HostInspector(16, /* hasCpuQuota= */ true, false).selectPolling(4).spinNs())
+        .isZero();
+  }
+
+  @Test
   void followsTheConfiguration(@TempDir Path path) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(path);
     directory.writeConfig(createConfig(3));

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private @Nullable CycleWatcher watcher;
   private final @Nullable OwnCore ownCore;
 
-  /** Present if spinning can occupy all cores. */
   private final @Nullable StealMonitor stealMonitor;
+  private final BooleanSupplier allowsSpinning;
 
   private @Nullable Thread pollingThread;
   private boolean hadWork;
@@ -91,23 +92,25 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public SystemEnvironment(PollingSettings settings, @Nullable Selector selector)
       throws IOException {
     usesNativeCalls = settings.usesNativeCalls() && Linux.isAvailable();
-    ownCore = usesNativeCalls && settings.hasOwnCore() ? new OwnCore(settings) : null;
+    AtomicLong spinningSuspended = metrics.register("poller_spinning_suspended");
+    stealMonitor =
+        usesNativeCalls && settings.spinNs() > 0
+            ? new StealMonitor(Path.of("/proc/stat"), spinningSuspended)
+            : null;
+    allowsSpinning = stealMonitor == null ? () -> true : stealMonitor::allowsSpinning;
+    ownCore =
+        usesNativeCalls && settings.hasOwnCore() ? new OwnCore(settings, allowsSpinning) : null;
     isSpinning = settings.spinNs() > 0 && (settings.spinsForDisk() || !settings.hasOwnCore());
     spinsForDisk = isSpinning && settings.spinsForDisk();
     workerSpinNs = spinsForDisk ? settings.spinNs() : 0;
-    spinner = new IdleSpinner(settings.spinNs());
+    spinner = new IdleSpinner(settings.spinNs(), allowsSpinning);
     AtomicLong failedSends = metrics.register("socket_failed_sends_total");
     poller =
         usesNativeCalls && selector == null
             ? new LinuxPoller(failedSends)
             : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
-    uringWriters = new UringWriterFactory(spinsForDisk);
-    AtomicLong spinningSuspended = metrics.register("poller_spinning_suspended");
-    stealMonitor =
-        usesNativeCalls && settings.spinNs() > 0 && !spinsForDisk
-            ? new StealMonitor(Path.of("/proc/stat"), spinningSuspended)
-            : null;
+    uringWriters = new UringWriterFactory(spinsForDisk, allowsSpinning);
   }
 
   /**
@@ -206,7 +209,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Worker createWorker(String name, Priority priority) {
-    IdleSpinner workerSpinner = new IdleSpinner(priority == Priority.BACKGROUND ? 0 : workerSpinNs);
+    IdleSpinner workerSpinner =
+        new IdleSpinner(priority == Priority.BACKGROUND ? 0 : workerSpinNs, allowsSpinning);
     ThreadWorker worker =
         new ThreadWorker(name, workerSpinner, () -> initializeWorkerThread(priority), this::wakeUp);
     workers.add(worker);
@@ -266,12 +270,13 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   private void awaitWork(long deadlineNs) throws IOException {
     long nowNs = clock.getMonotonicNs();
-    boolean maySpin = stealMonitor == null || stealMonitor.allowsSpinning(nowNs);
-    if (maySpin && ownCore != null && spinner.hasShortWaits()) {
+    if (stealMonitor != null) {
+      stealMonitor.sampleIfDue(nowNs);
+    }
+    if (ownCore != null && spinner.hasShortWaits()) {
       ownCore.preventHalt();
     }
-    while (maySpin
-        && isSpinning
+    while ((isSpinning || (ownCore != null && ownCore.isIsolated()))
         && nowNs < deadlineNs
         && state.get() == State.RUNNING
         && spinner.trySpin(nowNs)) {

@@ -10,6 +10,7 @@ import dev.orderpipe.io.system.scheduling.DiskAffinity;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,11 @@ public final class UringWriterFactory implements AutoCloseable {
   private static final long DISK_SPIN_NS = 2_000_000;
 
   private final boolean spinsForDisk;
+  private final BooleanSupplier allowsSpinning;
   private @Nullable CoreSpinner spinner;
 
-  public UringWriterFactory(boolean spinsForDisk) {
+  public UringWriterFactory(boolean spinsForDisk, BooleanSupplier allowsSpinning) {
+    this.allowsSpinning = allowsSpinning;
     this.spinsForDisk = spinsForDisk;
   }
 
@@ -51,7 +54,9 @@ public final class UringWriterFactory implements AutoCloseable {
 
   private @Nullable CoreSpinner getOrStartSpinner() {
     if (spinsForDisk && spinner == null) {
-      spinner = new CoreSpinner("disk-spinner", DISK_SPIN_NS, DiskAffinity::tryMoveToDiskProcessor);
+      spinner =
+          new CoreSpinner(
+              "disk-spinner", DISK_SPIN_NS, allowsSpinning, DiskAffinity::tryMoveToDiskProcessor);
     }
     return spinner;
   }

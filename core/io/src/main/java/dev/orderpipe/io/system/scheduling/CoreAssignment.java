@@ -1,23 +1,58 @@
 package dev.orderpipe.io.system.scheduling;
 
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 
-/** The processors of one node's threads. All nodes of a machine compute the same division. */
-record CoreAssignment(BitSet polling, BitSet background) {
+/**
+ * The processors of one node's threads. All nodes of a machine compute the same division.
+ *
+ * @param polling the one processor of this node's polling thread
+ * @param background those of its other threads
+ * @param overflow those of a worker that starves on {@code background}
+ * @param isIsolated whether {@code background} excludes the processors of all polling threads
+ */
+record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, boolean isIsolated) {
+  /** The background work of this many nodes fits one core at moderate rates. */
+  private static final int NODES_PER_BACKGROUND_CORE = 4;
+
   static CoreAssignment create(PollingSettings settings, BitSet allowed, BitSet diskProcessors) {
-    BitSet background = DiskAffinity.removeProcessors(allowed, diskProcessors);
-    BitSet polling = new BitSet();
+    BitSet overflow = DiskAffinity.removeProcessors(allowed, diskProcessors);
     int threadCount = settings.pinnedThreadCount();
-    if (settings.spinsForDisk() && threadCount < background.cardinality()) {
-      // The last ones, because some kernels pack other programs' threads onto the first.
-      int[] reserved =
-          background.stream().skip(background.cardinality() - (long) threadCount).toArray();
-      polling.set(reserved[settings.ownCoreIndex()]);
-      background.clear(reserved[0], background.length());
-    } else {
+    if (allowed.cardinality()
+        < Math.max(threadCount, Math.min(threadCount + 1, NODES_PER_BACKGROUND_CORE))) {
       int[] processors = allowed.stream().toArray();
-      polling.set(processors[settings.ownCoreIndex() % processors.length]);
+      return new CoreAssignment(
+          createMask(List.of(processors[settings.ownCoreIndex() % processors.length])),
+          overflow,
+          overflow,
+          /* isIsolated= */ false);
     }
-    return new CoreAssignment(polling, background);
+
+    // Polling threads take the last processors, because some kernels pack other programs' threads
+    // onto the first. They also take the disk's, unless that has a spinner of its own.
+    boolean avoidsDisk = settings.spinsForDisk() && threadCount < overflow.cardinality();
+    List<Integer> processors =
+        (avoidsDisk ? overflow : allowed)
+            .stream().boxed().sorted(Comparator.comparing(diskProcessors::get)).toList();
+    int pollingCount =
+        Math.min(
+            threadCount, processors.size() - Math.ceilDiv(threadCount, NODES_PER_BACKGROUND_CORE));
+    int backgroundCount = processors.size() - pollingCount;
+    // With four threads on three cores, the order and risk stages share one. They send the least.
+    int pollingIndex =
+        Math.round(settings.ownCoreIndex() * (pollingCount - 1f) / Math.max(1, threadCount - 1));
+    BitSet background = createMask(processors.subList(0, backgroundCount));
+    return new CoreAssignment(
+        createMask(List.of(processors.get(backgroundCount + pollingIndex))),
+        background,
+        overflow,
+        /* isIsolated= */ true);
+  }
+
+  private static BitSet createMask(List<Integer> processors) {
+    BitSet mask = new BitSet();
+    processors.forEach(mask::set);
+    return mask;
   }
 }

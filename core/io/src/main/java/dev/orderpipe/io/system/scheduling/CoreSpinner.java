@@ -7,19 +7,27 @@ import java.util.function.BooleanSupplier;
 /** Keeps one processor from halting, because a halted virtual processor must wait for its host. */
 public final class CoreSpinner implements AutoCloseable {
   private final long spinNs;
+  private final BooleanSupplier allowsSpinning;
   private final Thread thread;
   private volatile long deadlineNs = System.nanoTime();
 
   /** {@code tryInitializeThread} moves the calling thread to the processor, or returns false. */
-  public CoreSpinner(String name, long spinNs, BooleanSupplier tryInitializeThread) {
+  public CoreSpinner(
+      String name,
+      long spinNs,
+      BooleanSupplier allowsSpinning,
+      BooleanSupplier tryInitializeThread) {
     this.spinNs = spinNs;
+    this.allowsSpinning = allowsSpinning;
     thread = Threads.startDaemon(name, () -> runLoop(tryInitializeThread));
   }
 
-  /** Spins for the next {@code spinNs}. */
+  /** Spins for the next {@code spinNs}, if {@code allowsSpinning}. */
   public void extendSpinning() {
-    deadlineNs = System.nanoTime() + spinNs;
-    LockSupport.unpark(thread);
+    if (allowsSpinning.getAsBoolean()) {
+      deadlineNs = System.nanoTime() + spinNs;
+      LockSupport.unpark(thread);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.orderpipe.io.system.scheduling;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Decides whether an idle thread polls or blocks. Waking a blocked thread takes about 50 us in a
  * virtual machine. The thread polls only while its recent waits were short, so an idle process uses
@@ -10,12 +12,14 @@ public final class IdleSpinner {
   private static final int MAX_SCORE = 32;
 
   private final long maxSpinNs;
+  private final BooleanSupplier allowsSpinning;
   private long waitStartNs;
 
   /** Rises by one with each wait below {@code maxSpinNs}, and halves with each other wait. */
   private int score;
 
-  public IdleSpinner(long maxSpinNs) {
+  public IdleSpinner(long maxSpinNs, BooleanSupplier allowsSpinning) {
+    this.allowsSpinning = allowsSpinning;
     this.maxSpinNs = maxSpinNs;
   }
 
@@ -26,7 +30,7 @@ public final class IdleSpinner {
   /** Yields and returns true if the caller should poll again, or false if it should block. */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   public boolean trySpin(long nowNs) {
-    if (!hasShortWaits() || nowNs - waitStartNs >= maxSpinNs) {
+    if (!hasShortWaits() || nowNs - waitStartNs >= maxSpinNs || !allowsSpinning.getAsBoolean()) {
       return false;
     }
     Thread.yield();

@@ -12,8 +12,7 @@ import java.util.concurrent.TimeUnit;
  * @param spinsForDisk whether latency-critical workers spin as well, and the disk gets a core of
  *     its own
  * @param ownCoreIndex the one of this process's cores that the thread is pinned to, or {@link
- *     #NO_CORE}. Without {@code spinsForDisk} it then always blocks, and another thread spins for
- *     it; see {@link OwnCore}.
+ *     #NO_CORE}. See {@link OwnCore}.
  * @param pinnedThreadCount the number of this machine's polling threads, if they are pinned
  */
 public record PollingSettings(

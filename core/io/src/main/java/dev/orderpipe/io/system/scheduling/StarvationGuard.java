@@ -1,75 +1,74 @@
 package dev.orderpipe.io.system.scheduling;
 
 import dev.orderpipe.io.system.linux.CounterFile;
-import dev.orderpipe.io.system.linux.Libc;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
- * Returns a worker from Linux's idle class to the normal one while it starves. On a saturated
- * machine, requests would otherwise wait until the index's files are written. That takes an {@code
- * RLIMIT_NICE} of 20, or root. See journal/overload.md.
+ * Promotes a worker while it starves. On a saturated machine, requests would otherwise wait until
+ * the index's files are written. See journal/overload.md.
  */
 final class StarvationGuard implements AutoCloseable {
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long PROMOTION_NS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MIN_WAIT_PER_RUN_TIME = 4;
+  static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long PROMOTION_NS = TimeUnit.SECONDS.toNanos(2);
 
   private static final class WorkerThread {
     final int id;
     final CounterFile statistics;
-    long runNs;
-    long waitNs;
+
+    /** The total time in run queues at the previous sample; unknown before the first. */
+    long waitNs = Long.MAX_VALUE;
+
     long promotionEndNs = Long.MAX_VALUE;
 
-    WorkerThread(int id) {
+    WorkerThread(int id, Path statisticsFile) {
       this.id = id;
-      statistics = new CounterFile(Path.of("/proc/self/task", Integer.toString(id), "schedstat"));
+      statistics = new CounterFile(statisticsFile);
     }
   }
 
-  /** The running background workers. */
   private final List<WorkerThread> workers = new CopyOnWriteArrayList<>();
 
   /** A thread's time on a processor, and in a run queue. */
   private final long[] timesNs = new long[2];
 
-  private long nextSampleNs;
+  private final double maxWaitShare;
+  private final IntConsumer promoteThread;
+  private final IntConsumer demoteThread;
+  private long lastSampleNs;
 
-  /** Returns whether this process may raise a thread's priority to where it was. */
-  static boolean canPromoteThreads() {
-    return CompletableFuture.supplyAsync(
-            () -> Libc.NICE.call(1, 0) - 1 == Libc.NICE.call(-1, 0),
-            body -> Threads.startDaemon("priority-probe", body))
-        .join();
+  /** A worker starves if it waits for a core for more than {@code maxWaitShare} of the time. */
+  StarvationGuard(double maxWaitShare, IntConsumer promoteThread, IntConsumer demoteThread) {
+    this.maxWaitShare = maxWaitShare;
+    this.promoteThread = promoteThread;
+    this.demoteThread = demoteThread;
   }
 
-  /** Takes a thread's times during one sample interval. */
-  static boolean isStarving(long runNs, long waitNs) {
-    return waitNs > Math.max(SAMPLE_INTERVAL_NS / 2, MIN_WAIT_PER_RUN_TIME * runNs);
+  /** Watches a demoted thread until it ends. Thread-safe. */
+  void watchWorker(int threadId) {
+    watchWorker(threadId, Path.of("/proc/self/task", Integer.toString(threadId), "schedstat"));
   }
 
-  /** Moves a thread to the idle class, and watches it until it ends. Thread-safe. */
-  void demoteWorker(int threadId) {
-    workers.add(new WorkerThread(threadId));
-    ThreadScheduling.enterIdleClass(threadId);
+  void watchWorker(int threadId, Path statisticsFile) {
+    workers.add(new WorkerThread(threadId, statisticsFile));
   }
 
   void checkWorkers(long nowNs) {
-    if (nowNs < nextSampleNs) {
+    long elapsedNs = nowNs - lastSampleNs;
+    if (elapsedNs < SAMPLE_INTERVAL_NS) {
       return;
     }
-    nextSampleNs = nowNs + SAMPLE_INTERVAL_NS;
+    lastSampleNs = nowNs;
     for (int i = workers.size() - 1; i >= 0; i--) {
       WorkerThread worker = workers.get(i);
       worker.statistics.readCounters(timesNs);
       if (timesNs[0] == 0) {
         workers.remove(i).statistics.close();
       } else {
-        updateClass(worker, nowNs);
+        updatePromotion(worker, elapsedNs, nowNs);
       }
     }
   }
@@ -79,15 +78,15 @@ final class StarvationGuard implements AutoCloseable {
     workers.forEach(worker -> worker.statistics.close());
   }
 
-  private void updateClass(WorkerThread worker, long nowNs) {
-    if (isStarving(timesNs[0] - worker.runNs, timesNs[1] - worker.waitNs)) {
-      ThreadScheduling.leaveIdleClass(worker.id);
+  private void updatePromotion(WorkerThread worker, long elapsedNs, long nowNs) {
+    if (timesNs[1] - worker.waitNs > maxWaitShare * elapsedNs) {
+      promoteThread.accept(worker.id);
       worker.promotionEndNs = nowNs + PROMOTION_NS;
     } else if (nowNs >= worker.promotionEndNs) {
-      ThreadScheduling.enterIdleClass(worker.id);
+      demoteThread.accept(worker.id);
       worker.promotionEndNs = Long.MAX_VALUE;
     }
-    worker.runNs = timesNs[0];
+
     worker.waitNs = timesNs[1];
   }
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.io.system.scheduling;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,16 @@ final class ThreadIds {
       return parseId(Files.readSymbolicLink(Path.of("/proc/thread-self")));
     } catch (IOException _) {
       return ThreadAffinity.CURRENT_THREAD;
+    }
+  }
+
+  /** Returns at most 15 characters, or none if the thread has ended. */
+  static String readName(int threadId) {
+    try {
+      return Files.readString(THREADS.resolve(threadId + "/comm"), StandardCharsets.ISO_8859_1)
+          .strip();
+    } catch (IOException _) {
+      return "";
     }
   }
 

@@ -12,15 +12,22 @@ class CoreAssignmentTest {
       useHeadersInDisplayName = true,
       textBlock =
           """
-          allowed,  disk, spinsForDisk, index, threadCount, polling, background
-          0123,     3,    false,        0,     4,           0,       012
-          0123,     3,    false,        3,     4,           3,       012
-          4567,     3,    false,        1,     4,           5,       4567
-          01,       1,    false,        1,     4,           1,       01
-          01234567, 7,    true,         0,     4,           3,       012
-          01234567, 5,    true,         2,     4,           6,       012
-          01234567, '',   true,         3,     4,           7,       0123
-          01234567, 4567, true,         3,     4,           3,       0123
+          allowed,  disk, spinsForDisk, index, threadCount, polling, background, isIsolated
+          0123,     3,    false,        0,     4,           1,       0,          true
+          0123,     3,    false,        1,     4,           2,       0,          true
+          0123,     3,    false,        2,     4,           2,       0,          true
+          0123,     3,    false,        3,     4,           3,       0,          true
+          0123,     0,    false,        3,     4,           0,       1,          true
+          012345,   '',   false,        2,     4,           4,       01,         true
+          01,       '',   false,        0,     1,           1,       0,          true
+          0,        '',   false,        0,     1,           0,       0,          false
+          01,       1,    false,        1,     2,           1,       01,         false
+          01,       1,    false,        1,     4,           1,       01,         false
+          01234567, 7,    false,        5,     12,          5,       0123456,    false
+          01234567, 7,    true,         0,     4,           3,       012,        true
+          01234567, 5,    true,         2,     4,           6,       012,        true
+          01234567, '',   true,         3,     4,           7,       0123,       true
+          01234567, 4567, true,         3,     4,           7,       0123,       true
           """)
   void dividesTheProcessors(
       String allowed,
@@ -29,12 +36,16 @@ class CoreAssignmentTest {
       int index,
       int threadCount,
       String polling,
-      String background) {
+      String background,
+      boolean isIsolated) {
     PollingSettings settings =
         new PollingSettings(true, 1000, spinsForDisk).withOwnCore(index, threadCount);
 
-    assertThat(CoreAssignment.create(settings, parseMask(allowed), parseMask(disk)))
-        .isEqualTo(new CoreAssignment(parseMask(polling), parseMask(background)));
+    CoreAssignment cores = CoreAssignment.create(settings, parseMask(allowed), parseMask(disk));
+
+    assertThat(cores.polling()).isEqualTo(parseMask(polling));
+    assertThat(cores.background()).isEqualTo(parseMask(background));
+    assertThat(cores.isIsolated()).isEqualTo(isIsolated);
   }
 
   private static BitSet parseMask(String digits) {

@@ -5,7 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class IdleSpinnerTest {
-  private final IdleSpinner spinner = new IdleSpinner(1000);
+  private boolean allowsSpinning = true;
+  private final IdleSpinner spinner = new IdleSpinner(1000, () -> allowsSpinning);
+
+  @Test
+  void blocksWhileSpinningIsSuspended() {
+    recordWaits(20, 100);
+    allowsSpinning = false;
+
+    assertThat(spinner.trySpin(0)).isFalse();
+  }
 
   @Test
   void spinsUpToItsLimitAfterManyShortWaits() {

@@ -11,10 +11,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Assumptions;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnCoreTest {
   private static final String SCHED_OTHER = "0";
@@ -33,13 +33,18 @@ class OwnCoreTest {
     }
   }
 
-  @Test
-  void pinsOnlyThePollingThreadAndDemotesItsWorkers() throws IOException {
+  /** With 1,000 polling threads on the machine, no core is left for the workers alone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void pinsOnlyThePollingThreadAndMovesOrDemotesItsWorkers(int threadCount) throws IOException {
     Assumptions.assumeTrue(Linux.isAvailable());
+    PollingSettings settings = PollingSettings.createBlocking().withOwnCore(0, threadCount);
+    CoreAssignment cores =
+        CoreAssignment.create(
+            settings, ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
     List<Object> workerState = new ArrayList<>();
     try (Closeable _ = ThreadAffinity.restoreInitialMask();
-        SystemEnvironment environment =
-            new SystemEnvironment(PollingSettings.createBlocking().withOwnCore(0, 1))) {
+        SystemEnvironment environment = new SystemEnvironment(settings)) {
       environment.claimOwnCore();
       environment
           .createWorker("worker", Environment.Priority.BACKGROUND)
@@ -48,13 +53,10 @@ class OwnCoreTest {
         environment.runCycle(new IdleAgent());
       }
 
-      assertThat(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD).cardinality()).isOne();
-      BitSet expectedMask =
-          DiskAffinity.removeProcessors(
-              ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
+      assertThat(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD)).isEqualTo(cores.polling());
+      boolean isDemoted = !cores.isIsolated() && ThreadScheduling.canRaisePriority();
       assertThat(workerState)
-          .containsExactly(
-              expectedMask, StarvationGuard.canPromoteThreads() ? SCHED_IDLE : SCHED_OTHER);
+          .containsExactly(cores.background(), isDemoted ? SCHED_IDLE : SCHED_OTHER);
     }
   }
 

@@ -17,3 +17,6 @@ uses payloads of 240 bytes. It does so only while its round trip is under 25 ms,
 of the backoff, the failover took over 1 s.
 
 **Test.** `SmallMtuTest`. Without the fix, none of 200 requests was decided within 1 s.
+
+**Relays.** A follower that relayed the shortened messages joined them into full datagrams again. The test passed only because its gateway happened to return to the
+leader in time; with two log writes in flight it decided 64 of 200. A relay now sends each message in a packet of its own.

@@ -49,6 +49,10 @@ final class Relay {
         .putAddress(Addresses.encode(route.getAddress()), 0, Addresses.LENGTH)
         .port(route.getAddress().getPort());
     outbox.getBuffer().putBytes(encoder.limit(), body, offset, length);
+    if (type == MessageType.REQUESTS) {
+      // A gateway shortens its messages for a path with a small MTU, so they must not be joined.
+      outbox.flush();
+    }
   }
 
   /** Decodes the header that {@code member} sent into {@code route}, and returns the inner type. */

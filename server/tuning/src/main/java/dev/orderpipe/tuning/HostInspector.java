@@ -10,20 +10,25 @@ import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.agrona.SystemUtil;
 
 /**
  * The only class that looks at the processors and the memory of this machine.
  *
- * @param hasCpuQuota whether {@code coreCount} is a container's quota, which spinning would exhaust
+ * @param hasCpuQuota whether a control group limits the CPU time, which spinning would exhaust
  * @param allowsSharedSpinning whether a thread that spins and yields takes no time from others
  */
 public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSharedSpinning) {
@@ -75,6 +80,26 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   /** Returns the busy share of all processors since the previous call. */
   public static double readProcessorLoad() {
     return getSystemBean().getCpuLoad();
+  }
+
+  /** Returns the number of nodes that have a loopback address, or that of a local interface. */
+  public static int countNodesOnThisHost(ClusterConfig cluster) {
+    Set<InetAddress> addresses = listInterfaceAddresses();
+    return (int)
+        cluster.getNodes().stream()
+            .map(node -> node.address().getAddress())
+            .filter(address -> address.isLoopbackAddress() || addresses.contains(address))
+            .count();
+  }
+
+  private static Set<InetAddress> listInterfaceAddresses() {
+    try {
+      return NetworkInterface.networkInterfaces()
+          .flatMap(NetworkInterface::inetAddresses)
+          .collect(Collectors.toSet());
+    } catch (SocketException _) {
+      return Set.of();
+    }
   }
 
   /** Returns the profile of {@code node}, which runs on this host. */
@@ -132,7 +157,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
     boolean hasFreeCores = coreCount >= 2 * threadCount;
     boolean canShareCores =
         allowsSharedSpinning && threadCount <= (long) MAX_UNSATURATED_THREADS_PER_CORE * coreCount;
-    return coreCount >= MIN_SPIN_CORES && (canShareCores || hasFreeCores)
+    return !hasCpuQuota && coreCount >= MIN_SPIN_CORES && (canShareCores || hasFreeCores)
         ? PollingSettings.create(SPIN_DURATION, /* spinsForDisk= */ hasFreeCores)
         : PollingSettings.createBlocking();
   }
@@ -188,7 +213,9 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
 
   private static HostInspector inspectHost() {
     int count = Runtime.getRuntime().availableProcessors();
-    boolean hasCpuQuota = count != readAffinityCount();
+    // The JVM rounds a fractional quota up.
+    boolean hasCpuQuota =
+        count != readAffinityCount() || CpuQuota.readCoreLimit(Path.of("/")) < count;
     return new HostInspector(
         count, hasCpuQuota, !hasCpuQuota && yieldsTimeSlice(System.getProperty("os.version", "")));
   }

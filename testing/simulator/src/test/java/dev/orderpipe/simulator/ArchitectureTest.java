@@ -45,11 +45,11 @@ class ArchitectureTest {
               "dev.orderpipe.node",
               "dev.orderpipe.client");
 
-  /** They read the cluster directory or start the client's thread. A simulation does neither. */
+  /** They read the cluster directory or start the client's threads. A simulation does neither. */
   private static final DescribedPredicate<JavaClass> BOOTSTRAP_CLASSES =
       belongToAnyOf(
               ClusterDirectory.class, KeyFiles.class, ClusterAccess.class, GatewayClient.class)
-          .or(nameMatching(".*\\.StoredSlotTables"));
+          .or(nameMatching(".*\\.(StoredSlotTables|FutureCompleter)"));
 
   @Test
   void protocolCodeUsesNoThreads() {

@@ -1,0 +1,37 @@
+# Checking the identity rule
+
+**Problem.** The load's checker inferred the change of day from the answers, because each answer proved whether its day
+was open. It had exemptions for the archive, for missed closes and for lost attempts (`RetryChecker` had 316 lines), and it
+accepted any answer for an account once one of its decisions was lost. Under the new rule `end-of-day` changes no key, so no
+answer shows where orders expired.
+
+## Where did the orders expire?
+
+| Option | Result |
+|---|---|
+| Infer it from the first contradiction | Orders between the expiry and that answer are ambiguous, so the model needs a set of hypotheses |
+| Subscribe to the feed | Exact, but the run would measure a subscriber at full rate too |
+| Put the sequence numbers of the last expiry and change of date into the session status | Chosen. The checker waits until a status covers a decision. Two expiries between two statuses end the run as uncheckable |
+
+The simulator fills the same `ControlLog` from the committed log, because its faults can hide several entries.
+
+## Two checkers
+
+The load's checker sees only answers and stores one bit per request, so each of its IDs has one date or none. A second model
+in the simulator, `IdentityModel`, reads every committed request and its reply, and forgets no key. `IdReusingClient` sends it
+what the load cannot: the same ID under other dates and types, undated retries of dated requests, flagged resends, and wrong
+order days. The model does not copy the order stage's eviction. It states when a date may be dropped, and learns from a
+`day_expired` that it was.
+
+## Lost answers
+
+- A lost attempt whose date is dropped before its retry has no answer. The simulator looks its decision up in the second
+  model. `bench` ends with an error, and no longer excludes the account silently.
+- An unrecorded answer to a retry, such as `day_required`, does not prove that the lost attempt will fail too: that may still
+  wait in another session. The sender repeats the retry through every gateway before it accepts such an answer.
+
+## Limits
+
+A client cannot count other clients' orders, or the undated IDs of earlier runs. The model keeps a lower and an upper bound
+of each count: a sequence number bounds the IDs before it. Outside the bounds it demands one answer. Between them it counts a
+rejection as unchecked, and still checks that it changed nothing.

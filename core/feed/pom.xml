@@ -24,5 +24,10 @@
       <artifactId>zstd-jni</artifactId>
       <classifier>cloud</classifier>
     </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.orderpipe.simulatedio.KnownIssue;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
@@ -338,9 +338,7 @@ class OpenGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a paused survivor looks like a process that has exited",
-      withExceptions = AssertionError.class)
+  @KnownIssue(cause = "a paused survivor looks like a process that has exited", failure = "the survivor is available")
   void aFencedProcessDoesNotFenceAPausedSurvivor() throws IOException {
     Contenders contenders = startContendersInSeparatePartitions();
     fenceNewerContender();
@@ -350,7 +348,7 @@ class OpenGuardTest {
     simulation.getNetwork().heal();
     simulation.runFor(ofSeconds(5));
 
-    assertThat(contenders.older.isAvailable()).isTrue();
+    assertThat(contenders.older.isAvailable()).as("the survivor is available").isTrue();
   }
 
   @Test

@@ -10,7 +10,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.orderpipe.simulatedio.KnownIssue;
 
 /** Witnesses that return after their entry has left the cache. */
 class WitnessComparisonTest extends GroupScenario {
@@ -34,13 +34,11 @@ class WitnessComparisonTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No sequencer has the digest of a trimmed entry",
-      withExceptions = AssertionError.class)
+  @KnownIssue(cause = "No sequencer has the digest of a trimmed entry", failure = "detects the trimmed entry")
   void rejectsADifferentEntryThatWasTrimmed() throws IOException {
     reopenLongLog(/* snapshotInterval= */ 20);
 
-    assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1)).isTrue();
+    assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1)).as("detects the trimmed entry").isTrue();
   }
 
   private void reopenLongLog(int snapshotInterval) throws IOException {

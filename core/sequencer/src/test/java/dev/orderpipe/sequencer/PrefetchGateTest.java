@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.orderpipe.simulatedio.KnownIssue;
 
 class PrefetchGateTest {
   private final TestCluster cluster = new TestCluster();
@@ -78,9 +78,7 @@ class PrefetchGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "at that pace its gateway would refuse new cancels",
-      withExceptions = AssertionError.class)
+  @KnownIssue(cause = "at that pace its gateway would refuse new cancels", failure = "40 ms at 1,250/s.* to be less than or equal to: 66")
   void aBacklogKeepsThePaceOfDiskReads() {
     assertThat(countDiskReadsOfABacklog())
         .as("40 ms at 1,250/s, and one window")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.KnownIssue;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
@@ -16,16 +17,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private final Simulation simulation = new Simulation(1);
 
   /** The load includes cancels, which a low disk alone does not stop. */
   @Test
-  @ExpectedToFail(
-      value = "a request needs two sequencers that can store it",
-      withExceptions = AssertionError.class)
+  @KnownIssue(
+      cause = "a request needs two sequencers that can store it",
+      failure = "decisions with full disks")
   void cancelsAreDecidedWithTwoFullDisksInAGroup() throws IOException {
     assertDecidesWithTwoFullDisks(
         ClusterSpec.createDefault().withTinySettings(simulation.createRandom()), Role.SEQUENCER);
@@ -38,17 +38,17 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a full run of request IDs needs a file",
-      withExceptions = AssertionError.class)
+  @KnownIssue(
+      cause = "a full run of request IDs needs a file",
+      failure = "decisions with full disks")
   void cancelsAreDecidedWithTwoFullOrderDisksAndFullBuffers() throws IOException {
     assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.ORDER);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a full page of decisions needs a file",
-      withExceptions = AssertionError.class)
+  @KnownIssue(
+      cause = "a full page of decisions needs a file",
+      failure = "decisions with full disks")
   void cancelsAreDecidedWithTwoFullReplyDisksAndFullBuffers() throws IOException {
     assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.REPLY);
   }
@@ -94,6 +94,8 @@ class FullDiskTest {
     long decidedCount = cluster.getLoad().getDecidedCount();
     simulation.runFor(Duration.ofSeconds(3));
 
-    assertThat(cluster.getLoad().getDecidedCount()).isGreaterThan(decidedCount);
+    assertThat(cluster.getLoad().getDecidedCount())
+        .as("decisions with full disks")
+        .isGreaterThan(decidedCount);
   }
 }

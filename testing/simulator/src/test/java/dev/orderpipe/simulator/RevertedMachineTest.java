@@ -6,9 +6,9 @@ import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.KnownIssue;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.Simulation;
-import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One machine is absent, the two others commit entries, and then one of them is reverted while the
@@ -133,9 +132,9 @@ class RevertedMachineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No running node can tell this from a crash; see journal/bug-reverted-machine.md",
-      withExceptions = CheckFailure.class)
+  @KnownIssue(
+      cause = "No running node can tell this from a crash; see journal/bug-reverted-machine.md",
+      failure = "LogChecker: sequencer-. has another entry")
   void losesNothingIfAMachineIsRevertedByLessThanTwoSeconds() throws IOException {
     resumeFollowerFromSnapshot(
         /* nodesPerMachine= */ 4,
@@ -235,9 +234,9 @@ class RevertedMachineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The offset counts as a revert; see journal/bug-clock-offset-blocks-restart.md",
-      withExceptions = AssertionError.class)
+  @KnownIssue(
+      cause = "The offset counts as a revert; see journal/bug-clock-offset-blocks-restart.md",
+      failure = "a leader after the outage")
   void continuesWithoutAMachineAfterASequencerRestartWithAClockOffsetOfThreeSeconds() {
     assertContinuesAfterSequencerRestart(Duration.ofSeconds(-3));
   }
@@ -252,7 +251,7 @@ class RevertedMachineTest {
     startNodes(holder);
 
     simulation.runFor(OUTAGE_DURATION);
-    assertThat(cluster.findLeader(0)).isPresent();
+    assertThat(cluster.findLeader(0)).as("a leader after the outage").isPresent();
   }
 
   /** Only a view can replace the replicas of that stage. */
@@ -266,23 +265,23 @@ class RevertedMachineTest {
     startNodes(holder);
 
     simulation.runFor(OUTAGE_DURATION);
-    assertThat(cluster.findLeader(0)).isPresent();
+    assertThat(cluster.findLeader(0)).as("a leader after the outage").isPresent();
   }
 
   @Test
-  @ExpectedToFail(value = INDISTINGUISHABLE_FROM_REVERT, withExceptions = AssertionError.class)
+  @KnownIssue(cause = INDISTINGUISHABLE_FROM_REVERT, failure = "a leader after the outage")
   void continuesWithoutAMachineAfterARestartOfAnother() {
     assertContinuesAfterSecondFault(SimulatedNode::crash);
   }
 
   @Test
-  @ExpectedToFail(value = INDISTINGUISHABLE_FROM_REVERT, withExceptions = AssertionError.class)
+  @KnownIssue(cause = INDISTINGUISHABLE_FROM_REVERT, failure = "a leader after the outage")
   void continuesWithoutAMachineAfterARebootOfAnother() {
     assertContinuesAfterSecondFault(SimulatedNode::losePower);
   }
 
   @Test
-  @ExpectedToFail(value = INDISTINGUISHABLE_FROM_REVERT, withExceptions = AssertionError.class)
+  @KnownIssue(cause = INDISTINGUISHABLE_FROM_REVERT, failure = "a leader after the outage")
   void continuesWithoutAMachineAfterAPauseOfAnother() {
     assertContinuesAfterSecondFault(
         node -> {
@@ -333,7 +332,7 @@ class RevertedMachineTest {
     startNodes(holder);
 
     simulation.runFor(OUTAGE_DURATION);
-    assertThat(cluster.findLeader(0)).isPresent();
+    assertThat(cluster.findLeader(0)).as("a leader after the outage").isPresent();
   }
 
   @Test

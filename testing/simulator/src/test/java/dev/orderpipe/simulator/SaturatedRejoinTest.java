@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.simulatedio.KnownIssue;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SaturatedRejoinTest {
   private static final int TIMEOUT_SECONDS = 15;
@@ -25,9 +25,9 @@ class SaturatedRejoinTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the request rate is not limited for a joining node",
-      withExceptions = AssertionError.class)
+  @KnownIssue(
+      cause = "the request rate is not limited for a joining node",
+      failure = "Expecting empty but was: .sequencer-3, order-3, risk-3, reply-3")
   void saturatedMachineRejoins() throws IOException {
     assertThat(restartMachine(400_000)).isEmpty();
   }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.orderpipe.simulatedio.KnownIssue;
 
 /** Feeds the matrix the datagram rates of a loaded cluster. Receivers 12 and up are gateways. */
 class LossMatrixTest {
@@ -140,9 +140,7 @@ class LossMatrixTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md",
-      withExceptions = AssertionError.class)
+  @KnownIssue(cause = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md", failure = "expected: 0 but was: [1-9]$")
   void toleratesEveryPeriodOfGeneralLoss() {
     assertThat(countPeriodsWithAFault(/* periodCount= */ 6000)).isZero();
   }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.orderpipe.simulatedio.KnownIssue;
 
 @Timeout(60)
 class LiveReceiversTest {
@@ -234,9 +234,7 @@ class LiveReceiversTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Such a position is equal in both histories",
-      withExceptions = AssertionError.class)
+  @KnownIssue(cause = "Such a position is equal in both histories", failure = "Expecting code to raise a throwable")
   void rejectsALostPositionWithoutADigest() throws IOException {
     resumeReader(receivedSequence, FeedReader.UNKNOWN_DIGEST);
     sequencers.forEach(sequencer -> sequencer.forkSequence = 1);

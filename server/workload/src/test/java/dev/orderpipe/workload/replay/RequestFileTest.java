@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.orderpipe.simulatedio.KnownIssue;
 
 class RequestFileTest {
   private static final String HEADER =
@@ -128,9 +128,7 @@ class RequestFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Such a line has as many cells as a request, so it is not skipped",
-      withExceptions = MalformedFileException.class)
+  @KnownIssue(cause = "Such a line has as many cells as a request, so it is not skipped", failure = "line 1: the row has too many cells for a title")
   void skipsTitleWithFourCommas() throws IOException {
     readsSpreadsheetVariantLikeTheCleanFile(
         "Accounts 17, 18, 19, 20, 21;;;\n" + CLEAN.replace(',', ';'));

@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator;
 
+import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
@@ -47,6 +48,7 @@ final class DateChangeScenario implements Scenario {
   public void injectFaults(SimulatedCluster cluster) {
     Simulation simulation = cluster.getSimulation();
     RandomGenerator random = simulation.createRandom();
+    new ProgressChecker(cluster).awaitCondition("the prober has a calendar", () -> cluster.getProber().getCalendar(0) != null, STEP_INTERVAL);
     for (int count = random.nextInt(3, MAX_STEP_COUNT + 1); count > 0; count--) {
       Duration step = drawStep(cluster, random);
       LOG.info("FAULT all clocks step by {}", step);

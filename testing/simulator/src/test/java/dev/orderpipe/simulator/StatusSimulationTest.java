@@ -80,7 +80,7 @@ class StatusSimulationTest {
     awaitState(ServiceState.UNAVAILABLE);
 
     assertThat(getStatus().describeState()).contains("unresponsive: risk-1, risk-2");
-    assertThat(getStatus().getWorstPartition().tradingDay()).isEqualTo(1);
+    assertThat(getStatus().getWorstPartition().tradingDay()).isEqualTo(20300107);
   }
 
   /** Seed 314,726: only the restarted replica and one peer hold the stable checkpoint. */

@@ -73,26 +73,40 @@ class RequestCommandsTest {
   }
 
   @Test
-  void endOfDayExpiresOpenOrdersAndReleasesTheirIds() throws Exception {
+  void endOfDayExpiresOpenOrdersAndChangesNoKey() throws Exception {
     Path requests = writeRequests(1, 10, 0);
-    replayFile(requests);
+    List<ResultRow> original = replayFile(requests);
     assertAccount(1, "5.0000", "5.0000");
 
     fixture.runCommand("end-of-day").assertExitCode(0);
     assertAccount(1, "5.0000", "0.0000");
-    Path results = directory.resolve("results.csv");
-    fixture.runCommand("replay", requests.toString(), "--output=" + results).assertExitCode(1);
-    assertThat(readResults(results))
-        .map(row -> row.outcome() + " " + row.reason())
-        .containsOnly("unknown ambiguous_day");
-    CommandProcess.Result repetition = submitRequest("deposit --account 1 --id D-1 --amount 5", 1);
-    assertThat(repetition.output()).contains("unknown", "ambiguous_day", "trading_day=1");
-    assertThat(repetition.errorOutput()).contains("--trading-day 1 for", "--trading-day 2 to");
-    assertThat(replayFile(addTradingDay(requests, 1))).allMatch(ResultRow::duplicate);
+    assertThat(replayFile(requests)).isEqualTo(original.stream().map(ResultRow::toDuplicate).toList());
+    assertThat(submitRequest("deposit --account 1 --id D-1 --amount 5 --trading-day 0", 0).output())
+        .contains("duplicate=true", "trading_day=0");
     assertAccount(1, "5.0000", "0.0000");
 
-    assertThat(replayFile(addTradingDay(requests, 2))).noneMatch(ResultRow::duplicate);
+    int today = readTradingDay();
+    assertThat(replayFile(addTradingDay(requests, today))).noneMatch(ResultRow::duplicate);
+    assertThat(replayFile(addTradingDay(requests, today))).allMatch(ResultRow::duplicate);
     assertAccount(1, "10.0000", "10.0000");
+  }
+
+  @Test
+  void submitExecutesNothingForADayNumberOrAFutureDateOrAMissingOrderDay() throws Exception {
+    String deposit = "deposit --account 10 --id D --amount 5 --trading-day=";
+    for (String day : List.of("1", "-1")) {
+      assertThat(submitRequest(deposit + day, 2).errorOutput()).contains("must be a date");
+    }
+    assertThat(submitRequest(deposit + "21000101", 1).output()).contains("day_not_started");
+    assertAccount(10, "0.0000", "0.0000");
+
+    int today = readTradingDay();
+    submitRequest(deposit + today, 0);
+    submitRequest("order --account 10 --id A --symbol x/y --side buy --quantity 2 --price 2 --trading-day " + today, 0);
+    String fill = "fill --account 10 --id A --order-id A --quantity 1 --price 1";
+    assertThat(submitRequest(fill, 0).output()).contains("order_day_required");
+    assertThat(submitRequest(fill + " --order-day " + today, 0).output()).contains("reason=ok");
+    assertAccount(10, "5.0000", "3.0000");
   }
 
   @Test
@@ -283,6 +297,10 @@ class RequestCommandsTest {
   private static CommandProcess.Result submitRequest(String arguments, int expectedExitCode)
       throws Exception {
     return fixture.runCommand("submit", arguments.split(" ")).assertExitCode(expectedExitCode);
+  }
+
+  private static int readTradingDay() throws Exception {
+    return fixture.readJson("status", "--json").get("partitions").get(0).get("trading_day").asInt();
   }
 
   private static JsonNode readAccount(int account) throws Exception {

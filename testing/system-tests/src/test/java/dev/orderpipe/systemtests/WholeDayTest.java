@@ -68,14 +68,14 @@ class WholeDayTest {
         .allMatch(result -> result.get("duplicate").equals("true"));
   }
 
-  /** Sends the requests, dated on day 1, and expects all to be accepted. */
+  /** Sends the requests and expects all to be accepted. */
   private List<CSVRecord> replayForEachAccount(String... requests) throws Exception {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "time_us,gateway,trading_day,account,type,id,symbol,side,quantity,price,amount,order_id");
+        "time_us,gateway,account,type,id,symbol,side,quantity,price,amount,order_id");
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
       for (String request : requests) {
-        lines.add("0,1,1," + account + "," + request);
+        lines.add("0,1," + account + "," + request);
       }
     }
     Path file = Files.write(directory.resolve("requests.csv"), lines);

@@ -8,6 +8,6 @@ import dev.orderpipe.replica.stage.StateMachine;
 public record FaultHooks(Role role, FaultSwitches switches) implements NodeHooks {
   @Override
   public StateMachine decorateStateMachine(StateMachine machine) {
-    return new WrongDecisionMachine(machine, role, switches::consumeWrongDecision);
+    return new WrongDecisionMachine(machine, role, _ -> switches.consumeWrongDecision());
   }
 }

@@ -11,7 +11,7 @@ import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Consumer;
 
 /** For fault testing: makes a stage cause a wrong rejection whenever a trigger fires. */
@@ -20,10 +20,10 @@ public final class WrongDecisionMachine implements StateMachine {
   private final Buffer inputCopy = new Buffer(0);
   private final StateMachine delegate;
   private final Role role;
-  private final BooleanSupplier trigger;
+  private final LongPredicate trigger;
 
-  /** {@code trigger} is asked once for each record whose result can be corrupted. */
-  public WrongDecisionMachine(StateMachine delegate, Role role, BooleanSupplier trigger) {
+  /** {@code trigger} gets the sequence number of each record whose result can be corrupted. */
+  public WrongDecisionMachine(StateMachine delegate, Role role, LongPredicate trigger) {
     this.delegate = delegate;
     this.role = role;
     this.trigger = trigger;
@@ -48,7 +48,7 @@ public final class WrongDecisionMachine implements StateMachine {
   private void corruptRecords() {
     int targetType = role == Role.ORDER ? ForwardedRequest.ORDER_CODE : DecisionEncoder.TEMPLATE_ID;
     while (reader.next()) {
-      if (reader.getType() == targetType && trigger.getAsBoolean()) {
+      if (reader.getType() == targetType && trigger.test(reader.getSequence())) {
         corruptBody(reader.getBuffer(), reader.getBodyOffset());
       }
     }

@@ -180,7 +180,9 @@ final class IdentityModel {
     if (explanations.isEmpty()) {
       throw createFailure("its ID has " + originals, request, reply);
     }
-    undatedDecisions.put(id, explanations);
+    if (undatedDecisions.containsKey(id) || !isUndatedIndexFull(request.type())) {
+      undatedDecisions.put(id, explanations);
+    }
     return false;
   }
 

@@ -31,13 +31,13 @@ public final class ReplicaObserver implements ApplyObserver {
     wrongDecisionArmed = armed;
   }
 
-  /** Returns whether the replica should corrupt its next record. Fires once per arming. */
-  public boolean pollWrongDecision() {
-    if (!wrongDecisionArmed || !checkers.tryCorruptSequence(sequence + 1)) {
+  /** Returns whether the replica should corrupt the record. Fires once per arming. */
+  public boolean pollWrongDecision(long recordSequence) {
+    if (!wrongDecisionArmed || !checkers.tryCorruptSequence(recordSequence)) {
       return false;
     }
     wrongDecisionArmed = false;
-    taintAfter(sequence);
+    taintAfter(recordSequence - 1);
     return true;
   }
 

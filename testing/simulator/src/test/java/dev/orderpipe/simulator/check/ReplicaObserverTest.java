@@ -51,7 +51,7 @@ class ReplicaObserverTest {
     ReplicaObserver risk = createObserver(Role.RISK, 0);
     ReplicaObserver reply = createObserver(Role.REPLY, 1);
     risk.setWrongDecisionArmed(true);
-    assertThat(risk.pollWrongDecision()).isTrue();
+    assertThat(risk.pollWrongDecision(1)).isTrue();
 
     applyFirstBatch(risk, CORRECT_DIGEST, WRONG_DIGEST);
     applyFirstBatch(reply, WRONG_DIGEST, WRONG_DIGEST);

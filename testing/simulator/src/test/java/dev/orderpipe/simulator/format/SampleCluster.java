@@ -18,6 +18,7 @@ import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -74,7 +75,10 @@ final class SampleCluster {
       Node opened =
           Node.open(
               identity,
-              createSettings(capacitiesBySlot[node.id().slot()]),
+              createSettings(
+                  node.id().role() == Role.RISK
+                      ? capacitiesBySlot[node.id().slot()]
+                      : AMPLE_CAPACITY),
               process,
               disks,
               NodeHooks.NONE);
@@ -97,7 +101,7 @@ final class SampleCluster {
     return startEmpty(AMPLE_CAPACITY, AMPLE_CAPACITY, AMPLE_CAPACITY);
   }
 
-  /** {@code capacitiesBySlot} is the memory that the replicas report, in open orders. */
+  /** {@code capacitiesBySlot} is the memory that the risk replicas report, in open orders. */
   static SampleCluster startEmpty(long... capacitiesBySlot) throws IOException {
     return new SampleCluster(/* seed= */ 1, null, capacitiesBySlot);
   }

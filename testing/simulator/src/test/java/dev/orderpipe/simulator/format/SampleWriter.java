@@ -48,7 +48,7 @@ final class SampleWriter {
   }
 
   static Request createDeposit() {
-    return new Request().setDeposit(ACCOUNT, "deposit", BALANCE).setTradingDay(1);
+    return new Request().setDeposit(ACCOUNT, "deposit", BALANCE);
   }
 
   static Request createOrder(long account, int number, long quantity) {

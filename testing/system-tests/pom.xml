@@ -38,6 +38,11 @@
       <artifactId>quickfixj-messages-fix44</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-simulated-io</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -249,11 +249,12 @@
 
   <!-- Follows a release's last entry, and is the only record that this build logs in this format.
        lastDay is the epoch day of that entry, and lastAssumedDay the latest that a client's clock may
-       have shown then. The order stage sets keysOrdersBySequence; see LegacyOrderStage. -->
+       have shown then. The order stage sets dayStartSequence, where the open day began,
+       which is 0 if release 0.1.0 stored a snapshot of that day. -->
   <sbe:message name="Migration" id="39">
     <field name="lastDay" id="1" type="int32"/>
     <field name="lastAssumedDay" id="2" type="int32"/>
-    <field name="keysOrdersBySequence" id="3" type="int8"/>
+    <field name="dayStartSequence" id="3" type="int64"/>
   </sbe:message>
 
   <!-- The order stage's output. keyHigh and keyLow are the secret hash of an order's account and

@@ -4,6 +4,7 @@ import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import java.io.IOException;
@@ -131,7 +132,20 @@ final class HistorySelection {
   private boolean hasRequiredDays(Part newest) throws IOException {
     DecidedEntry last = readEntry(newest, newest.file().lastSequence());
     int currentDay = last == null ? newest.file().tradingDay() : last.getTradingDay();
-    return getParts().stream().anyMatch(part -> part.file().tradingDay() < currentDay - 1);
+    List<Integer> days =
+        getParts().stream()
+            .map(part -> part.file().tradingDay())
+            .filter(day -> day < currentDay)
+            .distinct()
+            .toList();
+    return days.size() > 1 || days.stream().anyMatch(day -> hasDayBetween(day, currentDay));
+  }
+
+  /** A day number and a date have no known distance. */
+  private static boolean hasDayBetween(int firstDay, int lastDay) {
+    return TradingDays.isDate(firstDay)
+        ? TradingDays.toEpochDay(lastDay) - TradingDays.toEpochDay(firstDay) > 1
+        : !TradingDays.isDate(lastDay) && lastDay - firstDay > 1;
   }
 
   private void selectLoggedFiles(LoggedDigests logs) throws IOException {

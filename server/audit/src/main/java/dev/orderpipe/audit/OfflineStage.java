@@ -1,5 +1,7 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.migration.StageMigration;
+
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.io.Agent;
@@ -66,8 +68,9 @@ public final class OfflineStage implements Agent, AutoCloseable {
   /** Replaces the state, after verifying the snapshot's files and its state hash. */
   public void loadCheckpoint(CheckpointId checkpoint) {
     closeMachine();
+ StageMigration migration = new StageMigration(role, environment, snapshots.getFileStore(), settings, _ -> this::loadStage);
     try (Worker worker = environment.createWorker("loader", Environment.Priority.BACKGROUND)) {
-      new SnapshotLoader(snapshots, worker, this::loadStage, environment.getMetrics())
+      new SnapshotLoader(snapshots, worker, worker, migration, environment.getMetrics())
           .loadSnapshot(
               checkpoint,
               loaded -> {

@@ -2,6 +2,8 @@ package dev.orderpipe.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecordEncoder;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
 import dev.orderpipe.io.BulkMessage;
@@ -11,11 +13,11 @@ import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.recorder.store.RecordAppender;
 import dev.orderpipe.recorder.store.RecordStore;
@@ -131,7 +133,9 @@ class ArchivedHistoryTest {
     AuditRange range =
         new AuditRange(OptionalLong.empty(), OptionalLong.of(55), OptionalInt.empty());
     assertThat(exportRows(range, /* includesUnproved= */ false)).isNull();
-    assertThat(sequences).isEqualTo(IntStream.rangeClosed(31, 55).boxed().toList());
+    assertThat(sequences)
+        .isEqualTo(
+            IntStream.rangeClosed(31, 55).filter(sequence -> sequence % 10 != 0).boxed().toList());
   }
 
   @ParameterizedTest
@@ -247,10 +251,9 @@ class ArchivedHistoryTest {
       batch.beginBatch(sequence, getTimestampMicros(clusterId, sequence));
       if (closesDays && sequence % 10 == 0) {
         batch.beginRun(Sessions.SEQUENCER, sequence, /* oldestUnanswered= */ 0);
-        EndOfDayEncoder close =
-            new EndOfDayEncoder().wrap(batch.getBuffer(), batch.getBodyOffset());
-        close.tradingDay(sequence / 10).operator("sequencer").cause("schedule");
-        batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, close.encodedLength());
+        int day = 1 + sequence / 10;
+        ControlRecordEncoder.appendRecord(
+            new ControlRecord.TradingDayChanged(day, day, day), batch);
       } else {
         batch.beginRun(/* sessionId= */ 1, sequence, /* oldestUnanswered= */ 0);
         batch.endRecord(RecordType.DEPOSIT);
@@ -261,7 +264,10 @@ class ArchivedHistoryTest {
           .wrap(entry, 0)
           .index(sequence)
           .digest(digest)
-          .tradingDay(1 + (sequence - 1) / 10)
+          .tradingDay(
+              closesDays
+                  ? TradingDays.fromEpochDay(1 + (sequence - 1) / 10)
+                  : 1 + (sequence - 1) / 10)
           .recordCount(1)
           .payloadBytes(batch.getLength())
           .decisionBytes(1);

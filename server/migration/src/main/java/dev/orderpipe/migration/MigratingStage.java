@@ -1,11 +1,13 @@
 package dev.orderpipe.migration;
 
+import dev.orderpipe.replica.stage.StreamPosition;
+import dev.orderpipe.migration.stage.LegacyApplier;
+
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.migration.record.LegacyRecordType;
 import dev.orderpipe.migration.record.MigrationDecoder;
-import dev.orderpipe.migration.stage.LegacyBatches;
 import dev.orderpipe.migration.stage.LegacyStage;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Role;
@@ -43,12 +45,16 @@ final class MigratingStage implements StateMachine {
 
   /** Creates the stage that continues a legacy state after its {@code Migration} record. */
   interface Converter {
-    /** Blocking. */
-    Stage convertState(MigrationDecoder record) throws IOException;
+    /** Takes the sequence number of that record, and its field. Blocking. */
+    Stage convertState(long sequence, long dayStartSequence) throws IOException;
   }
 
   /** {@code isKept} tells whether the converted stage owns {@code machine}. */
-  record LegacyState(LegacyStage machine, Converter converter, boolean isKept) {}
+  record LegacyState(LegacyStage machine, LegacyApplier applier, Converter converter, boolean isKept) {
+    LegacyState(LegacyStage machine, Converter converter, boolean isKept) {
+      this(machine, new LegacyApplier(machine), converter, isKept);
+    }
+  }
 
   private final Environment environment;
   private final LegacyLoader legacyLoader;
@@ -103,15 +109,15 @@ final class MigratingStage implements StateMachine {
   }
 
   @Override
-  public long applyLegacyBatch(BatchReader input, BatchWriter output, long stageDigest)
+  public StreamPosition applyLegacyBatch(BatchReader input, BatchWriter output, StreamPosition previous)
       throws IOException {
     LegacyState state = Objects.requireNonNull(legacy);
-    long digest = LegacyBatches.applyBatch(state.machine(), input, output, stageDigest);
+    StreamPosition next = state.applier().applyBatch(input, output, previous);
     if (input.getSessionId() == Sessions.SEQUENCER
         && LegacyRecordType.of(input) == LegacyRecordType.MIGRATION) {
       startConversion(state, input);
     }
-    return digest;
+    return next;
   }
 
   @Override
@@ -179,15 +185,12 @@ final class MigratingStage implements StateMachine {
   }
 
   private void startConversion(LegacyState state, BatchReader input) {
-    Buffer body = new Buffer(MigrationDecoder.BLOCK_LENGTH);
-    body.putBytes(0, input.getBuffer(), input.getBodyOffset(), body.capacity());
-    MigrationDecoder record =
-        new MigrationDecoder().wrap(body, 0, body.capacity(), MigrationDecoder.SCHEMA_VERSION);
+long dayStartSequence = input.getBuffer().getLong(input.getBodyOffset() + MigrationDecoder.dayStartSequenceEncodingOffset());
     long sequence = input.getSequence();
     long startNs = environment.getClock().getMonotonicNs();
     legacy = null;
     runOnWorker(
-        () -> state.converter().convertState(record),
+        () -> state.converter().convertState(sequence, dayStartSequence),
         stage -> {
           long durationNs = environment.getClock().getMonotonicNs() - startNs;
           LOG.info(

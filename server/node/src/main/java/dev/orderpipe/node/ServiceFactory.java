@@ -1,5 +1,7 @@
 package dev.orderpipe.node;
 
+import dev.orderpipe.migration.StageMigration;
+
 import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.migration.sequencer.SequencerMigration;
@@ -83,7 +85,7 @@ record ServiceFactory(
     ReplicaContext context =
         new ReplicaContext(
             self, settings.replica(), environment, transport, snapshots, hooks.getApplyObserver());
-    StagePreloader preloader = createPreloader(context);
+    StagePreloader preloader = new StageMigration(self.role(), environment, snapshots.getFileStore(), settings.storage(), createPreloader(context));
     return new ReplicaService(
         context,
         localFiles -> {

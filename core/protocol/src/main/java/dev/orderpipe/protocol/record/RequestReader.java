@@ -158,11 +158,11 @@ public final class RequestReader {
   }
 
   public TextField getClientField() {
-    return client;
+    return client.wrap(buffer, clientOffset, clientLength);
   }
 
   public String getClient() {
-    return client.wrap(buffer, clientOffset, clientLength).toString();
+    return getClientField().toString();
   }
 
   /** Returns the {@link KillSwitchClient#hashName hash} of the client's name. */

@@ -63,27 +63,26 @@ public final class BatchApplier {
     output.beginBatch(
         input.getFormatVersion(), input.getFirstSequence(), input.getTimestampMicros());
     if (input.isLegacy()) {
-      atCheckpoint = false;
-      stageDigest = machine.applyLegacyBatch(input, output, stageDigest);
+      applyLegacyBatch(input);
     } else {
       machine.applyBatch(input, output, stateHashes);
       chainRecordDigests(input);
+      outputDigest =
+          BatchDigest.chain(outputDigest, index + 1, batchDigest, stageDigest, output.getBuffer(), 0, output.getLength());
     }
     index++;
     sequence = input.getSequence();
     inputDigest = batchDigest;
-    outputDigest =
-        BatchDigest.chain(
-            outputDigest,
-            index,
-            inputDigest,
-            stageDigest,
-            output.getBuffer(),
-            0,
-            output.getLength());
     observer.onBatchApplied(index, inputDigest, outputDigest);
     observer.onOutputWritten(output);
     return true;
+  }
+
+  private void applyLegacyBatch(BatchReader input) throws IOException {
+    StreamPosition next = machine.applyLegacyBatch(input, output, getPosition());
+    stageDigest = next.stageDigest();
+    outputDigest = next.outputDigest();
+    atCheckpoint = false;
   }
 
   /** Leaves {@code input} on its last record. */

@@ -28,7 +28,7 @@ public final class AccountCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Result result = options.sendRequest(account, new Request().setAccountQuery(account));
+    Result result = options.sendRequest(new Request().setAccountQuery(account));
     if (result.getReason() == Reason.UNKNOWN_ACCOUNT) {
       throw CommandException.forFailure("account " + account + " does not exist");
     }

@@ -7,8 +7,6 @@ import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.protocol.ScratchAccounts;
-import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
@@ -24,10 +22,7 @@ final class SingleRequestOptions {
   @Option(names = "--json", description = "Print a JSON object.")
   private boolean json;
 
-  Result sendRequest(long account, Request request) throws IOException {
-    if (ScratchAccounts.contains(account)) {
-      throw CommandException.forBadInput("account " + account + " is reserved");
-    }
+  Result sendRequest(Request request) throws IOException {
     GatewaySettings settings =
         GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());

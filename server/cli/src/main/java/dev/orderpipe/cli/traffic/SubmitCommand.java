@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.replay.Column;
@@ -132,7 +131,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkOptionsMatchType();
-    Result result = options.sendRequest(account, createRequest());
+    Result result = options.sendRequest(createRequest());
     spec.commandLine().getOut().println(options.formatFields(describeResult(result)));
     printAdvice(result, spec.commandLine().getErr());
     return result.getOutcome().isDecision() ? 0 : CommandException.FAILURE;

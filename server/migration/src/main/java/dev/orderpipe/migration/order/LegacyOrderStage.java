@@ -56,6 +56,11 @@ public final class LegacyOrderStage implements LegacyStage {
     }
   }
 
+  /** Like {@link #close}, on the worker that has just loaded this state. Blocking. */
+  public void discard() throws IOException {
+    index.discard();
+  }
+
   public static boolean isOwnFile(StoredFile file) {
     return file.name().equals(OrderStageFile.RELEASE_NAME);
   }
@@ -342,7 +347,7 @@ public final class LegacyOrderStage implements LegacyStage {
         .wrap(output.getBuffer(), output.getBodyOffset())
         .lastDay(record.lastDay())
         .lastAssumedDay(record.lastAssumedDay())
-        .keysOrdersBySequence(Flags.encode(state.hasMigratedOrders()));
+        .dayStartSequence(state.dayStartSequence());
     OutputRecords.endRecord(output, LegacyRecordType.MIGRATION);
   }
 

@@ -1,5 +1,8 @@
 package dev.orderpipe.migration.reply;
 
+import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.migration.record.ReplyDecoder;
+
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.migration.block.StoreRuntime;
 import dev.orderpipe.migration.record.DecisionDecoder;
@@ -42,6 +45,7 @@ public final class LegacyReplyStage implements LegacyStage {
   private final OrderStateEncoder orderStateEncoder = new OrderStateEncoder().wrap(orderState, 0);
   private final SessionOpenedDecoder opened = new SessionOpenedDecoder();
   private final SessionClosedDecoder closed = new SessionClosedDecoder();
+  private final ReplyDecoder emitted = new ReplyDecoder();
   private final ReplyEncoder reply = new ReplyEncoder();
 
   private final DecisionPages decisions;
@@ -106,6 +110,17 @@ public final class LegacyReplyStage implements LegacyStage {
     OutputRecords.endRecord(output, LegacyRecordType.REPLY);
     if (sessions.isOpen(input.getSessionId())) {
       addReply(input, reason);
+    }
+  }
+
+  /** The audit record and the offline tools read the format of this build. */
+  @Override
+  public void emitRecord(BatchReader record, BatchWriter output) {
+    emitted.wrap(record.getBuffer(), record.getBodyOffset(), ReplyDecoder.BLOCK_LENGTH, VERSION);
+    if (emitted.duplicate() == 0) {
+      StageOutputs.appendReply(output, emitted.reason());
+    } else {
+      StageOutputs.appendDuplicateReply(output, emitted.reason(), emitted.sequence());
     }
   }
 

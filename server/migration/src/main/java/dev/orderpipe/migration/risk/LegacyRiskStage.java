@@ -52,6 +52,11 @@ public final class LegacyRiskStage implements LegacyStage {
         || file.name().startsWith(TableChainReader.FILE_PREFIX);
   }
 
+  /** Returns whether the totals of the current day's fills are all stored. */
+  public boolean hasAllFillTotals() {
+    return settings.getValue(Column.FILL_TOTALS_INCOMPLETE) == 0;
+  }
+
   /** Passes the state to {@code visitor} in a deterministic order, and frees it meanwhile. */
   public void drainState(RiskStateVisitor visitor) {
     visitor.visitSettings(

@@ -1,5 +1,6 @@
 package dev.orderpipe.migration.risk;
 
+import dev.orderpipe.protocol.record.Side;
 import static dev.orderpipe.migration.risk.LongTable.ABSENT;
 import static dev.orderpipe.migration.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 import static dev.orderpipe.migration.risk.RiskSettings.Column.MIGRATED_ORDER_SWEEP_ROW;
@@ -217,14 +218,15 @@ final class OpenOrders {
           order.moveTo(row);
           key.readRow(orders, row);
           if (isOpenOrder(key.getAccount(), getSequence())) {
-            visitor.visitOpenOrder(
+            RiskStateVisitor.Totals totals = fills.removeTotals(key, getSequence());
+ visitor.visitOpenOrder(
                 key.getOrderId(),
                 getSequence(),
-                Instruments.getSide(getInstrument()),
+                Side.get(Instruments.getSideCode(getInstrument())),
                 FieldRules.decodeSymbol(Instruments.getSymbol(getInstrument())),
                 getPrice(),
                 getOpenQuantity(),
-                fills.removeTotals(key, getSequence()));
+                hasFill() && totals.quantity() == 0 ? RiskStateVisitor.Totals.UNKNOWN : totals);
           }
         });
     migratedOrders.drainRows(
@@ -232,7 +234,8 @@ final class OpenOrders {
           long account = migratedOrders.getValue(row, MIGRATED_ACCOUNT);
           long sequence = migratedOrders.getKey(row);
           if (isOpenOrder(account, sequence)) {
-            visitor.visitOpenValue(account, sequence, migratedOrders.getValue(row, MIGRATED_VALUE));
+boolean hasFill = migratedOrders.getValue(row, MIGRATED_RELEASED_VALUE) != 0;
+ visitor.visitOpenValue(account, sequence, migratedOrders.getValue(row, MIGRATED_VALUE), hasFill ? RiskStateVisitor.Totals.UNKNOWN : RiskStateVisitor.Totals.NONE);
           }
         });
   }

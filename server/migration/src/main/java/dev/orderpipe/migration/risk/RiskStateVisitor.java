@@ -1,7 +1,7 @@
 package dev.orderpipe.migration.risk;
 
-import dev.orderpipe.migration.record.KillScope;
-import dev.orderpipe.migration.record.Side;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.KillScope;
 
 /** Receives the state of a {@link LegacyRiskStage}, in the order of these methods. */
 public interface RiskStateVisitor {
@@ -9,7 +9,12 @@ public interface RiskStateVisitor {
   record OrderId(long account, long keyHigh, int keyLow) {}
 
   /** The sums of an order's fills. */
-  record Totals(long quantity, long value) {}
+  record Totals(long quantity, long value) {
+    static final Totals NONE = new Totals(0, 0);
+
+    /** Stands for fills whose sums were not stored. */
+    public static final Totals UNKNOWN = new Totals(-1, 0);
+  }
 
   /** {@code maxAccountRows} is 0 for no limit. */
   void visitSettings(
@@ -37,7 +42,7 @@ public interface RiskStateVisitor {
       Totals fills);
 
   /** Receives an order of release 0.1.0, which stored neither its key nor its fields. */
-  void visitOpenValue(long account, long sequence, long openValue);
+  void visitOpenValue(long account, long sequence, long openValue, Totals fills);
 
   /** {@code isComplete} is true if a fill closed the order. */
   void visitClosedOrder(OrderId id, long firstFillSequence, Totals fills, boolean isComplete);

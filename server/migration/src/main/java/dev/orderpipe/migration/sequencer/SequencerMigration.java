@@ -123,7 +123,7 @@ public final class SequencerMigration implements LogMigration {
         .wrap(batch.getBuffer(), batch.getBodyOffset())
         .lastDay(stampedDay)
         .lastAssumedDay(findDay(lastTime.plus(MAX_CLIENT_CLOCK_OFFSET)))
-        .keysOrdersBySequence(Flags.encode(false));
+        .dayStartSequence(0);
     OutputRecords.endRecord(batch, LegacyRecordType.MIGRATION);
     stamper.endBatch();
     LOG.info(

@@ -14,6 +14,11 @@ public interface LegacyStage extends AutoCloseable {
   /** Applies the record that {@code input} is on, and appends exactly one to {@code output}. */
   void applyRecord(BatchReader input, BatchWriter output) throws IOException;
 
+  /** Appends the record of {@link #applyRecord} that {@code record} is on, for its consumer. */
+  default void emitRecord(BatchReader record, BatchWriter output) {
+    output.copyRecord(record);
+  }
+
   long getStateHash();
 
   /** Releases memory, pins and workers without blocking. */

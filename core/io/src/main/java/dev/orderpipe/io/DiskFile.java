@@ -40,6 +40,9 @@ public interface DiskFile extends Closeable {
   /** Hints that a written range should go to the device now. It does not become durable. */
   default void writeBack(long position, int length) {}
 
+  /** Like {@link #writeBack}, but returns without waiting for the disk. */
+  default void startWriteBack(long position, int length) {}
+
   /** Hints that the first {@code length} bytes, which are written back, need not stay cached. */
   default void evictFromCache(long length) {}
 

@@ -91,7 +91,9 @@ final class EntryJoiner {
         ring.tryAppend(
             DecidedEntry.holdsSecret(batch) ? copyWithoutSecret(entry) : entry,
             days.advanceTo(index),
-            confirmed,
+            confirmed.getBuffer(),
+            confirmed.getDecisionOffset(),
+            confirmed.getDecisionBytes(),
             batch.getFirstSequence(),
             retainedNumber);
     if (isJoined) {

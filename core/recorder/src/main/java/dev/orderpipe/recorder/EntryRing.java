@@ -13,19 +13,36 @@ import java.lang.invoke.VarHandle;
  * The newest decided entries, numbered from 0 in the order of their arrival. The polling thread
  * appends. Other threads copy without a lock, and then check that nothing was overwritten, so a
  * preempted reader cannot block the polling thread.
+ *
+ * <p>The ring keeps {@link #HISTORY_BYTES} for subscribers. It takes further pages only while the
+ * writer is further behind, and then keeps them.
  */
 final class EntryRing {
   static final long NOT_FOUND = -1;
 
-  private static final int CAPACITY_BYTES = 8 << 20;
+  /** Outlasts a stall of the writer of 250 ms at 5,000,000 requests/s, or 3 s at 400,000. */
+  static final int MAX_BYTES = 44 << 20;
+
+  static final int HISTORY_BYTES = 8 << 20;
+
+  private static final int PAGE_BYTES = 64 << 10;
+
+  /** The first and the last page are partly used. */
+  private static final int MAX_PAGES = MAX_BYTES / PAGE_BYTES + 2;
+
   private static final int MAX_ENTRIES = 1 << 14;
 
   private final DecidedEntryHeaderEncoder header =
       new DecidedEntryHeaderEncoder().wrap(new Buffer(DecidedEntry.HEADER_BYTES), 0);
-  private final byte[] bytes = new byte[CAPACITY_BYTES];
+
+  /** By page number modulo the length. The slot of a reused page keeps its reference. */
+  private final byte[][] pages = new byte[MAX_PAGES][];
+
   private final long[] positions = new long[MAX_ENTRIES];
   private final long[] firstSequences = new long[MAX_ENTRIES];
   private final long[] lastSequences = new long[MAX_ENTRIES];
+  private long firstPageNumber;
+  private long endPageNumber;
   private volatile long firstNumber;
   private volatile long endNumber;
 
@@ -42,24 +59,26 @@ final class EntryRing {
   boolean tryAppend(
       Entry entry,
       int tradingDay,
-      DecisionQueue decisions,
+      Buffer decisions,
+      int decisionOffset,
+      int decisionBytes,
       long firstSequence,
       long retainedNumber) {
-    int decisionBytes = decisions.getDecisionBytes();
     int length = DecidedEntry.HEADER_BYTES + entry.getPayloadLength() + decisionBytes;
-    if (!hasRoom(retainedNumber, length)) {
+    if (!hasRoom(retainedNumber, length, MAX_BYTES)) {
       return false;
     }
     long number = firstNumber;
-    while (!hasRoom(number, length)) {
+    while (number < retainedNumber && !hasRoom(number, length, HISTORY_BYTES)) {
       number++;
     }
     firstNumber = number;
     VarHandle.storeStoreFence();
+    addPages(positions[getSlot(endNumber)] + length);
 
     int recordCount =
         DecisionCodec.countDecisions(
-            decisions.getBuffer(), decisions.getDecisionOffset(), decisionBytes);
+            decisions, decisionOffset, decisionBytes);
     header
         .index(entry.getIndex())
         .view(entry.getView())
@@ -74,7 +93,7 @@ final class EntryRing {
     position =
         putBytes(position, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
     positions[getSlot(number + 1)] =
-        putBytes(position, decisions.getBuffer(), decisions.getDecisionOffset(), decisionBytes);
+        putBytes(position, decisions, decisionOffset, decisionBytes);
     firstSequences[getSlot(number)] = firstSequence;
     lastSequences[getSlot(number)] = firstSequence + recordCount - 1;
     endNumber = number + 1;
@@ -131,10 +150,11 @@ final class EntryRing {
       return 0;
     }
     int targetOffset = target.claim(length);
-    int offset = (int) (start % CAPACITY_BYTES);
-    int headBytes = Math.min(length, CAPACITY_BYTES - offset);
-    System.arraycopy(bytes, offset, target.getArray(), targetOffset, headBytes);
-    System.arraycopy(bytes, 0, target.getArray(), targetOffset + headBytes, length - headBytes);
+    for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count) {
+      int offset = (int) ((start + copiedBytes) % PAGE_BYTES);
+      count = Math.min(length - copiedBytes, PAGE_BYTES - offset);
+      System.arraycopy(getPage(start + copiedBytes), offset, target.getArray(), targetOffset + copiedBytes, count);
+    }
     if (isOverwritten(number)) {
       target.trim(0, length);
       return 0;
@@ -148,17 +168,33 @@ final class EntryRing {
   }
 
   /** One slot stays free for the position of the end. */
-  private boolean hasRoom(long retainedNumber, int length) {
-    return getBytesFrom(retainedNumber) + length <= CAPACITY_BYTES
+  private boolean hasRoom(long retainedNumber, int length, int maxBytes) {
+    return getBytesFrom(retainedNumber) + length <= maxBytes
         && endNumber - retainedNumber < MAX_ENTRIES - 1;
   }
 
+  /** Reuses the pages that precede the entry {@code firstNumber}. */
+  private void addPages(long endPosition) {
+    long firstUsedPageNumber = positions[getSlot(firstNumber)] / PAGE_BYTES;
+    while (endPageNumber * PAGE_BYTES < endPosition) {
+      pages[(int) (endPageNumber++ % MAX_PAGES)] =
+          firstPageNumber < firstUsedPageNumber
+              ? getPage(firstPageNumber++ * PAGE_BYTES)
+              : new byte[PAGE_BYTES];
+    }
+  }
+
   private long putBytes(long position, Buffer source, int sourceOffset, int length) {
-    int offset = (int) (position % CAPACITY_BYTES);
-    int headBytes = Math.min(length, CAPACITY_BYTES - offset);
-    source.getBytes(sourceOffset, bytes, offset, headBytes);
-    source.getBytes(sourceOffset + headBytes, bytes, 0, length - headBytes);
+    for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count) {
+      int offset = (int) ((position + copiedBytes) % PAGE_BYTES);
+      count = Math.min(length - copiedBytes, PAGE_BYTES - offset);
+      source.getBytes(sourceOffset + copiedBytes, getPage(position + copiedBytes), offset, count);
+    }
     return position + length;
+  }
+
+  private byte[] getPage(long position) {
+    return pages[(int) (position / PAGE_BYTES % MAX_PAGES)];
   }
 
   private static int getSlot(long number) {

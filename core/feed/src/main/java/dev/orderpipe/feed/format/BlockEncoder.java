@@ -9,8 +9,21 @@ import java.util.zip.CRC32C;
 
 /** Encodes {@link RecordBlocks}. An uncompressed one takes no allocation. Not thread-safe. */
 public final class BlockEncoder {
+  /** The figures are for standard traffic of 34 bytes per request; see journal/audit-writer.md. */
+  public enum Compression {
+    /** 24 bytes and 100 ns per request. */
+    DENSE(-5),
+    /** 30 bytes and 50 ns per request. */
+    FAST(-20);
+
+    private final int zstdLevel;
+
+    Compression(int zstdLevel) {
+      this.zstdLevel = zstdLevel;
+    }
+  }
+
   private static final int HEADER_BYTES = RecordBlocks.HEADER_BYTES;
-  private static final int COMPRESSION_LEVEL = 1;
 
   private final RecordBlockHeaderEncoder header = new RecordBlockHeaderEncoder();
   private final Buffer headerBuffer = new Buffer(0);
@@ -20,7 +33,8 @@ public final class BlockEncoder {
   /**
    * Appends to {@code target} a block that holds {@code entries}, of which there is at least one.
    */
-  public void appendCompressedBlock(BulkMessage entries, BulkMessage target) {
+  public void appendCompressedBlock(
+      BulkMessage entries, Compression compression, BulkMessage target) {
     int maxBodyBytes = (int) Zstd.compressBound(entries.getLength());
     int offset = target.claim(HEADER_BYTES + maxBodyBytes);
     int bodyBytes =
@@ -32,7 +46,7 @@ public final class BlockEncoder {
                 entries.getArray(),
                 entries.getOffset(),
                 entries.getLength(),
-                COMPRESSION_LEVEL);
+                compression.zstdLevel);
     target.trim(0, maxBodyBytes - bodyBytes);
     wrapHeader(target.getArray(), offset);
     describeEntries(new Buffer(entries.getArray()), entries.getOffset(), entries.getLength());

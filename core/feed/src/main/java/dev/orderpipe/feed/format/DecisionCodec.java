@@ -10,6 +10,7 @@ public final class DecisionCodec {
   public static final int MAX_BYTES = 1 + Long.BYTES;
 
   private static final int RETRY_BIT = 0x80;
+  private static final long RETRY_BITS = 0x8080_8080_8080_8080L;
 
   private DecisionCodec() {}
 
@@ -26,10 +27,15 @@ public final class DecisionCodec {
 
   public static int countDecisions(Buffer buffer, int offset, int length) {
     int count = 0;
-    for (int position = offset;
-        position < offset + length;
-        position += getLength(buffer, position)) {
-      count++;
+    int end = offset + length;
+    for (int position = offset; position < end; ) {
+      if (position + Long.BYTES <= end && (buffer.getLong(position) & RETRY_BITS) == 0) {
+        position += Long.BYTES;
+        count += Long.BYTES;
+      } else {
+        position += getLength(buffer, position);
+        count++;
+      }
     }
     return count;
   }

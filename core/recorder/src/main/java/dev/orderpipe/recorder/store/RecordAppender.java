@@ -1,6 +1,7 @@
 package dev.orderpipe.recorder.store;
 
 import dev.orderpipe.feed.format.BlockEncoder;
+import dev.orderpipe.feed.format.BlockEncoder.Compression;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
@@ -13,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * maximum length, at a gap and after a failure. Blocking, and not thread-safe.
  */
 public final class RecordAppender {
-  /** Compressing a block holds a core for about 0.3 ms. */
+  /** Compressing a block holds a core for at most 0.2 ms. */
   public static final int BLOCK_BYTES = 64 << 10;
 
-  /** The log's synchronous writes wait behind these, so they are small. */
-  private static final int WRITE_BACK_BYTES = 64 << 10;
+  /** The log's synchronous writes wait behind these, so they are small, and one is in flight. */
+  private static final int WRITE_BACK_BYTES = 128 << 10;
 
   /** A day's record would otherwise displace the request index from the page cache. */
   private static final int EVICTION_INTERVAL_BYTES = 512 << 10;
@@ -41,8 +42,12 @@ public final class RecordAppender {
 
   /** Appends one block with {@code entries}, which are consecutive and missing from the store. */
   public void appendBlock(BulkMessage entries) throws IOException {
+    appendBlock(entries, Compression.DENSE);
+  }
+
+  public void appendBlock(BulkMessage entries, Compression compression) throws IOException {
     block.clear();
-    encoder.appendCompressedBlock(entries, block);
+    encoder.appendCompressedBlock(entries, compression, block);
     copyBlock(RecordBlocks.decodeHeader(block.getArray(), 0));
   }
 
@@ -62,11 +67,14 @@ public final class RecordAppender {
     long start = target.description().length();
     long end = extended.length();
     for (long unit = start / WRITE_BACK_BYTES; unit < end / WRITE_BACK_BYTES; unit++) {
-      target.file().writeBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
+      if (unit > 0) {
+        target.file().writeBack((unit - 1) * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
+      }
+      target.file().startWriteBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
     }
     if (start / EVICTION_INTERVAL_BYTES < end / EVICTION_INTERVAL_BYTES) {
       store.addSeekPoint(header.firstSequence(), start);
-      target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES);
+      target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES - WRITE_BACK_BYTES);
     }
   }
 

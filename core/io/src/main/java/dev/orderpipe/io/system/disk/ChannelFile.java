@@ -55,7 +55,14 @@ class ChannelFile implements DiskFile {
   @Override
   public void writeBack(long position, int length) {
     if (Linux.isAvailable()) {
-      Libc.writeBackRange(path, position, length);
+      Libc.writeBackRange(path, position, length, /* waits= */ true);
+    }
+  }
+
+  @Override
+  public void startWriteBack(long position, int length) {
+    if (Linux.isAvailable()) {
+      Libc.writeBackRange(path, position, length, /* waits= */ false);
     }
   }
 

@@ -35,6 +35,7 @@ public final class Libc {
   public static final NativeFunction PREADV2 = new NativeFunction("preadv2");
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final NativeFunction SYNC_FILE_RANGE = new NativeFunction("sync_file_range");
   private static final NativeFunction CLOSE = new NativeFunction("close");
 
@@ -48,10 +49,15 @@ public final class Libc {
   }
 
   /** Ignores failures. It uses its own descriptor, so the writer's next sync still reports them. */
-  public static void writeBackRange(Path path, long position, int length) {
+  public static void writeBackRange(Path path, long position, int length, boolean waits) {
     int descriptor = openDescriptor(path, O_RDONLY);
     if (descriptor >= 0) {
-      SYNC_FILE_RANGE.call(descriptor, position, length, SYNC_FILE_RANGE_WRITE_AND_WAIT, 0);
+      SYNC_FILE_RANGE.call(
+          descriptor,
+          position,
+          length,
+          waits ? SYNC_FILE_RANGE_WRITE_AND_WAIT : SYNC_FILE_RANGE_WRITE,
+          0);
       closeDescriptor(descriptor);
     }
   }

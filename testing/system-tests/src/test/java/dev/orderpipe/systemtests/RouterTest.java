@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.examples.router.DemoExchange;
+import dev.orderpipe.examples.router.Router;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.subscriber.FeedAccess;
+import dev.orderpipe.subscriber.FeedSubscriber;
 import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,13 +113,43 @@ class RouterTest {
       submitOrder(client, 1, "CANCELLED", Side.BUY);
       submitAccepted(client, new Request().setCancel(1, "C", "CANCELLED"));
       submitOrder(client, 1, "FILLED", Side.BUY);
-      submitAccepted(client, new Request().setFill(1, "F", "FILLED", 1, PRICE, 2));
+      submitAccepted(
+          client, new Request().setFill(1, "F", "FILLED", 1, PRICE, client.getCurrentDay(1)));
       submitOrder(client, 1, "OPEN", Side.BUY);
 
       assertThat(routeFromStart(clusterPath, client)).containsExactly("filled account=1 id=OPEN");
       assertThat(routeFromStart(clusterPath, client)).isEmpty();
       assertThat(submitAccepted(client, new Request().setAccountQuery(1)).getExposure())
           .isEqualTo(2 * PRICE);
+    }
+  }
+
+  @Test
+  void continuesAfterAFillThatCannotBeReported() throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--accounts=100");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Path clusterPath = fixture.openCluster().directory().path();
+    try (GatewayClient client = GatewayClient.connect(clusterPath, 1);
+        FeedSubscriber feed = FeedSubscriber.openAtOldest(FeedAccess.read(clusterPath), 0)) {
+      submitAccepted(client, new Request().setDeposit(1, "D", Money.parse("1000")));
+      submitOrder(client, 1, "A", Side.BUY);
+      String conflictingId = "EXEC-" + submitOrder(client, 1, "B", Side.BUY).getSequence();
+      submitAccepted(
+          client,
+          new Request()
+              .setFill(1, conflictingId, "OTHER", 1, PRICE)
+              .setTradingDay(client.getCurrentDay(1)));
+      long lastSequence = submitOrder(client, 1, "C", Side.BUY).getSequence();
+      Router router =
+          new Router(feed, client, new DemoExchange(() -> client.getCurrentDay(1), System.out));
+
+      while (feed.getPosition().sequence() < lastSequence) {
+        router.routeEvents();
+      }
+
+      assertThat(submitAccepted(client, new Request().setAccountQuery(1)).getOpenOrderCount())
+          .isOne();
     }
   }
 
@@ -171,7 +205,11 @@ class RouterTest {
 
   private static Result submitOrder(GatewayClient client, long account, String id, Side side) {
     return submitAccepted(
-        client, new Request().setOrder(account, id, "X", side, 1, PRICE).setClient("desk-a"));
+        client,
+        new Request()
+            .setOrder(account, id, "X", side, 1, PRICE)
+            .setClient("desk-a")
+            .setTradingDay(client.getCurrentDay(account)));
   }
 
   private static Result submitAccepted(GatewayClient client, Request request) {

@@ -306,6 +306,8 @@ public final class Request {
     int epochDay = tradingDayArgument.convertDay(tradingDay);
     if (type.hasRequestId()) {
       encoder.setEpochDay(epochDay);
+    } else if (type == RecordType.END_OF_DAY) {
+      new EndOfDayEncoder().wrap(record, BODY_OFFSET).tradingDay(epochDay);
     }
     this.tradingDay = tradingDay;
     return this;

@@ -36,7 +36,8 @@ abstract class GatewayApiCases extends GatewayCases {
 
   @Test
   void fixReportsEachDecision() throws Exception {
-    String orderId = "37=" + treasury.postDeposit(1, "D", 100).get("trading_day") + "-1-A";
+    treasury.postDeposit(1, "D", 100);
+    String orderId = "37=" + treasury.getAccountField(1, "trading_day") + "-1-A";
     assertFields(trader.requestReport(createOrder(1, "A", 60)), "35=8", "150=0", orderId, "151=60");
     assertFields(
         trader.requestReport(createOrder(1, "B", 60)), "150=8", "103=3", "58=insufficient_funds");
@@ -53,7 +54,7 @@ abstract class GatewayApiCases extends GatewayCases {
     "54, 5, unsupported Side(54) 5",
     "38, 1.5, OrderQty(38) must be an integer",
     "44, 1.00001, more than 4 decimals",
-    "55, lower, symbol must be",
+    "55, ABCDEFGHIJKLMNOPQRSTUVWXY, symbol must be",
     "167, OPT, unsupported SecurityType(167) OPT",
     "231, 100, unsupported ContractMultiplier(231) 100",
     "15, JPY, unsupported Currency(15) JPY; supported: USD"

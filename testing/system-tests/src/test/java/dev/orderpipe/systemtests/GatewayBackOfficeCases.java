@@ -48,9 +48,8 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
   void moneyLeavesAfterAFillIsSettled() throws Exception {
     treasury.postDeposit(21, "D", 100);
     trader.requestReport(createOrder(21, "A", 60));
-    assertReason("fills", "{'account':21,'id':'F','order_id':'A','quantity':60,'price':0.5}", "ok");
-    assertReason(
-        "fills", "{'account':21,'id':'G','order_id':'A','quantity':1,'price':1}", "late_fill");
+    assertFillReason(21, "F", "'quantity':60,'price':0.5", "ok");
+    assertFillReason(21, "G", "'quantity':1,'price':1", "late_fill");
     assertThat(treasury.getAccountField(21, "filled_exposure")).isEqualTo("31.0000");
     assertReason("withdrawals", "{'account':21,'id':'W1','amount':70}", "insufficient_funds");
     assertReason("settlements", "{'account':21,'id':'S1','amount':32}", "excess_settlement");
@@ -87,13 +86,13 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
     assertFields(
         trader.requestReport(createOrder(24, "A", 11)), "150=8", "39=0", "38=10", "151=10");
 
-    assertReason("fills", "{'account':24,'id':'F','order_id':'A','quantity':4,'price':0.5}", "ok");
+    assertFillReason(24, "F", "'quantity':4,'price':0.5", "ok");
     assertFields(trader.requestStatus(24, "A"), "39=1", "38=10", "151=6", "14=4", "6=0.5");
     JsonNode order = treasury.getJson("/v1/accounts/24/orders/A", 200);
     assertThat(order.get("status").asText()).isEqualTo("partially_filled");
     assertThat(order.get("open_quantity").asLong()).isEqualTo(6);
 
-    assertReason("fills", "{'account':24,'id':'G','order_id':'A','quantity':6,'price':1}", "ok");
+    assertFillReason(24, "G", "'quantity':6,'price':1", "ok");
     assertFields(
         trader.requestStatus(24, "A"), "39=2", "151=0", "14=10", "6=0.8", "55=[N/A]", "54=7");
     assertFields(trader.requestReport(createCancel(24, "C", "A")), "35=9", "39=2", "102=0");
@@ -114,7 +113,7 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
   void aCancelAndItsResendReportTheOrdersFills() throws Exception {
     treasury.postDeposit(26, "D", 100);
     trader.requestReport(createOrder(26, "A", 10));
-    assertReason("fills", "{'account':26,'id':'F','order_id':'A','quantity':4,'price':0.5}", "ok");
+    assertFillReason(26, "F", "'quantity':4,'price':0.5", "ok");
     Message cancel = createCancel(26, "C", "A");
 
     Message original = trader.requestReport(cancel);
@@ -143,6 +142,17 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
     assertThat(treasury.getAccountField(25, "open_orders")).isEqualTo("1");
     assertReason("mass-cancels", "{'account':25,'id':'N'}", "ok");
     assertThat(treasury.getAccountField(25, "exposure")).isEqualTo("0.0000");
+  }
+
+  /** Fills the order A, which FIX has dated. */
+  private void assertFillReason(int account, String id, String values, String expected)
+      throws Exception {
+    String body = "{'account':%d,'id':'%s','order_id':'A',%s".formatted(account, id, values);
+    assertReason("fills", body + "}", "order_day_required");
+    assertReason(
+        "fills",
+        body + ",'order_day':" + treasury.getAccountField(account, "trading_day") + "}",
+        expected);
   }
 
   private void assertReason(String operation, String body, String expected) throws Exception {

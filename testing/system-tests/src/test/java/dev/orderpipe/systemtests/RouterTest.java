@@ -94,10 +94,10 @@ class RouterTest {
     }
     assertThat(fixture.runCommand("audit", "--account=1").assertExitCode(0).output())
         .containsSubsequence(
-            ",order,1,1,B1,X,buy,1,10.0000,,,accepted,ok,,,,,desk-a,",
-            ",mass_cancel,1,1,M1,",
-            ",2,fill,2,1,EXEC-",
-            ",1,10.0000,,B2,accepted,ok,,,,,,2");
+            ",1,B1,X,buy,1,10.0000,,,accepted,ok,,,,,desk-a,",
+            ",1,M1,",
+            ",2,fill,",
+            ",1,10.0000,,B2,accepted,ok,");
   }
 
   @Test

@@ -54,10 +54,11 @@ final class FakePipeline implements Pipeline {
     answerCall(expectedDay, reason, isDuplicate);
   }
 
-  /** Answers the oldest submission with an order of the current day that has no stored fields. */
+  /** Answers the oldest submission with an order of the current day. A closed one has no totals. */
   void answerStatusQuery(OrderStatus status, Reason decision) {
+    long filledQuantity = status == OrderStatus.CLOSED ? Result.NOT_STORED : 0;
     answerStatusQuery(
-        new OrderState(status, 5, FixFixture.TODAY, decision, null, null, 0, 0, 0, 0));
+        new OrderState(status, 5, FixFixture.TODAY, decision, null, null, 0, 0, filledQuantity, 0));
   }
 
   void answerStatusQuery(OrderState order) {

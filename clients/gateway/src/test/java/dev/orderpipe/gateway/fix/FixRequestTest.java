@@ -122,13 +122,14 @@ class FixRequestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CLOSED, closed", "PARTIALLY_FILLED, partially_filled"})
-  void aStatusRequestStatesNoQuantityThatIsNotStored(OrderStatus status, String expectedName) {
+  @CsvSource({"CLOSED, closed, CumQty(14)", "PARTIALLY_FILLED, partially_filled, LeavesQty(151)"})
+  void aStatusRequestStatesNoQuantityThatIsNotStored(
+      OrderStatus status, String expectedName, String field) {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1");
     pipeline.answerStatusQuery(status, Reason.OK);
     assertThat(connection.expectMessage("35=j", "379=A"))
-        .contains("58=status: " + expectedName + "; not stored:", "CumQty(14)");
+        .contains("58=status: " + expectedName + "; not stored: " + field);
   }
 
   @ParameterizedTest

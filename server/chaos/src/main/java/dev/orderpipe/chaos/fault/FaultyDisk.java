@@ -121,6 +121,11 @@ public final class FaultyDisk implements Disk {
     }
 
     @Override
+    public void startWriteBack(long position, int length) {
+      file.startWriteBack(position, length);
+    }
+
+    @Override
     public void truncate(long length) throws IOException {
       file.truncate(length);
     }

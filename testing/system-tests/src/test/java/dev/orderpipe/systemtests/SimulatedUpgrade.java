@@ -45,7 +45,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 /** The nodes of this build in a simulation, on the data directories of a {@link RecordedRelease}. */
 final class SimulatedUpgrade {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final long POLL_INTERVAL_NS = 2_000_000;
   private static final int MAX_PENDING_REQUESTS = 500;
   private static final long OPEN_ORDER_CAPACITY = 1_000_000;
 
@@ -72,7 +73,7 @@ final class SimulatedUpgrade {
     clockOffset = Duration.between(Instant.EPOCH.plus(startMicros, ChronoUnit.MICROS), release.readTime());
     for (NodeConfig node : config.getNodes()) {
       SimulatedDisk disk = simulation.createDisk();
-      for (Path file : FileTrees.listFiles(release.getCluster().getDataDirectory(node), "[a-z]*")) {
+      for (Path file : FileTrees.listFiles(release.getCluster().getDataDirectory(node), "[!.]*")) {
         byte[] content = Files.readAllBytes(file);
         try (DiskFile copy = disk.open(file.getFileName().toString(), Disk.Mode.WRITE)) {
           copy.write(0, content, 0, content.length);
@@ -82,10 +83,6 @@ final class SimulatedUpgrade {
       disk.syncDirectory();
       disksByNode.put(node, new Disks(disk, simulation.createDisk()));
     }
-  }
-
-  Simulation getSimulation() {
-    return simulation;
   }
 
   /** Starts the nodes of the machines with these {@code slots}. */
@@ -209,7 +206,19 @@ process.start(nodes.get(node));
   }
 
   void waitUntil(String description, BooleanSupplier condition) {
-    assertThat(simulation.runUntil(condition, TIMEOUT)).as(description).isTrue();
+    assertThat(runUntil(condition, TIMEOUT)).as(description).isTrue();
+  }
+
+  /** Tests {@code condition} in intervals, because a node's status costs more than an event. */
+  boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNs = simulation.getNowNs() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (simulation.getNowNs() >= deadlineNs) {
+        return false;
+      }
+      simulation.runFor(Duration.ofNanos(Math.min(POLL_INTERVAL_NS, deadlineNs - simulation.getNowNs())));
+    }
+    return true;
   }
 
   private SimulatedProcess createProcess(String name) {

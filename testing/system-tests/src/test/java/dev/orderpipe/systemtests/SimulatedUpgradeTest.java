@@ -208,7 +208,7 @@ class SimulatedUpgradeTest {
     int killCount = 0;
     while (true) {
       cluster.startMachines(ALL_MACHINES);
-      if (cluster.getSimulation().runUntil(cluster::isAvailable, step.multipliedBy(killCount))) {
+      if (cluster.runUntil(cluster::isAvailable, step.multipliedBy(killCount))) {
         break;
       }
       cluster.stopMachines(losesPower, ALL_MACHINES);

@@ -1,35 +1,35 @@
 package dev.orderpipe.systemtests;
 
-import java.util.List;
-import java.time.Duration;
-import dev.orderpipe.protocol.Reason;
-import org.junit.jupiter.api.Test;
-import java.time.ZoneOffset;
-import java.io.IOException;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.ArrayList;
-import dev.orderpipe.protocol.config.EndOfDaySchedule;
-import dev.orderpipe.protocol.OrderStatus;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.LocalTime;
-import dev.orderpipe.protocol.Role;
-import java.util.function.UnaryOperator;
-import dev.orderpipe.protocol.record.Side;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
+import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.systemtests.RecordedLedger.OpenOrder;
 import dev.orderpipe.systemtests.RecordedRelease.Row;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Migrates what the releases stored before a SIGKILL under load, with faults and chosen clocks. */
 @ParameterizedClass
@@ -60,18 +60,24 @@ class SimulatedUpgradeTest {
     restartAllMachines(Duration.ZERO);
     assertAccounts(ledger);
 
+    int day = cluster.getCurrentDay();
     List<Request> requests = new ArrayList<>();
     for (OpenOrder order : ledger.listOpenOrders()) {
       long account = order.row().getAccount();
       String id = order.row().getId();
+      int orderDay = requests.size() % 3 == 1 && isAcknowledged(id) ? day : Request.UNDATED;
       Request request =
           requests.size() % 3 == 0
               ? new Request().setCancel(account, "X" + id, id)
-              : new Request().setFill(account, "X" + id, id, order.quantity(), order.row().getMoney("price"));
-      boolean namesDate = requests.size() % 3 == 1 && isAcknowledged(id);
-      requests.add(
-          (namesDate ? request.setOrderDay(cluster.getCurrentDay()) : request)
-              .setTradingDay(requests.size() % 2 * cluster.getCurrentDay()));
+              : new Request()
+                  .setFill(
+                      account,
+                      "X" + id,
+                      id,
+                      order.quantity(),
+                      order.row().getMoney("price"),
+                      orderDay);
+      requests.add(request.setTradingDay(requests.size() % 2 == 0 ? day : Request.UNDATED));
     }
 
     assertThat(cluster.submitRequests(requests))
@@ -97,15 +103,24 @@ class SimulatedUpgradeTest {
     int day = cluster.getCurrentDay();
 
     for (int queryDay : List.of(Request.UNDATED, day)) {
-      Result decision = cluster.submitRequest(new Request().setDecisionQuery(FIX_ACCOUNT, "FIX-1").setTradingDay(queryDay));
-      Result open = cluster.submitRequest(new Request().setOrderStatusQuery(FIX_ACCOUNT, "FIX-1").setTradingDay(queryDay));
-      Result cancelled = cluster.submitRequest(new Request().setOrderStatusQuery(FIX_ACCOUNT, "FIX-2").setTradingDay(queryDay));
-      Result conflict = cluster.submitRequest(new Request().setDeposit(FIX_ACCOUNT, "FIX-1", 1).setTradingDay(queryDay));
+      Result decision =
+          cluster.submitRequest(
+              new Request().setDecisionQuery(FIX_ACCOUNT, "FIX-1").setTradingDay(queryDay));
+      Result open =
+          cluster.submitRequest(
+              new Request().setOrderStatusQuery(FIX_ACCOUNT, "FIX-1").setTradingDay(queryDay));
+      Result cancelled =
+          cluster.submitRequest(
+              new Request().setOrderStatusQuery(FIX_ACCOUNT, "FIX-2").setTradingDay(queryDay));
+      Result conflict =
+          cluster.submitRequest(
+              new Request().setDeposit(FIX_ACCOUNT, "FIX-1", 1).setTradingDay(queryDay));
 
       assertThat(decision.isDuplicate()).isTrue();
       assertThat(open.getOrderState().status()).isEqualTo(OrderStatus.OPEN);
       assertThat(open.getOrderState().sequence()).isEqualTo(decision.getSequence());
-      assertThat(cancelled.getOrderState().status()).isIn(OrderStatus.CANCELLED, OrderStatus.CLOSED);
+      assertThat(cancelled.getOrderState().status())
+          .isIn(OrderStatus.CANCELLED, OrderStatus.CLOSED);
       assertThat(conflict.getReason()).isEqualTo(Reason.ID_CONFLICT);
     }
   }
@@ -128,7 +143,8 @@ class SimulatedUpgradeTest {
               request -> request.setTradingDay(upgradeDay),
               request -> request.setTradingDay(day).setPossibleResend(true))) {
         Stream<Request> requests =
-            Stream.concat(decidedRows.stream().map(Row::createRequest), createFixRequests().stream());
+            Stream.concat(
+                decidedRows.stream().map(Row::createRequest), createFixRequests().stream());
         assertThat(cluster.submitRequests(requests.map(form).toList()))
             .allMatch(result -> result.isDuplicate() || result.getReason() == Reason.DAY_EXPIRED);
       }
@@ -157,8 +173,10 @@ class SimulatedUpgradeTest {
 
   @ParameterizedTest
   @CsvSource({"9, 1", "24, 0"})
-  void expiresTheOrdersIfTheirCloseFellIntoTheDowntime(int downtimeHours, long openOrderCount) throws IOException {
-    LocalTime close = LocalTime.ofInstant(release.readTime().plus(Duration.ofHours(10)), ZoneOffset.UTC);
+  void expiresTheOrdersIfTheirCloseFellIntoTheDowntime(int downtimeHours, long openOrderCount)
+      throws IOException {
+    LocalTime close =
+        LocalTime.ofInstant(release.readTime().plus(Duration.ofHours(10)), ZoneOffset.UTC);
     cluster.setSchedule(new EndOfDaySchedule(close, ZoneOffset.UTC));
     cluster.advanceClocks(Duration.ofHours(downtimeHours));
 
@@ -195,8 +213,8 @@ class SimulatedUpgradeTest {
   }
 
   /**
-   * Each start continues with what the last one left, and gets further, so the kills spread over all
-   * steps: recovery, the Migration record, the replay, the conversion and the first checkpoint.
+   * Each start continues with what the last one left, and gets further, so the kills spread over
+   * all steps: recovery, the Migration record, the replay, the conversion and the first checkpoint.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -227,18 +245,24 @@ class SimulatedUpgradeTest {
     for (Row row : rows) {
       if (row.isOfOpenDay() && row.getType().equals("order") && row.getAccount() == 5) {
         // After these two, an order of which only the value is stored differs from any other.
-        requests.add(new Request().setFill(5, "F" + row.getId(), row.getId(), row.getQuantity(), /* price= */ 1));
+        requests.add(
+            new Request()
+                .setFill(5, "F" + row.getId(), row.getId(), row.getQuantity(), /* price= */ 1));
         requests.add(new Request().setCancel(5, "X" + row.getId(), row.getId()));
       }
     }
-    List<Reason> originals = cluster.submitRequests(requests).stream().map(Result::getReason).toList();
+    List<Reason> originals =
+        cluster.submitRequests(requests).stream().map(Result::getReason).toList();
     cluster.stopMachines(/* losesPower= */ false, ALL_MACHINES);
     cluster.deleteNewestSnapshots(Role.RISK);
 
     startAllMachines();
 
     assertThat(cluster.sumMetric("replica_discards_rewind_total")).isPositive();
-    assertThat(cluster.submitRequests(requests)).allMatch(Result::isDuplicate).map(Result::getReason).isEqualTo(originals);
+    assertThat(cluster.submitRequests(requests))
+        .allMatch(Result::isDuplicate)
+        .map(Result::getReason)
+        .isEqualTo(originals);
   }
 
   private void startAllMachines() throws IOException {
@@ -254,7 +278,8 @@ class SimulatedUpgradeTest {
 
   /** Checks the acknowledged requests' decisions, executes the others, and checks the accounts. */
   private RecordedLedger retryAllRequests() {
-    Iterator<Result> results = cluster.submitRequests(rows.stream().map(Row::createRequest).toList()).iterator();
+    Iterator<Result> results =
+        cluster.submitRequests(rows.stream().map(Row::createRequest).toList()).iterator();
     List<Row> decidedRows = new ArrayList<>();
     for (Row row : rows) {
       Result result = results.next();
@@ -278,7 +303,8 @@ class SimulatedUpgradeTest {
       Result state = queryAccount(account);
       assertThat(state.getBalance()).isEqualTo(ledger.getBalance(account));
       assertThat(state.getFilledExposure()).isEqualTo(ledger.getFilledExposure(account));
-      assertThat(state.getExposure() - state.getFilledExposure()).isEqualTo(ledger.getOpenValue(account));
+      assertThat(state.getExposure() - state.getFilledExposure())
+          .isEqualTo(ledger.getOpenValue(account));
     }
     assertThat(cluster.sumMetric("replica_corrupt_snapshots_total")).isZero();
     assertThat(cluster.sumMetric("replica_discards_diverged_total")).isZero();
@@ -293,15 +319,19 @@ class SimulatedUpgradeTest {
   }
 
   private Reason submitOrder(long account, long quantity) {
-    Request order = new Request().setOrder(account, "N" + quantity, "A-LONG-SYMBOL", Side.BUY, quantity, /* price= */ 1);
+    Request order =
+        new Request()
+            .setOrder(account, "N" + quantity, "A-LONG-SYMBOL", Side.BUY, quantity, /* price= */ 1);
     return cluster.submitRequest(order.setTradingDay(cluster.getCurrentDay())).getReason();
   }
 
   /** Returns the requests of {@code fix-requests.txt}, as the gateway passes them on. */
   private static List<Request> createFixRequests() {
     return Stream.of(
-            new Request().setOrder(FIX_ACCOUNT, "FIX-1", "IBM", Side.BUY, /* quantity= */ 2, FIX_PRICE),
-            new Request().setOrder(FIX_ACCOUNT, "FIX-2", "IBM", Side.SELL, /* quantity= */ 3, FIX_PRICE),
+            new Request()
+                .setOrder(FIX_ACCOUNT, "FIX-1", "IBM", Side.BUY, /* quantity= */ 2, FIX_PRICE),
+            new Request()
+                .setOrder(FIX_ACCOUNT, "FIX-2", "IBM", Side.SELL, /* quantity= */ 3, FIX_PRICE),
             new Request().setCancel(FIX_ACCOUNT, "FIX-3", "FIX-2", "IBM", Side.SELL))
         .map(request -> request.setClient("desk"))
         .toList();

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Sourced by run-lan once its cluster runs. Brings one partition to the state of a late trading day:
-# 200,000,000 generated IDs from the directory $LATE_DAY, which the first use fills, and then
+# 200,000,000 generated IDs from the directory $LATE_DAY, which the first use of a date fills, and then
 # 10,000,000 open orders from checked traffic.
 
 scratch=${scratch:?run-lan sets it}
@@ -9,7 +9,9 @@ scratch=${scratch:?run-lan sets it}
 until (($(find "$scratch" -path '*/order-*' -name '*.manifest' | wc -l) >= 3)); do sleep 0.5; done
 sleep 1
 run_on_servers stop_server >/dev/null
-benchmarks/run-storage late-day "$LATE_DAY" "$scratch"/*/data/order-*
+epoch_day=$(($(date +%s) / 86400))
+mkdir -p "$LATE_DAY/$epoch_day"
+benchmarks/run-storage late-day --epoch-day "$epoch_day" "$LATE_DAY/$epoch_day" "$scratch"/*/data/order-*
 run_on_servers restart_server >/dev/null
 wait_for_cluster
 run_on 0 ./orderpipe warm-up "$CLUSTER" >/dev/null

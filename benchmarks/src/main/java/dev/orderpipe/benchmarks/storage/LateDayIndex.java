@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * Gives the stopped order replicas of an unused test cluster a large index of trading day 1. Its
- * keys are random, so no request names them. The files are generated once, and then hard-linked.
+ * Gives the stopped order replicas of an unused test cluster a large table for one date. Its keys
+ * are random, so no request names them. The files are generated once, and then hard-linked.
  */
 @Command(name = "LateDayIndex", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class LateDayIndex implements Callable<Integer> {
@@ -38,6 +38,9 @@ public final class LateDayIndex implements Callable<Integer> {
 
   @Option(names = "--ids", description = "The number of IDs to generate.")
   private long idCount = 200_000_000;
+
+  @Option(names = "--epoch-day", required = true, description = "The date of a new index.")
+  private int epochDay;
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new LateDayIndex()).execute(arguments));
@@ -68,7 +71,7 @@ public final class LateDayIndex implements Callable<Integer> {
   }
 
   private List<StoredFile> generateIndex(IndexDriver driver) throws IOException {
-    IndexTraffic traffic = new IndexTraffic(/* tableId= */ 0);
+    IndexTraffic traffic = new IndexTraffic(epochDay);
     while (traffic.getInsertedCount() < idCount) {
       driver.applyBatch(traffic, traffic.createBatch(IndexTraffic.BATCH_SIZE, 0, 0));
     }

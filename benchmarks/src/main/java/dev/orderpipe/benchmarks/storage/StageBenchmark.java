@@ -103,7 +103,7 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
                 maxOpenOrders,
                 requestsPerDay,
                 massCancelStart,
-                account -> account % 100 < datedPercent)
+                account -> Math.floorMod(account, 100) < datedPercent)
             ::createBatch;
     batch = traffic.get();
     try (FileDisk disk = new FileDisk(directory);

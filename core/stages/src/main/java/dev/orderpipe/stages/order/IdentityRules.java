@@ -24,6 +24,10 @@ final class IdentityRules {
   private final OrderStageState state;
   private final KeptDates dates;
   private final OutputEditor output;
+
+  /** During {@link #collectKeys}, the keys of each of {@link KeptDates#getDays}. */
+  private final KeyColumns[] dateKeys = new KeyColumns[KeptDates.MAX_COUNT];
+
   private @Nullable MigratedRequests migrated;
 
   IdentityRules(RequestIndex index, OrderStageState state, OutputEditor output) {
@@ -43,27 +47,23 @@ final class IdentityRules {
    */
   void collectKeys(BatchPlan plan, LookupBatch lookups) {
     lookups.clear();
-    int lastDay = -1;
-    KeyColumns keys = null;
+    int[] days = dates.getDays();
+    KeyColumns permanentKeys = lookups.getKeys(PERMANENT_TABLE);
+    for (int i = 0; i < days.length; i++) {
+      dateKeys[i] = lookups.getKeys(days[i]);
+    }
+    PlannedRecord[] records = plan.records;
     for (int i = 0; i < plan.recordCount; i++) {
-      PlannedRecord record = plan.records[i];
-      byte kind = record.kind;
-      if (kind <= PlannedRecord.CONTROL) {
-        continue;
+      PlannedRecord record = records[i];
+      if (record.kind > PlannedRecord.CONTROL) {
+        addKey(record, record.day, record.keyHigh, record.keyLow, days, permanentKeys);
       }
-      int day = record.day;
-      if (day != lastDay) {
-        lastDay = day;
-        keys = day == PERMANENT_TABLE || dates.isKept(day) ? lookups.getKeys(day) : null;
-      }
-      if (keys != null) {
-        keys.addKey(record.keyHigh, record.keyLow, record.sessionId);
-      }
-      if (day == PERMANENT_TABLE || record.isPossibleResend) {
-        addToOtherDates(lookups, day, record.keyHigh, record.keyLow, record.sessionId);
-      }
-      if (kind == PlannedRecord.DECISION_QUERY || kind == PlannedRecord.FILL) {
-        collectSecondKey(record, lookups);
+      if (record.kind == PlannedRecord.DECISION_QUERY) {
+        long venueKeyHigh = record.keyHigh ^ BatchPlan.VENUE_KEY_MASK;
+        addKey(record, record.day, venueKeyHigh, record.keyLow, days, permanentKeys);
+      } else if (record.kind == PlannedRecord.FILL && record.orderDay == TradingDays.NONE) {
+        addKey(
+            record, PERMANENT_TABLE, record.orderKeyHigh, record.orderKeyLow, days, permanentKeys);
       }
     }
   }
@@ -209,8 +209,7 @@ final class IdentityRules {
    */
   private @Nullable FoundEntry findDatedOriginal(PlannedRecord record) {
     int conflictDay = TradingDays.NONE;
-    for (int dateIndex = 0; dateIndex < dates.getCount(); dateIndex++) {
-      int day = dates.getDay(dateIndex);
+    for (int day : dates.getDays()) {
       FoundEntry entry = index.findEntry(day, record.keyHigh, record.keyLow);
       if (entry != null && hasEqualValues(record, entry)) {
         return entry;
@@ -255,9 +254,9 @@ final class IdentityRules {
 
   /** Returns the latest kept date that has the key, or 0. */
   private int findLatestDay(long keyHigh, int keyLow) {
-    for (int dateIndex = 0; dateIndex < dates.getCount(); dateIndex++) {
-      if (index.findEntry(dates.getDay(dateIndex), keyHigh, keyLow) != null) {
-        return dates.getDay(dateIndex);
+    for (int day : dates.getDays()) {
+      if (index.findEntry(day, keyHigh, keyLow) != null) {
+        return day;
       }
     }
     return TradingDays.NONE;
@@ -292,24 +291,21 @@ final class IdentityRules {
     return true;
   }
 
-  /** Adds the venue key of a decision query, or the order key of a fill without an order day. */
-  private void collectSecondKey(PlannedRecord record, LookupBatch lookups) {
-    boolean isFill = record.kind == PlannedRecord.FILL;
-    int day = isFill ? record.orderDay : record.day;
-    long keyHigh = record.orderKeyHigh ^ (isFill ? 0 : BatchPlan.VENUE_KEY_MASK);
+  /** Adds a key to the table of {@code day}, and to the kept {@code days} that it also searches. */
+  private void addKey(
+      PlannedRecord record,
+      int day,
+      long keyHigh,
+      int keyLow,
+      int[] days,
+      KeyColumns permanentKeys) {
     if (day == PERMANENT_TABLE) {
-      addToOtherDates(lookups, day, keyHigh, record.orderKeyLow, record.sessionId);
+      permanentKeys.addKey(keyHigh, keyLow, record.sessionId);
     }
-    if (day == PERMANENT_TABLE || (!isFill && dates.isKept(day))) {
-      lookups.getKeys(day).addKey(keyHigh, record.orderKeyLow, record.sessionId);
-    }
-  }
-
-  private void addToOtherDates(
-      LookupBatch lookups, int ownDay, long keyHigh, int keyLow, int sessionId) {
-    for (int dateIndex = 0; dateIndex < dates.getCount(); dateIndex++) {
-      if (dates.getDay(dateIndex) != ownDay) {
-        lookups.getKeys(dates.getDay(dateIndex)).addKey(keyHigh, keyLow, sessionId);
+    boolean searchesAllDates = day == PERMANENT_TABLE || record.isPossibleResend;
+    for (int i = 0; i < days.length; i++) {
+      if (searchesAllDates || days[i] == day) {
+        dateKeys[i].addKey(keyHigh, keyLow, record.sessionId);
       }
     }
   }

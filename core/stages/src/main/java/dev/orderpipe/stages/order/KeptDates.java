@@ -59,6 +59,7 @@ final class KeptDates {
   private long firstKeptSequence;
 
   // These follow from the fields above.
+  private int[] days = {};
   private long[] encodedState = {};
   private long stateHash;
 
@@ -78,13 +79,9 @@ final class KeptDates {
     return firstKeptSequence;
   }
 
-  int getCount() {
-    return dates.size();
-  }
-
-  /** Index 0 is the latest kept date. */
-  int getDay(int index) {
-    return dates.get(index).day;
+  /** Returns the kept dates, the latest first. The array never changes. */
+  int[] getDays() {
+    return days;
   }
 
   boolean isKept(int day) {
@@ -94,7 +91,7 @@ final class KeptDates {
   /** Returns the latest kept date before {@code day}, or 0. */
   int findPreviousDay(int day) {
     int index = countDatesAfter(day - 1);
-    return index < dates.size() ? getDay(index) : TradingDays.NONE;
+    return index < dates.size() ? dates.get(index).day : TradingDays.NONE;
   }
 
   boolean mayHaveOpenOrderOfDroppedDate() {
@@ -199,7 +196,8 @@ final class KeptDates {
   private KeptDate openDate(int day, long sequence) {
     Invariants.check(checkDay(day) == Reason.OK, "only an unused date opens", day, currentDay);
     if (dates.size() == MAX_COUNT) {
-      boolean isLatestFarthest = getDay(0) - currentDay > currentDay - getDay(MAX_COUNT - 1);
+      boolean isLatestFarthest =
+          dates.get(0).day - currentDay > currentDay - dates.get(MAX_COUNT - 1).day;
       dropDate(isLatestFarthest ? dates.removeFirst() : dates.removeLast());
     }
     KeptDate date = new KeptDate(day, sequence);
@@ -231,7 +229,7 @@ final class KeptDates {
 
   private int countDatesAfter(int day) {
     int count = 0;
-    while (count < dates.size() && getDay(count) > day) {
+    while (count < dates.size() && dates.get(count).day > day) {
       count++;
     }
     return count;
@@ -239,11 +237,12 @@ final class KeptDates {
 
   private @Nullable KeptDate findDate(int day) {
     int index = countDatesAfter(day);
-    return index < dates.size() && getDay(index) == day ? dates.get(index) : null;
+    return index < dates.size() && dates.get(index).day == day ? dates.get(index) : null;
   }
 
   private void updateStateHash() {
     lastOrderDay = TradingDays.NONE;
+    days = dates.stream().mapToInt(date -> date.day).toArray();
     encodedState = encodeState();
     stateHash = BatchDigest.HASHER.hashStream().putLongs(encodedState).getAsLong();
   }

@@ -27,12 +27,17 @@ import org.jspecify.annotations.Nullable;
  * on the sequence of those calls.
  */
 public final class RequestIndex implements AutoCloseable {
+  private static final int CACHE_SIZE = 32;
+
   private final IndexContext context;
   private final List<IndexTable> tables = new ArrayList<>();
   private final FoundEntry recentEntry = new FoundEntry();
   private final AtomicLong writeStallCount;
   private LookupBatch resolvedBatch = new LookupBatch();
-  private @Nullable IndexTable lastUsedTable;
+
+  /** A direct-mapped cache of {@link #tables}; see {@link #getCacheIndex}. */
+  private final @Nullable IndexTable[] cachedTables = new IndexTable[CACHE_SIZE];
+
   private long stateHash;
   private int batchInsertCount;
   private boolean hasStartedMaintenance;
@@ -158,7 +163,7 @@ public final class RequestIndex implements AutoCloseable {
     if (table != null) {
       stateHash -= table.getStateHash();
       tables.remove(table);
-      lastUsedTable = null;
+      cachedTables[getCacheIndex(tableId)] = null;
       table.drop();
     }
   }
@@ -226,15 +231,20 @@ public final class RequestIndex implements AutoCloseable {
   }
 
   private @Nullable IndexTable findTable(int tableId) {
-    IndexTable table = lastUsedTable;
+    IndexTable table = cachedTables[getCacheIndex(tableId)];
     return table != null && table.getId() == tableId ? table : searchTables(tableId);
+  }
+
+  /** The table 0 shares its index with no other, and neither do 16 consecutive IDs. */
+  private static int getCacheIndex(int tableId) {
+    return (2 * tableId - (-tableId >>> (Integer.SIZE - 1))) & (CACHE_SIZE - 1);
   }
 
   private @Nullable IndexTable searchTables(int tableId) {
     for (int i = 0; i < tables.size(); i++) {
       if (tables.get(i).getId() == tableId) {
-        lastUsedTable = tables.get(i);
-        return lastUsedTable;
+        cachedTables[getCacheIndex(tableId)] = tables.get(i);
+        return tables.get(i);
       }
     }
     return null;

@@ -68,7 +68,14 @@ public final class BatchApplier {
       machine.applyBatch(input, output, stateHashes);
       chainRecordDigests(input);
       outputDigest =
-          BatchDigest.chain(outputDigest, index + 1, batchDigest, stageDigest, output.getBuffer(), 0, output.getLength());
+          BatchDigest.chain(
+              outputDigest,
+              index + 1,
+              batchDigest,
+              stageDigest,
+              output.getBuffer(),
+              0,
+              output.getLength());
     }
     index++;
     sequence = input.getSequence();
@@ -87,7 +94,7 @@ public final class BatchApplier {
 
   /** Leaves {@code input} on its last record. */
   private void chainRecordDigests(BatchReader input) {
-    if (observer != ApplyObserver.NONE) {
+    if (!observer.equals(ApplyObserver.NONE)) {
       reportRecordDigests(input);
     }
     atCheckpoint = containsCheckpoint(input);

@@ -141,7 +141,7 @@ final class IdentityRules {
       output.replaceByReason(record, Reason.ORDER_DAY_REQUIRED);
       return;
     }
-    dates.recordRequest(day, record.sequence, isOrder & reason == Reason.OK);
+    dates.recordRequest(day, record.sequence, reason == Reason.OK && isOrder);
     insertRequest(record);
     if (reason == Reason.OK) {
       forwardMigratedOrder(record);

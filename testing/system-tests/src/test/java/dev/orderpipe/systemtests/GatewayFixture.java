@@ -65,7 +65,11 @@ final class GatewayFixture {
   }
 
   GatewayProcess startGateway(int gatewayId, String... options) throws IOException {
-    return startProcess(gatewayId, null, options);
+    return startProcess(cluster, gatewayId, null, options);
+  }
+
+  static GatewayProcess startGateway(ClusterFixture cluster, int gatewayId) throws IOException {
+    return startProcess(cluster, gatewayId, null);
   }
 
   GatewayProcess startTlsGateway(int gatewayId) throws Exception {
@@ -78,10 +82,15 @@ final class GatewayFixture {
     command.addAll(List.of("-storepass", KEY_STORE_PASSWORD));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     return startProcess(
-        gatewayId, keyStore, "--tls-keystore=" + keyStore, "--tls-password-file=" + passwordFile);
+        cluster,
+        gatewayId,
+        keyStore,
+        "--tls-keystore=" + keyStore,
+        "--tls-password-file=" + passwordFile);
   }
 
-  private GatewayProcess startProcess(int gatewayId, @Nullable Path keyStore, String... options)
+  private static GatewayProcess startProcess(
+      ClusterFixture cluster, int gatewayId, @Nullable Path keyStore, String... options)
       throws IOException {
     int fixPort = PortReservations.reservePorts(2);
     int httpPort = fixPort + 1;

@@ -1,52 +1,54 @@
 package dev.orderpipe.systemtests;
 
-import java.util.List;
-import dev.orderpipe.simulatedio.SimulatedDisk;
-import java.nio.file.Files;
-import java.util.LinkedHashMap;
-import dev.orderpipe.io.Disk;
-import dev.orderpipe.node.NodeIdentity;
-import dev.orderpipe.node.NodeDisks;
-import dev.orderpipe.protocol.config.NodeConfig;
-import java.util.Arrays;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.io.IOException;
-import java.nio.file.Path;
-import dev.orderpipe.protocol.NodeId;
-import java.util.Map;
-import dev.orderpipe.node.NodeSettings;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import dev.orderpipe.io.DiskFile;
-import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.protocol.config.EndOfDaySchedule;
-import dev.orderpipe.simulatedio.Simulation;
-import java.util.Collections;
-import dev.orderpipe.simulatedio.SimulatedProcess;
-import dev.orderpipe.node.Node;
-import dev.orderpipe.io.Metrics;
-import java.time.Instant;
-import dev.orderpipe.client.Gateway;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.client.ClusterAccess;
-import dev.orderpipe.protocol.auth.Key;
-import java.util.function.BooleanSupplier;
-import dev.orderpipe.supervisor.support.FileTrees;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.node.NodeHooks;
-import dev.orderpipe.protocol.auth.Principals;
-import org.jspecify.annotations.Nullable;
-
-import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** The nodes of this build in a simulation, on the data directories of a {@link RecordedRelease}. */
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.Gateway;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.Metrics;
+import dev.orderpipe.node.Node;
+import dev.orderpipe.node.NodeDisks;
+import dev.orderpipe.node.NodeHooks;
+import dev.orderpipe.node.NodeIdentity;
+import dev.orderpipe.node.NodeSettings;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.EndOfDaySchedule;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.simulatedio.SimulatedDisk;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.supervisor.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of this build in a simulation, on the data directories of a {@link RecordedRelease}.
+ */
 final class SimulatedUpgrade {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final long POLL_INTERVAL_NS = 2_000_000;
+  private static final long POLL_INTERVAL_NS = 500_000;
   private static final int MAX_PENDING_REQUESTS = 500;
   private static final long OPEN_ORDER_CAPACITY = 1_000_000;
 
@@ -70,7 +72,8 @@ final class SimulatedUpgrade {
     config = release.getCluster().readConfig();
     nodeKey = Key.generate(simulation.createRandom());
     long startMicros = simulation.createProcess("clock").getClock().getEpochMicros();
-    clockOffset = Duration.between(Instant.EPOCH.plus(startMicros, ChronoUnit.MICROS), release.readTime());
+    clockOffset =
+        Duration.between(Instant.EPOCH.plus(startMicros, ChronoUnit.MICROS), release.readTime());
     for (NodeConfig node : config.getNodes()) {
       SimulatedDisk disk = simulation.createDisk();
       for (Path file : FileTrees.listFiles(release.getCluster().getDataDirectory(node), "[!.]*")) {
@@ -99,7 +102,7 @@ final class SimulatedUpgrade {
       SimulatedProcess process = createProcess(node.name());
       NodeIdentity identity = new NodeIdentity(config, node, nodeKey, /* pid= */ 1);
       nodes.put(node, Node.open(identity, settings, process, getDisks(node), NodeHooks.NONE));
-process.start(nodes.get(node));
+      process.start(nodes.get(node));
       processes.put(node, process);
     }
   }
@@ -108,7 +111,7 @@ process.start(nodes.get(node));
   void stopMachines(boolean losesPower, int... slots) {
     for (NodeConfig node : listNodes(slots)) {
       processes.remove(node).crash();
- nodes.remove(node);
+      nodes.remove(node);
       if (losesPower) {
         disksByNode.get(node).data().losePower();
         disksByNode.get(node).proof().erase();
@@ -123,7 +126,8 @@ process.start(nodes.get(node));
   /** Does what {@code trust-disk} does for the machines' sequencers. */
   void trustDisks(int... slots) throws IOException {
     for (int slot : slots) {
-      getDisks(config.getNode(0, NodeId.of(Role.SEQUENCER, slot))).trustLog(/* acceptDataLoss= */ false);
+      getDisks(config.getNode(0, NodeId.of(Role.SEQUENCER, slot)))
+          .trustLog(/* acceptDataLoss= */ false);
     }
   }
 
@@ -149,8 +153,15 @@ process.start(nodes.get(node));
       client.crash();
     }
     client = createProcess("operator");
-    ClusterAccess access = new ClusterAccess(config, Principals.OPERATOR, nodeKey.deriveClientKey(Principals.OPERATOR));
-    gateway = new Gateway(client, access, GatewaySettings.DEFAULT, (tag, result) -> resultsByTag.put(tag, result.copy()));
+    ClusterAccess access =
+        new ClusterAccess(
+            config, Principals.OPERATOR, nodeKey.deriveClientKey(Principals.OPERATOR));
+    gateway =
+        new Gateway(
+            client,
+            access,
+            GatewaySettings.DEFAULT,
+            (tag, result) -> resultsByTag.put(tag, result.copy()));
     client.start(gateway);
     waitUntil("the cluster is available", gateway::isAvailable);
   }
@@ -160,11 +171,18 @@ process.start(nodes.get(node));
   }
 
   boolean isAvailable() {
-    return nodes.values().stream().map(Node::getStatus).anyMatch(status -> status.leader() && status.available());
+    return nodes.values().stream()
+        .map(Node::getStatus)
+        .anyMatch(status -> status.leader() && status.available());
   }
 
-  /** Returns the time until the leader accepted requests. */
+  boolean hasLeader() {
+    return nodes.values().stream().anyMatch(node -> node.getStatus().leader());
+  }
+
+  /** Returns the time from the election until the leader accepted requests. */
   Duration runUntilAvailable() {
+    waitUntil("a sequencer leads", this::hasLeader);
     long startNs = simulation.getNowNs();
     waitUntil("the leader is available", this::isAvailable);
     return Duration.ofNanos(simulation.getNowNs() - startNs);
@@ -178,7 +196,12 @@ process.start(nodes.get(node));
 
   /** Waits until every node has applied the whole log, and none is ejected. */
   void waitUntilAllServe() {
-    waitUntil("all nodes serve", () -> nodes.values().stream().map(Node::getStatus).allMatch(status -> status.caughtUp() && status.ejections().isEmpty()));
+    waitUntil(
+        "all nodes serve",
+        () ->
+            nodes.values().stream()
+                .map(Node::getStatus)
+                .allMatch(status -> status.caughtUp() && status.ejections().isEmpty()));
   }
 
   int getCurrentDay() {
@@ -193,7 +216,8 @@ process.start(nodes.get(node));
     resultsByTag.clear();
     for (int index = 0; index < requests.size(); index++) {
       int sentCount = index;
-      waitUntil("a request has a result", () -> sentCount - resultsByTag.size() < MAX_PENDING_REQUESTS);
+      waitUntil(
+          "a request has a result", () -> sentCount - resultsByTag.size() < MAX_PENDING_REQUESTS);
       assertThat(gateway.submit(requests.get(index), index)).as("refusal").isNull();
     }
     waitUntil("all requests have a result", () -> resultsByTag.size() == requests.size());
@@ -216,7 +240,8 @@ process.start(nodes.get(node));
       if (simulation.getNowNs() >= deadlineNs) {
         return false;
       }
-      simulation.runFor(Duration.ofNanos(Math.min(POLL_INTERVAL_NS, deadlineNs - simulation.getNowNs())));
+      simulation.runFor(
+          Duration.ofNanos(Math.min(POLL_INTERVAL_NS, deadlineNs - simulation.getNowNs())));
     }
     return true;
   }

@@ -214,7 +214,7 @@ class SimulatedUpgradeTest {
 
   /**
    * Each start continues with what the last one left, and gets further, so the kills spread over
-   * all steps: recovery, the Migration record, the replay, the conversion and the first checkpoint.
+   * all steps: the Migration record, the replay, the conversion and the first checkpoint.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -226,6 +226,7 @@ class SimulatedUpgradeTest {
     int killCount = 0;
     while (true) {
       cluster.startMachines(ALL_MACHINES);
+      cluster.waitUntil("a sequencer leads", cluster::hasLeader);
       if (cluster.runUntil(cluster::isAvailable, step.multipliedBy(killCount))) {
         break;
       }

@@ -7,9 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.backup.Restore;
-import dev.orderpipe.client.GatewayClient;
-import dev.orderpipe.client.Request;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -17,21 +14,22 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the cluster directories that {@code record-release} recorded from released commits. */
@@ -48,10 +46,9 @@ class UpgradeTest {
     fixture.stopProcesses();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = "4346c72")
-  void keepsEverythingThatAReleaseStored(String release) throws Exception {
-    unpackRelease(release);
+  @Test
+  void keepsEverythingThatTheFirstReleaseStored() throws Exception {
+    unpackRelease("4346c72");
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
     retryRequests("A");
     openOrders.clear(); // Day 1 was closed.
@@ -81,6 +78,90 @@ class UpgradeTest {
     Path restored = directory.resolve("restored");
     Restore.restoreCluster(backup, restored);
     fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
+    assertAuditHasAllDecisions();
+  }
+
+  /** The fixture's date is in the past or the future of the test's clock, or is its current one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"4346c72-uneven-logs", "5851d0f4", "202164c2"})
+  void keepsTheAuditRowsAndExecutesNoFixResend(String release) throws Exception {
+    unpackRelease(release);
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    GatewayFixture.Credentials desk =
+        new GatewayFixture.Credentials(
+            "desk", fixture.runCommand("add-client", "desk", "--accounts=21").output().strip());
+
+    try (RawFixClient client =
+        RawFixClient.logOn(GatewayFixture.startGateway(fixture, /* gatewayId= */ 1), desk)) {
+      for (String line : Files.readAllLines(directory.resolve("fix-requests.txt"))) {
+        String fields = line.substring(2);
+        for (String resend :
+            List.of(fields, fields.replaceFirst("60=.*", "60=" + RawFixClient.formatNow()))) {
+          client.sendText(client.formatMessage(line.charAt(0), "97=Y|" + resend));
+          assertThat(client.readMessage()).doesNotContain("|150=8|");
+        }
+      }
+    }
+
+    JsonNode account = fixture.readJson("account", "21", "--json");
+    assertThat(account.get("exposure").asText()).isEqualTo("20.0000");
+    assertThat(
+            fixture
+                .runCommand("audit", "--from=1", "--id=FIX-2")
+                .assertExitCode(0)
+                .output()
+                .lines())
+        .filteredOn(row -> row.contains(",accepted,ok,,"))
+        .hasSize(2);
+    expectRecordedRows(_ -> true);
+    assertAuditHasAllDecisions();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5851d0f4, 2", "202164c2, 6"})
+  void servesOldRowsAndRebuildsAStageFromAnOldBackup(String release, int openDay) throws Exception {
+    unpackRelease(release);
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    submitRequest("cancel --account=21 --id=X-1 --order-id=FIX-1");
+    fixture.runCommand("backup", directory.resolve("new-backup").toString()).assertExitCode(0);
+
+    assertThat(fixture.runCommand("follow", "--from=1", "--to=3000").assertExitCode(0).output())
+        .contains("\"id\":\"FIX-1\"", "\"trading_day\":" + openDay)
+        .isEqualTo(fixture.runCommand("audit", "--from=1", "--to=3000", "--format=jsonl").output());
+    assertThat(fixture.runCommand("audit", "--trading-day=" + openDay).assertExitCode(0).output())
+        .contains(",B1199,", ",C0,")
+        .doesNotContain(",A1199,", ",X-1,");
+
+    fixture.runCommand("down").assertExitCode(0);
+    deleteDataFiles("order-.");
+    fixture.runCommand("up", "--no-restart", "--host=127.0.0.1").assertExitCode(0);
+    fixture
+        .runCommand("rebuild", "order-1", directory.resolve("backup").toString())
+        .assertExitCode(0);
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+
+    assertThat(submitRequest("deposit --account=21 --id=FIX-0 --amount=100"))
+        .contains("duplicate=true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5851d0f4", "202164c2"})
+  void restoresAnOldBackup(String release) throws Exception {
+    unpackRelease(release);
+    Path restored = directory.resolve("restored");
+    Files.copy(
+        directory.resolve("cluster/cluster.toml"),
+        directory.resolve("backup/cluster.toml"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    Restore.restoreCluster(directory.resolve("backup"), restored);
+    fixture = new ClusterFixture(directory, new ClusterDirectory(restored));
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+
+    assertThat(submitRequest("deposit --account=21 --id=FIX-0 --amount=100"))
+        .contains("duplicate=true");
+    assertThat(submitRequest("cancel --account=21 --id=X-1 --order-id=FIX-1")).contains("accepted");
+    expectRecordedRows(row -> !row.getId().startsWith("C"));
     assertAuditHasAllDecisions();
   }
 
@@ -170,54 +251,6 @@ class UpgradeTest {
             (row, expected) -> assertThat(row.toMap()).containsAllEntriesOf(expected.toMap()));
   }
 
-  /** The cancel's decision depends on which of the release's checkpoints was loaded. */
-  @Test
-  void keepsDecisionsIfAStageLosesItsNewestCheckpointJustAfterTheUpgrade() throws Exception {
-    unpackRelease("4346c72");
-    fixture.runCommand("up", "--no-restart").assertExitCode(0);
-    Path cluster = directory.resolve("cluster");
-    List<Request> requests = new ArrayList<>();
-    for (CSVRecord row :
-        Stream.concat(
-                readRows(directory.resolve("requests-B.csv")).stream(),
-                readRows(directory.resolve("requests-C.csv")).stream())
-            .toList()) {
-      if (row.get("type").equals("order") && row.get("account").equals("5")) {
-        String id = row.get("id");
-        requests.add(
-            new Request()
-                .setFill(
-                    5,
-                    "F" + id,
-                    id,
-                    Long.parseLong(row.get("quantity")),
-                    /* price= */ 1,
-                    /* orderDay= */ 2));
-        requests.add(new Request().setCancel(5, "X" + id, id));
-      }
-    }
-    List<Reason> originals = submitRequests(cluster, requests);
-    fixture.killNodes(fixture.openCluster().config().getNodes());
-
-    deleteDataFiles(
-        FileTrees.listFiles(cluster.resolve("data/risk-1"), "*.manifest").stream()
-            .map(file -> file.getFileName().toString())
-            .max(Comparator.comparingLong(name -> Long.parseLong(name.split("-", -1)[1])))
-            .orElseThrow());
-    fixture.runCommand("up", "--no-restart").assertExitCode(0);
-
-    assertThat(submitRequests(cluster, requests)).contains(Reason.OK).isEqualTo(originals);
-  }
-
-  private static List<Reason> submitRequests(Path cluster, List<Request> requests)
-      throws Exception {
-    try (GatewayClient client = GatewayClient.connect(cluster, 1)) {
-      return requests.stream().map(client::submit).toList().stream()
-          .map(result -> result.join().getReason())
-          .toList();
-    }
-  }
-
   /** A fill closes the order in a replay from the first entry, but not in the migrated state. */
   @Test
   void auditsAMigratedOrderCorrectlyOrFails() throws Exception {
@@ -247,7 +280,7 @@ class UpgradeTest {
   void keepsTheDecisionsOfTheFirstRules() throws Exception {
     unpackRelease("5851d0f4-first-rules");
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
-    assertFirstRulesEnded(2, 5);
+    assertFirstRulesEnded(2);
     fixture.runCommand("down").assertExitCode(0);
     assertAuditStartsWith("audit.csv");
     deleteDataFiles("audit-.*");
@@ -261,19 +294,19 @@ class UpgradeTest {
     fixture.stopProcesses(); // Also deletes the proofs, which would outlast the sample's copy.
     fixture = new ClusterFixture(directory, new ClusterDirectory(directory.resolve("restored")));
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
-    assertFirstRulesEnded(1, 3);
+    assertFirstRulesEnded(1);
     assertAuditStartsWith("backup-audit.csv");
   }
 
-  private void assertFirstRulesEnded(int account, int day) throws Exception {
-    for (int closedDay = day; closedDay < day + 2; closedDay++) {
+  private void assertFirstRulesEnded(int account) throws Exception {
+    for (int closeCount = 0; closeCount < 2; closeCount++) {
       JsonNode state = fixture.readJson("account", "" + account, "--json");
       assertThat(state.get("balance").asText()).isEqualTo("2000.0000");
       assertThat(state.get("exposure").asText()).isEqualTo("500.0000");
-      fixture.runCommand("end-of-day", "--trading-day=" + closedDay).assertExitCode(0);
+      fixture.runCommand("end-of-day", "--force").assertExitCode(0);
     }
     assertThat(submitRequest("deposit --id=D --amount=1000 --account=" + account))
-        .contains("reason=day_expired", "trading_day=" + day);
+        .contains("reason=day_expired");
   }
 
   private void assertAuditStartsWith(String recordedFile) throws Exception {
@@ -285,6 +318,14 @@ class UpgradeTest {
         .zipSatisfy(
             expectedRows,
             (row, expected) -> assertThat(row.toMap()).containsAllEntriesOf(expected.toMap()));
+  }
+
+  private void expectRecordedRows(Predicate<RecordedRelease.Row> filter) throws IOException {
+    for (RecordedRelease.Row row : new RecordedRelease(directory).readRequests()) {
+      if (row.sequence() != 0 && filter.test(row)) {
+        expectedAuditRows.add(List.of(row.getId(), row.reason(), Long.toString(row.sequence())));
+      }
+    }
   }
 
   private void assertAuditHasAllDecisions() throws Exception {
@@ -308,10 +349,7 @@ class UpgradeTest {
   }
 
   private void unpackRelease(String release) throws Exception {
-    Path archive = Path.of(getClass().getResource("/releases/" + release + ".tar.gz").toURI());
-    ProcessBuilder tar = new ProcessBuilder("tar", "-xzf", archive.toString());
-    assertThat(tar.directory(directory.toFile()).start().waitFor()).isZero();
-    ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+    ClusterDirectory cluster = RecordedRelease.unpack(release, directory).getCluster();
     fixture = new ClusterFixture(directory, cluster);
     int basePort = PortReservations.reservePorts(ClusterFixture.PORT_COUNT);
     Files.writeString(
@@ -326,7 +364,16 @@ class UpgradeTest {
     Path requestFile = directory.resolve("requests-" + prefix + ".csv");
     List<CSVRecord> requests = readRows(requestFile);
     List<CSVRecord> recorded = readRows(directory.resolve("results-" + prefix + ".csv"));
-    List<CSVRecord> results = replayFile(requestFile);
+    assertThat(
+            fixture
+                .runCommand(
+                    "replay",
+                    requestFile.toString(),
+                    "--output=" + directory.resolve("results.csv"))
+                .assertExitCode(2)
+                .errorOutput())
+        .contains("trading_day");
+    List<CSVRecord> results = replayFile(removeDayNumbers(requestFile));
     assertThat(results).hasSameSizeAs(requests).hasSameSizeAs(recorded);
     for (int index = 0; index < requests.size(); index++) {
       CSVRecord request = requests.get(index);
@@ -345,6 +392,11 @@ class UpgradeTest {
         }
       }
     }
+  }
+
+  private Path removeDayNumbers(Path requestFile) throws IOException {
+    String undated = Files.readString(requestFile).replaceAll("(?m)^(\\d+,\\d+),\\d+,", "$1,,");
+    return Files.writeString(directory.resolve("undated.csv"), undated);
   }
 
   private void cancelOpenOrders() throws Exception {

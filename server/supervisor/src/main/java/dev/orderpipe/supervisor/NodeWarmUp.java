@@ -55,6 +55,7 @@ public final class NodeWarmUp implements Agent {
 
   private final Node node;
   private final AtomicLong runningGauge;
+  private final AtomicLong coldGauge;
   private final boolean isNewNode;
   private final Runnable onWarm;
   private long warmDeadlineNs = Long.MAX_VALUE;
@@ -75,6 +76,7 @@ public final class NodeWarmUp implements Agent {
     this.node = node;
     this.isNewNode = isNewNode;
     runningGauge = metrics.register(SummaryMetrics.WARMING_UP);
+    coldGauge = metrics.register(SummaryMetrics.COLD);
   }
 
   /** Returns the time limit that the environment sets, or else that of {@code profile}. */
@@ -121,6 +123,7 @@ public final class NodeWarmUp implements Agent {
           }
         };
     threadAlive = true;
+    coldGauge.set(1);
     Thread.ofPlatform().name("warm-up").daemon().start(task);
   }
 
@@ -151,6 +154,7 @@ public final class NodeWarmUp implements Agent {
         serving ? Math.min(warmDeadlineNs, nowNs + SERVICE_UNTIL_WARM.toNanos()) : Long.MAX_VALUE;
     if (!threadAlive && ((warmedUp && serving) || nowNs >= warmDeadlineNs)) {
       nextSampleNs = Long.MAX_VALUE;
+      coldGauge.set(0);
       onWarm.run();
     }
   }

@@ -37,29 +37,35 @@ final class RestartPlan {
 
   /** Describes a peer without which a group would lack a majority that is ready for traffic. */
   static Optional<String> findObstacle(List<NodeConfig> round, ClusterStatus status) {
-    return streamPeers(round, status).flatMap(peer -> describeUnready(peer).stream()).findFirst();
+    return streamPeers(round, status)
+        .flatMap(peer -> describeInactive(peer).or(() -> describeCold(peer)).stream())
+        .findFirst();
   }
 
   /** Describes a peer that another command is about to restart. */
   static Optional<String> findCompetitor(List<NodeConfig> round, ClusterStatus status) {
     return streamPeers(round, status)
-        .filter(RestartPlan::isRestartAnnounced)
+        .filter(peer -> hasFlag(peer, SummaryMetrics.RESTART_ANNOUNCED))
         .map(peer -> peer.node().name() + " is about to restart")
         .findFirst();
   }
 
-  static Optional<String> describeUnready(NodeSummary node) {
-    if (!isActive(node)) {
-      return Optional.of(node.node().name() + " is " + node.getState());
-    }
-    return node.isWarmingUp()
-        ? Optional.of(node.node().name() + " is warming up")
+  static Optional<String> describeInactive(NodeSummary node) {
+    return isActive(node)
+        ? Optional.empty()
+        : Optional.of(node.node().name() + " is " + node.getState());
+  }
+
+  /** Every request would wait for such a node, whose code is not compiled yet. */
+  private static Optional<String> describeCold(NodeSummary node) {
+    return hasFlag(node, SummaryMetrics.COLD)
+        ? Optional.of(node.node().name() + " is not warm yet")
         : Optional.empty();
   }
 
-  private static boolean isRestartAnnounced(NodeSummary node) {
+  private static boolean hasFlag(NodeSummary node, String metric) {
     NodeReport report = node.report();
-    return report != null && report.getMetric(SummaryMetrics.RESTART_ANNOUNCED) != 0;
+    return report != null && report.getMetric(metric) != 0;
   }
 
   private static Stream<NodeSummary> streamPeers(List<NodeConfig> round, ClusterStatus status) {

@@ -75,7 +75,7 @@ public final class RollingRestart {
       if (!isSupervised) {
         starter.startStoppedNodes(unmanagedNodes, warmUpLimit);
       }
-      waitUntilClear(formatNames(round), () -> findUnreadyNode(round));
+      waitUntilClear(formatNames(round), () -> findInactiveNode(round));
       remainingNodes.removeAll(round);
     }
     return localNodes.size();
@@ -156,8 +156,13 @@ public final class RollingRestart {
       }
       owner.flatMap(found -> ProcessHandle.of(found.pid())).ifPresent(processes::add);
     }
-    processes.forEach(ProcessHandle::destroyForcibly);
-    waitUntilClear("the exit of " + formatNames(round), () -> findOldProcess(round, processes));
+    // The kernel frees each process's memory on the cores that a single machine's peers need.
+    int stepSize = cluster.config().isSingleMachine() ? 1 : processes.size();
+    for (int index = 0; index < processes.size(); index += stepSize) {
+      List<ProcessHandle> step = processes.subList(index, index + stepSize);
+      step.forEach(ProcessHandle::destroyForcibly);
+      waitUntilClear("the exit of " + formatNames(round), () -> findOldProcess(round, step));
+    }
     return unmanagedNodes;
   }
 
@@ -172,10 +177,10 @@ public final class RollingRestart {
     return Optional.empty();
   }
 
-  private Optional<String> findUnreadyNode(List<NodeConfig> round) throws IOException {
+  private Optional<String> findInactiveNode(List<NodeConfig> round) throws IOException {
     ClusterStatus status = queryStatus();
     return round.stream()
-        .flatMap(node -> RestartPlan.describeUnready(status.getSummary(node)).stream())
+        .flatMap(node -> RestartPlan.describeInactive(status.getSummary(node)).stream())
         .findFirst();
   }
 

@@ -45,12 +45,15 @@ class RestartPlanTest {
   }
 
   @Test
-  void waitsForAPeerThatIsStoppedOrAboutToRestart() {
+  void waitsForAPeerThatIsStoppedOrColdOrAboutToRestart() {
     reports.remove(getNode("risk-3"));
     reports.get(getNode("order-2")).metrics().put(SummaryMetrics.RESTART_ANNOUNCED, 1L);
+    reports.get(getNode("reply-2")).metrics().put(SummaryMetrics.COLD, 1L);
 
     assertThat(RestartPlan.findObstacle(List.of(getNode("risk-1")), getStatus()))
         .contains("risk-3 is down");
+    assertThat(RestartPlan.findObstacle(List.of(getNode("reply-1")), getStatus()))
+        .contains("reply-2 is not warm yet");
     assertThat(RestartPlan.findCompetitor(List.of(getNode("order-1")), getStatus()))
         .contains("order-2 is about to restart");
     assertThat(RestartPlan.findCompetitor(List.of(getNode("order-2")), getStatus())).isEmpty();

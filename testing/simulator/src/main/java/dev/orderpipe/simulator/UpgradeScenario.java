@@ -32,8 +32,9 @@ final class UpgradeScenario implements Scenario {
     NONE,
     LEADER_CRASH,
     REPLICA_CRASH,
-    /** The stages then rewind, often to a checkpoint of version 1. */
     STAGE_CRASH,
+    /** Two risk replicas disagree before version 2 has a stable checkpoint. */
+    REWIND,
     POWER_LOSS
   }
 
@@ -51,9 +52,10 @@ final class UpgradeScenario implements Scenario {
 
   @Override
   public SimulatedCluster createCluster(Simulation simulation) throws IOException {
+    ClusterSpec spec = ClusterSpec.createDefault();
     return new SimulatedCluster(
         simulation,
-        ClusterSpec.createDefault(),
+        fault == Fault.NONE ? spec : spec.withTinySettings(simulation.createRandom()),
         GatewaySettings.DEFAULT,
         Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 200));
   }
@@ -117,7 +119,7 @@ final class UpgradeScenario implements Scenario {
     }
 
     private void activateVersion() {
-      requestActivation(this::injectFault);
+      requestActivation(fault == Fault.REWIND ? this::forceRewind : this::injectFault);
       for (int attempt = 1; !isActivated(); attempt++) {
         if (attempt == MAX_ACTIVATION_ATTEMPTS) {
           throw new CheckFailure(UpgradeScenario.class, "the version was not activated");
@@ -142,7 +144,7 @@ final class UpgradeScenario implements Scenario {
           .getSimulation()
           .runFor(Duration.ofNanos(1000L * Draws.drawLogUniform(random, 200, 200_000)));
       switch (fault) {
-        case NONE -> {}
+        case NONE, REWIND -> {}
         case LEADER_CRASH -> restartAfterCrash(cluster.findLeader(0).stream().toList());
         case REPLICA_CRASH -> restartAfterCrash(List.of(Draws.drawElement(random, drawStage())));
         case STAGE_CRASH -> restartAfterCrash(drawStage());
@@ -151,6 +153,26 @@ final class UpgradeScenario implements Scenario {
           restartAfterCrash(cluster.getNodes());
         }
       }
+    }
+
+    private void forceRewind() {
+      List<SimulatedNode> replicas = cluster.getGroup(0, Role.RISK);
+      int epoch = replicas.getFirst().getStatus().orElseThrow().epoch();
+      replicas.forEach(node -> node.getDataDisk().setStalled(true));
+      progress.awaitCondition("the version is activated", this::isActivated, TIMEOUT);
+      replicas.getFirst().crash();
+      replicas.getLast().getObserver().setWrongDecisionArmed(true);
+      progress.awaitCondition(
+          "the partition rewinds",
+          () ->
+              cluster
+                  .findLeader(0)
+                  .flatMap(SimulatedNode::getStatus)
+                  .filter(status -> status.epoch() > epoch)
+                  .isPresent(),
+          TIMEOUT);
+      replicas.forEach(node -> node.getDataDisk().setStalled(false));
+      replicas.getFirst().startIfDown();
     }
 
     private void expectOldBuildToStop(boolean erasesDisk) {

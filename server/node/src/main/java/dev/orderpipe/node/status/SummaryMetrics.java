@@ -15,6 +15,7 @@ public final class SummaryMetrics {
   public static final String MAX_OPEN_ORDERS = "risk_max_open_orders";
   public static final String UNDATED_IDS_FULL_SECONDS = "order_undated_ids_full_seconds";
   public static final String WARMING_UP = "node_warming_up";
+  public static final String COLD = "node_cold";
   public static final String RESTART_ANNOUNCED = "node_restart_announced";
   public static final String ACTIVE_VERSION = "node_active_version";
   public static final String MIN_VERSION = "node_min_version";
@@ -34,6 +35,7 @@ public final class SummaryMetrics {
                   .flatMap(limit -> Stream.of(limit.getUsedMetric(), limit.getMaxMetric())),
               Stream.of(
                   WARMING_UP,
+                  COLD,
                   RESTART_ANNOUNCED,
                   ACTIVE_VERSION,
                   MIN_VERSION,

@@ -8,9 +8,6 @@ import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +19,7 @@ import java.util.regex.Pattern;
  */
 public final class OwnerFile {
   public static final String NAME = "owner-info";
-  private static final int MAX_LENGTH = 4096;
+  public static final int MAX_LENGTH = 4096;
   private static final int SETTING_COUNT = 6;
 
   /** The log holds these settings, and {@code resize} changes them. */
@@ -52,15 +49,6 @@ public final class OwnerFile {
   /** Returns the lines that all nodes of {@code cluster} record, and that may never change. */
   public static List<String> formatFixedSettings(ClusterConfig cluster) {
     return List.of(formatPartitionCount(cluster), formatDatagramBytes(cluster));
-  }
-
-  /** Returns the recorded lines, or none. It takes no lock, so the node may be running. */
-  public static List<String> readSettings(Path dataDirectory) {
-    try (InputStream input = Files.newInputStream(dataDirectory.resolve(NAME))) {
-      return parseLines(input.readNBytes(MAX_LENGTH));
-    } catch (IOException _) {
-      return List.of();
-    }
   }
 
   /** Returns the recorded cluster ID, in hexadecimal, if it is not that of this cluster. */
@@ -106,7 +94,8 @@ public final class OwnerFile {
     }
   }
 
-  private static List<String> parseLines(byte[] content) {
+  /** Returns the settings in the {@code content} of a file, or none if it is corrupt. */
+  public static List<String> parseLines(byte[] content) {
     List<String> lines = new String(content, US_ASCII).lines().toList();
     if (lines.size() != SETTING_COUNT + 1) {
       return List.of();

@@ -4,6 +4,7 @@ import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,12 +69,21 @@ final class FixedSettings {
     }
     try (Stream<Path> directories = Files.list(root)) {
       for (Path directory : directories.toList()) {
-        List<String> settings = OwnerFile.readSettings(directory);
+        List<String> settings = readSettings(directory);
         if (settings.contains(OwnerFile.formatClusterId(cluster.config()))) {
           owners.put(directory, settings);
         }
       }
     }
     return owners;
+  }
+
+  /** Takes no lock, because the node may be running. */
+  private static List<String> readSettings(Path dataDirectory) {
+    try (InputStream input = Files.newInputStream(dataDirectory.resolve(OwnerFile.NAME))) {
+      return OwnerFile.parseLines(input.readNBytes(OwnerFile.MAX_LENGTH));
+    } catch (IOException _) {
+      return List.of();
+    }
   }
 }

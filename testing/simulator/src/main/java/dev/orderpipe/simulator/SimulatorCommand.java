@@ -19,12 +19,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Simulates a whole cluster under faults, once per seed. Exits with 1 if a seed fails.")
 public final class SimulatorCommand implements Callable<Integer> {
-  /**
-   * Only a full collection frees the native memory of a cluster that reached the old generation, and
-   * that memory exerts no pressure on the heap.
-   */
-  private static final int SEEDS_PER_THREAD_AND_COLLECTION = 8;
-
   @Parameters(index = "0", paramLabel = "SEED", description = "The first seed.")
   private long firstSeed;
 
@@ -103,9 +97,6 @@ public final class SimulatorCommand implements Callable<Integer> {
       report.addSuccess(executeRun(new SeedRun(seed)));
     } catch (IOException | RuntimeException | Error failure) {
       report.addFailure(seed, failure);
-    }
-    if (seed % ((long) SEEDS_PER_THREAD_AND_COLLECTION * threadCount) == 0) {
-      System.gc();
     }
   }
 }

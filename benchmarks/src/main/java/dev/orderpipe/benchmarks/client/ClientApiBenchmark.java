@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
 /**
- * Sends deposits through both client APIs in a closed loop, and prints rate, latency, CPU time and
+ * Sends dated deposits through both client APIs in a closed loop, and prints rate, latency, CPU time and
  * allocation. Its only argument is the directory of a running cluster, whose accounts it changes.
  */
 public final class ClientApiBenchmark {
@@ -67,7 +67,7 @@ public final class ClientApiBenchmark {
       startMeasurement();
       while (isSending() || latenciesNs.getTotalCount() < submittedCount) {
         while (submittedCount - latenciesNs.getTotalCount() < outstandingCount && isSending()) {
-          Reason refusal = gateway.submit(createDeposit(), System.nanoTime());
+          Reason refusal = gateway.submit(createDeposit(gateway.getTradingDay(0)), System.nanoTime());
           if (refusal != null) {
             throw new IOException("a request was refused as " + refusal);
           }
@@ -87,7 +87,7 @@ public final class ClientApiBenchmark {
         permits.acquireUninterruptibly();
         long submitNs = System.nanoTime();
         client
-            .submit(createDeposit())
+            .submit(createDeposit(client.getTradingDay(0)))
             .thenAccept(
                 result -> {
                   // The action runs on the submitting thread if the future is already complete.
@@ -116,10 +116,10 @@ public final class ClientApiBenchmark {
     return System.nanoTime() - startNs < RUN_NS;
   }
 
-  private Request createDeposit() {
+  private Request createDeposit(int tradingDay) {
     id.setLength(0);
     id.append(idPrefix).append('-').append(++submittedCount);
-    return request.setDeposit(submittedCount % access.config().accountCount() + 1, id, 1);
+    return request.setDeposit(submittedCount % access.config().accountCount() + 1, id, 1).setTradingDay(tradingDay);
   }
 
   private void recordResult(long submitNs, Result result) {

@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
 import java.util.function.IntConsumer;
@@ -56,14 +57,16 @@ final class SharedSocket implements AutoCloseable {
     listener.accept(selectPartition());
   }
 
-  /** The envelope is not authenticated yet. Partition 0 gets, and rejects, an invalid one. */
+  /** The datagram is not authenticated yet. Partition 0 gets, and rejects, an invalid one. */
   private int selectPartition() {
-    if (datagramLength < EnvelopeDecoder.BLOCK_LENGTH) {
-      return 0;
+    int partition =
+        SlotDatagram.findPartition(datagram.byteArray(), datagramOffset, datagramLength);
+    if (partition < 0 && datagramLength >= EnvelopeDecoder.BLOCK_LENGTH) {
+      envelope.wrap(
+          datagram, datagramOffset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
+      partition = envelope.partition();
     }
-    envelope.wrap(
-        datagram, datagramOffset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
-    return envelope.partition() < partitionCount ? envelope.partition() : 0;
+    return partition >= 0 && partition < partitionCount ? partition : 0;
   }
 
   /** Receives only the datagram that is being dispatched. */

@@ -70,7 +70,7 @@ final class SyntheticLog {
   /** Most even numbers are orders. */
   private void appendRequest(int number) {
     int orderNumber = number % 2 == 0 ? number : (number & -2) - 2 * (number % 5);
-    long account = 1 + Math.floorMod(orderNumber / 2, ACCOUNT_COUNT);
+    long account = 1L + Math.floorMod(orderNumber / 2, ACCOUNT_COUNT);
     formatId(number, id);
     if (number % 21 == 0 || number < 2 * ACCOUNT_COUNT) {
       request.encodeTransfer(RecordType.DEPOSIT, account, id, 1_000_000);

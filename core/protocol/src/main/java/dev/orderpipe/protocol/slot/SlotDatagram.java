@@ -22,7 +22,8 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
   /** The first byte, where the transport's envelope has its format version. */
   public static final byte FORMAT = 0x53;
 
-  private static final int HEADER_BYTES = 1 + Long.BYTES + 2 * Short.BYTES;
+  private static final int PARTITION_OFFSET = 1 + Long.BYTES;
+  private static final int HEADER_BYTES = PARTITION_OFFSET + 2 * Short.BYTES;
   private static final int MAX_BYTES =
       HEADER_BYTES + 1 + SlotTable.MAX_ENCODED_BYTES + Authenticator.TAG_BYTES;
 
@@ -39,6 +40,13 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
     byte[] data = Arrays.copyOf(output.array(), output.position() + Authenticator.TAG_BYTES);
     authenticators.getAuthenticator(principal).sign(data, 0, output.position());
     return data;
+  }
+
+  /** Returns the partition that the bytes name, unauthenticated, or -1 for another format. */
+  public static int findPartition(byte[] data, int offset, int length) {
+    return length < HEADER_BYTES || data[offset] != FORMAT
+        ? -1
+        : ByteBuffer.wrap(data).order(ByteOrder.LITTLE_ENDIAN).getChar(offset + PARTITION_OFFSET);
   }
 
   /** Returns null unless the bytes are an authentic, well-formed datagram of the cluster. */

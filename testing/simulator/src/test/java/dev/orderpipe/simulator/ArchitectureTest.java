@@ -42,6 +42,7 @@ class ArchitectureTest {
               "dev.orderpipe.storage",
               "dev.orderpipe.replica",
               "dev.orderpipe.stages",
+              "dev.orderpipe.migration",
               "dev.orderpipe.node",
               "dev.orderpipe.client");
 

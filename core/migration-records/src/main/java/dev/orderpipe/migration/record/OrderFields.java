@@ -19,7 +19,6 @@ public final class OrderFields {
   private static final int INSTRUMENT_BYTES = 7;
   private static final int LENGTH_BITS = 3;
 
-  static final int MAX_ORDER_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + 3 * Long.BYTES;
   static final int MAX_CANCEL_BYTES = FIXED_BYTES + INSTRUMENT_BYTES + 3 * Long.BYTES;
 
   private long instrument;

@@ -4,7 +4,6 @@ import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,23 +13,7 @@ import org.jspecify.annotations.Nullable;
  * thread, which is far cheaper than two wake-ups, and otherwise runs on one of several workers.
  */
 public final class ReadPool<R extends ReadPool.Read> {
-  /** Whether a stamped request waits for the reads. */
-  public enum Purpose {
-    STAMPED("reader-", 8),
-    /**
-     * Has its own workers, and delivers no result after a failure: a file may be closed meanwhile.
-     */
-    UNSTAMPED("prefetch-reader-", 4);
-
-    private final String workerPrefix;
-    private final int workerCount;
-
-    Purpose(String workerPrefix, int workerCount) {
-      this.workerPrefix = workerPrefix;
-      this.workerCount = workerCount;
-    }
-  }
-
+  private static final int WORKER_COUNT = 4;
   private static final int MAX_PENDING_READS = 64;
 
   /** The parameters, buffers and result of one read. */
@@ -38,7 +21,7 @@ public final class ReadPool<R extends ReadPool.Read> {
     /** Returns false, and may be called again, if it would block and {@code mode} forbids that. */
     boolean execute(ReadMode mode) throws IOException;
 
-    /** Runs on the polling thread after {@link #execute} succeeded, except for a prefetch. */
+    /** Runs on the polling thread after {@link #execute} succeeded. */
     void deliverResult();
 
     /** Runs on the polling thread before each blocking {@link #execute}. */
@@ -46,22 +29,17 @@ public final class ReadPool<R extends ReadPool.Read> {
   }
 
   private final StoreRuntime runtime;
-  private final Purpose purpose;
   private final ArrayDeque<ReadJob> idleJobs = new ArrayDeque<>();
   private final AtomicLong cachedReadCount;
   private final AtomicLong blockingReadCount;
   private int pendingResultCount;
 
-  /** The pending results whose worker has not finished. */
-  private final AtomicInteger runningReadCount = new AtomicInteger();
-
-  public ReadPool(StoreRuntime runtime, Purpose purpose, Supplier<R> factory) {
-    this.purpose = purpose;
+  public ReadPool(StoreRuntime runtime, Supplier<R> factory) {
     this.runtime = runtime;
     cachedReadCount = runtime.registerMetric("cached_reads_total");
     blockingReadCount = runtime.registerMetric("blocking_reads_total");
     for (int i = 0; i < MAX_PENDING_READS; i++) {
-      idleJobs.add(new ReadJob(factory.get(), purpose.workerPrefix + i % purpose.workerCount));
+      idleJobs.add(new ReadJob(factory.get(), "reader-" + i % WORKER_COUNT));
     }
   }
 
@@ -75,75 +53,49 @@ public final class ReadPool<R extends ReadPool.Read> {
   }
 
   /** Starts the idle read. It may deliver its result at once. Its failure fails the store. */
-  public ReadMode startRead() {
-    return idleJobs.pop().start(/* isPrefetch= */ false);
-  }
-
-  /**
-   * Starts the idle read only to fill the page cache. Its failure is ignored, because its file may
-   * be closed meanwhile.
-   */
-  public ReadMode startPrefetch() {
-    return idleJobs.pop().start(/* isPrefetch= */ true);
+  public void startRead() {
+    idleJobs.pop().start();
   }
 
   public boolean hasPendingResults() {
     return pendingResultCount > 0;
   }
 
-  /** Returns false once the pending results only await their completions. */
-  public boolean hasRunningReads() {
-    return runningReadCount.get() > 0;
-  }
-
   private final class ReadJob implements Worker.Job {
     private final R read;
     private final String workerName;
     private @Nullable Worker worker;
-    private boolean isPrefetch;
 
     ReadJob(R read, String workerName) {
       this.read = read;
       this.workerName = workerName;
     }
 
-    ReadMode start(boolean isPrefetch) {
-      this.isPrefetch = isPrefetch;
-      pendingResultCount += isPrefetch ? 0 : 1;
+    void start() {
+      pendingResultCount++;
       try {
         if (read.execute(ReadMode.CACHED_ONLY)) {
           cachedReadCount.incrementAndGet();
           complete(null);
         } else {
           submitToWorker();
-          return ReadMode.BLOCKING;
         }
       } catch (IOException e) {
         complete(e);
       }
-      return ReadMode.CACHED_ONLY;
     }
 
     @Override
     public void run() throws IOException {
-      try {
-        read.execute(ReadMode.BLOCKING);
-      } finally {
-        runningReadCount.addAndGet(isPrefetch ? 0 : -1);
-      }
+      read.execute(ReadMode.BLOCKING);
     }
 
     @Override
     public void complete(@Nullable IOException failure) {
       idleJobs.push(this);
-      if (isPrefetch) {
-        return;
-      }
       if (failure == null) {
         pendingResultCount--;
         read.deliverResult();
-      } else if (purpose == Purpose.UNSTAMPED) {
-        pendingResultCount--;
       } else {
         // The result stays pending, so no caller can mistake the failure for an absent entry.
         runtime.recordFailure(failure);
@@ -155,7 +107,6 @@ public final class ReadPool<R extends ReadPool.Read> {
         worker = runtime.getWorker(workerName, Priority.LATENCY_CRITICAL);
       }
       blockingReadCount.incrementAndGet();
-      runningReadCount.addAndGet(isPrefetch ? 0 : 1);
       read.prepareBlockingRead();
       worker.submit(this);
     }

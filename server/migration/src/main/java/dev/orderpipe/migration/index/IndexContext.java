@@ -1,6 +1,5 @@
 package dev.orderpipe.migration.index;
 
-import dev.orderpipe.migration.block.ReadPool;
 import dev.orderpipe.migration.block.StoreRuntime;
 import dev.orderpipe.storage.StorageSettings;
 
@@ -11,10 +10,8 @@ record IndexContext(
     RecentMemoryPool recentPool,
     RunWriter runWriter,
     SegmentPool segmentPool,
-    SegmentLoader segmentLoader,
     LocatorMaintenance maintenance,
-    LookupResolver stampedResolver,
-    LookupResolver unstampedResolver) {
+    LookupResolver resolver) {
 
   static IndexContext createForDays(StoreRuntime runtime, StorageSettings settings) {
     long memoryCapBytes = settings.indexMemoryCapBytes() - getArchiveMemoryCapBytes(settings);
@@ -25,10 +22,6 @@ record IndexContext(
     IndexLayout layout =
         new IndexLayout(Math.max(4, settings.runBits() - 3), /* maxPendingFlushes= */ 9);
     return create(runtime, layout, getArchiveMemoryCapBytes(settings), "archive_");
-  }
-
-  LookupResolver getResolver(ReadPool.Purpose purpose) {
-    return purpose == ReadPool.Purpose.STAMPED ? stampedResolver : unstampedResolver;
   }
 
   /** Returns from a sixteenth to a quarter of the index's memory, and 16 MiB if that is between. */
@@ -47,9 +40,7 @@ record IndexContext(
         new RecentMemoryPool(runtime, layout),
         new RunWriter(runtime, layout),
         segmentPool,
-        new SegmentLoader(runtime.getFiles(), layout, segmentPool),
         new LocatorMaintenance(runtime, layout, segmentPool),
-        new LookupResolver(runtime, layout, ReadPool.Purpose.STAMPED),
-        new LookupResolver(runtime, layout, ReadPool.Purpose.UNSTAMPED));
+        new LookupResolver(runtime, layout));
   }
 }

@@ -16,7 +16,7 @@ final class IndexRead implements ReadPool.Read {
   private final Block block = new Block();
   private final int[] values = new int[IndexLayout.MAX_BLOCK_ENTRIES];
 
-  /** A private copy of the key, because the caller reuses a prefetched lookup at once. */
+  /** A private copy of the key, which a worker may read. */
   private final Lookup result = new Lookup();
 
   private Lookup target = result;

@@ -1,5 +1,6 @@
 package dev.orderpipe.migration.index;
 
+import dev.orderpipe.migration.block.BlockFile;
 import dev.orderpipe.migration.block.FileSeries;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.StoredFile;
@@ -50,8 +51,18 @@ final class LocatorLoader {
     Locator locator = new Locator(names, runs);
     for (int i = 0; i < runs.getCount(); i++) {
       StoredFile storedFile = seriesByLevel.get(runs.level()).getFile(runs.first() + i);
-      locator.setSegment(i, context.segmentLoader().loadSegment(storedFile));
+      locator.setSegment(i, loadSegment(storedFile));
     }
     return locator;
+  }
+
+  /** Opens a segment, which gets memory in preference to those that are loaded later. */
+  private Segment loadSegment(StoredFile storedFile) throws IOException {
+    BlockFile file =
+        BlockFile.open(
+            context.runtime().getFiles(), storedFile, context.layout().getSegmentBlockCount());
+    return context.segmentPool().getAvailableCount() > 0
+        ? Segment.load(context.layout(), file, context.segmentPool().takeBuffer())
+        : new Segment(null, file);
   }
 }

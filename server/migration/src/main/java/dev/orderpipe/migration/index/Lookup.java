@@ -9,7 +9,6 @@ public final class Lookup {
   private long fingerprint;
   private long tags;
   private long searchedCount;
-  private int excludedRunCount;
 
   Lookup() {}
 
@@ -47,15 +46,6 @@ public final class Lookup {
     this.searchedCount = searchedCount;
   }
 
-  /** Returns how many of the day's first runs are known to lack the key. Runs never change. */
-  int getExcludedRunCount() {
-    return excludedRunCount;
-  }
-
-  void setExcludedRunCount(int excludedRunCount) {
-    this.excludedRunCount = excludedRunCount;
-  }
-
   boolean isFound() {
     return sequence != 0;
   }
@@ -69,7 +59,6 @@ public final class Lookup {
     this.keyHigh = keyHigh;
     this.keyLow = keyLow;
     searchedCount = 0;
-    excludedRunCount = 0;
     setEntry(0, 0, 0);
   }
 

@@ -8,28 +8,13 @@ public final class LookupBatch {
   /** Small enough that a group's cache lines stay in the first-level cache. */
   static final int MAX_GROUP_SIZE = 192;
 
-  private final ReadListener readListener;
   private Lookup[] lookups = {new Lookup()};
   private int size;
   private int startedCount;
-  private boolean isPrefetched;
-
-  public LookupBatch() {
-    this((_, _) -> {});
-  }
-
-  public LookupBatch(ReadListener readListener) {
-    this.readListener = readListener;
-  }
-
-  ReadListener getReadListener() {
-    return readListener;
-  }
 
   public void clear() {
     size = 0;
     startedCount = 0;
-    isPrefetched = false;
   }
 
   /** Adds a lookup of a 96-bit key. Keys must be uniformly distributed, as a keyed hash is. */
@@ -68,16 +53,6 @@ public final class LookupBatch {
 
   void setStartedCount(int startedCount) {
     this.startedCount = startedCount;
-  }
-
-  boolean isPrefetched() {
-    return isPrefetched;
-  }
-
-  /** Lets the lookups start again, with what the prefetch has learned. */
-  void endPrefetch() {
-    startedCount = 0;
-    isPrefetched = true;
   }
 
   private void doubleCapacity() {

@@ -12,17 +12,13 @@ final class LookupResolver {
   private final RecentSearch recentSearch = new RecentSearch();
   private final LocatorSearch search;
 
-  LookupResolver(StoreRuntime runtime, IndexLayout layout, ReadPool.Purpose purpose) {
-    reads = new ReadPool<>(runtime, purpose, () -> new IndexRead(layout));
+  LookupResolver(StoreRuntime runtime, IndexLayout layout) {
+    reads = new ReadPool<>(runtime, () -> new IndexRead(layout));
     search = new LocatorSearch(layout);
   }
 
   boolean hasPendingResults() {
     return reads.hasPendingResults();
-  }
-
-  boolean hasRunningReads() {
-    return reads.hasRunningReads();
   }
 
   boolean hasIdleRead() {
@@ -33,17 +29,11 @@ final class LookupResolver {
    * Starts the lookups from {@code first} to before {@code end}. Returns the index of the first one
    * that was not started, which is below {@code end} if all reads are busy.
    */
-  int startGroup(DayIndex day, LookupBatch batch, int first, int end, boolean isPrefetch) {
+  int startGroup(DayIndex day, LookupBatch batch, int first, int end) {
     int missingCount =
         recentSearch.search(day.getRecentEntries(), day.getExactCount(), batch, first, end);
     int endRun = day.getFirstExactRun();
-    if (batch.isPrefetched()) {
-      missingCount = recentSearch.dropExcludedKeys(batch, missingCount, endRun);
-    }
     search.search(day.getLocators(), endRun, recentSearch.getMissingKeys(), missingCount);
-    for (int i = 0; isPrefetch && i < missingCount; i++) {
-      batch.get(recentSearch.getBatchIndex(i)).setExcludedRunCount(search.hasMatch(i) ? 0 : endRun);
-    }
     for (int i = search.findNextMatch(0); i >= 0; i = search.findNextMatch(i + 1)) {
       int batchIndex = recentSearch.getBatchIndex(i);
       if (!reads.hasIdleRead()) {
@@ -52,9 +42,7 @@ final class LookupResolver {
       reads
           .getIdleRead()
           .setTarget(batch.get(batchIndex), search.getCandidates(i), day.getRunFiles());
-      batch
-          .getReadListener()
-          .onReadStarted(batchIndex, isPrefetch ? reads.startPrefetch() : reads.startRead());
+      reads.startRead();
     }
     return end;
   }

@@ -29,18 +29,6 @@ final class RecentSearch {
     return selectMissing(recent, exactCount, batch, first, end - first);
   }
 
-  /** Drops the missing keys that all runs before {@code endRun} lack. Returns how many remain. */
-  int dropExcludedKeys(LookupBatch batch, int missingCount, int endRun) {
-    int count = 0;
-    for (int i = 0; i < missingCount; i++) {
-      if (batch.get(missingIndexes[i]).getExcludedRunCount() < endRun) {
-        keys[count] = keys[i];
-        missingIndexes[count++] = missingIndexes[i];
-      }
-    }
-    return count;
-  }
-
   long[] getMissingKeys() {
     return keys;
   }

@@ -3,7 +3,6 @@ package dev.orderpipe.migration.index;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.migration.block.ReadPool.Purpose;
 import dev.orderpipe.migration.block.StoreRuntime;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
@@ -70,33 +69,15 @@ public final class RequestIndex implements AutoCloseable {
   public static RequestIndex load(
       Environment environment, FileStore store, StorageSettings settings, List<StoredFile> snapshot)
       throws IOException {
-    return preload(environment, store, settings, List.of()).load(snapshot);
-  }
-
-  /** Loads one snapshot. */
-  public interface Loader {
-    RequestIndex load(List<StoredFile> snapshot) throws IOException;
-  }
-
-  /** Reads the locators of {@code localSnapshot}, most of which a later one shares. Blocking. */
-  public static Loader preload(
-      Environment environment,
-      FileStore store,
-      StorageSettings settings,
-      List<StoredFile> localSnapshot)
-      throws IOException {
-    IndexContext context =
-        StoreRuntime.load(
-            "legacy_index",
-            environment,
-            store,
-            runtime -> IndexContext.createForDays(runtime, settings));
-    IndexContext archiveContext = IndexContext.createForArchive(context.runtime(), settings);
-    context.segmentLoader().preloadSegments(localSnapshot);
-    return snapshot -> {
-      context.segmentLoader().releaseSegmentsNotIn(snapshot);
-      return context.runtime().runLoader(_ -> new RequestIndex(context, archiveContext, snapshot));
-    };
+    return StoreRuntime.load(
+        "legacy_index",
+        environment,
+        store,
+        runtime ->
+            new RequestIndex(
+                IndexContext.createForDays(runtime, settings),
+                IndexContext.createForArchive(runtime, settings),
+                snapshot));
   }
 
   /**
@@ -124,38 +105,14 @@ public final class RequestIndex implements AutoCloseable {
       return false;
     }
     // Only without a stall are all entries that have no file among the cached ones.
-    startLookups(Purpose.STAMPED, batch, /* isPrefetch= */ false);
+    startLookups(batch);
     context.runtime().checkFailure();
     batchInsertCount = 0;
     for (int i = 0; i < days.size(); i++) {
       days.get(i).populateRing();
       days.get(i).prioritizeLateFlush();
     }
-    return isResolved(Purpose.STAMPED, batch);
-  }
-
-  /** Returns whether {@link #resolve} waits for a read that is still in progress. */
-  public boolean hasRunningReads() {
-    return context.stampedResolver().hasRunningReads()
-        || archiveContext.stampedResolver().hasRunningReads();
-  }
-
-  /**
-   * Starts the reads of a later {@code batch}. It may be reused at once, or be passed to {@link
-   * #resolve} in its turn, which then repeats few probes of the locators.
-   */
-  public void prefetch(LookupBatch batch) {
-    startLookups(Purpose.STAMPED, batch, /* isPrefetch= */ true);
-    batch.endPrefetch();
-  }
-
-  /**
-   * Continues lookups whose results are only hints, without delaying {@link #resolve}. Returns
-   * whether all their reads have ended.
-   */
-  public boolean resolveUnstamped(LookupBatch batch) {
-    startLookups(Purpose.UNSTAMPED, batch, /* isPrefetch= */ false);
-    return isResolved(Purpose.UNSTAMPED, batch);
+    return isResolved(batch);
   }
 
   /** Returns whether the key of a resolved {@code lookup} is present now, and sets its entry. */
@@ -246,23 +203,22 @@ public final class RequestIndex implements AutoCloseable {
     context.runtime().close();
   }
 
-  private boolean isResolved(Purpose purpose, LookupBatch batch) {
+  private boolean isResolved(LookupBatch batch) {
     return batch.getStartedCount() == batch.size()
-        && !context.getResolver(purpose).hasPendingResults()
-        && !archiveContext.getResolver(purpose).hasPendingResults();
+        && !context.resolver().hasPendingResults()
+        && !archiveContext.resolver().hasPendingResults();
   }
 
-  private void startLookups(Purpose purpose, LookupBatch batch, boolean isPrefetch) {
+  private void startLookups(LookupBatch batch) {
     while (batch.getStartedCount() < batch.size()) {
       int first = batch.getStartedCount();
       int end = batch.findGroupEnd(first, LookupBatch.MAX_GROUP_SIZE);
       DayIndex day = getDay(batch.get(first).getDay());
-      LookupResolver resolver = (day == null ? context : day.getContext()).getResolver(purpose);
+      LookupResolver resolver = (day == null ? context : day.getContext()).resolver();
       if (!resolver.hasIdleRead()) {
         return;
       }
-      batch.setStartedCount(
-          day == null ? end : resolver.startGroup(day, batch, first, end, isPrefetch));
+      batch.setStartedCount(day == null ? end : resolver.startGroup(day, batch, first, end));
     }
   }
 

@@ -10,7 +10,6 @@ import dev.orderpipe.migration.record.MigrationDecoder;
 import dev.orderpipe.migration.record.MigrationEncoder;
 import dev.orderpipe.migration.record.OutputRecords;
 import dev.orderpipe.migration.stage.LegacyStage;
-import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.storage.CorruptFileException;
@@ -45,7 +44,7 @@ public final class LegacyOrderStage implements LegacyStage {
       throws IOException {
     this.store = store;
     OrderStageFile file = OrderStageFile.read(store, snapshot);
-    index = RequestIndex.preload(environment, store, settings, List.of()).load(snapshot);
+    index = RequestIndex.load(environment, store, settings, snapshot);
     state = file.state();
     orderIds = file.orderIds();
     earlierRequests = new EarlierRequests(index, orderIds, RetentionLimits.DEFAULT);

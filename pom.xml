@@ -276,6 +276,22 @@
         <artifactId>quickfixj-messages-fix44</artifactId>
         <version>2.3.1</version>
       </dependency>
+      <dependency>
+        <groupId>org.quickfixj</groupId>
+        <artifactId>quickfixj-messages-fix42</artifactId>
+        <version>2.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-codec-http</artifactId>
+        <version>4.2.21.Final</version>
+        <exclusions>
+          <exclusion>
+            <groupId>io.netty</groupId>
+            <artifactId>netty-codec-compression</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
       <!-- QuickFIX/J brings 2.1.4, which lacks later security fixes. -->
       <dependency>
         <groupId>org.apache.mina</groupId>

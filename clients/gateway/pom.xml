@@ -28,6 +28,10 @@
       <artifactId>philadelphia-fix44</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>
@@ -43,6 +47,11 @@
     <dependency>
       <groupId>org.quickfixj</groupId>
       <artifactId>quickfixj-messages-fix44</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-messages-fix42</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -35,6 +35,11 @@
     </dependency>
     <dependency>
       <groupId>org.quickfixj</groupId>
+      <artifactId>quickfixj-messages-fix42</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quickfixj</groupId>
       <artifactId>quickfixj-messages-fix44</artifactId>
       <scope>test</scope>
     </dependency>

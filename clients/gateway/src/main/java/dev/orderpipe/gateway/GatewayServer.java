@@ -3,46 +3,67 @@ package dev.orderpipe.gateway;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.fix.store.StoreDirectory;
+import dev.orderpipe.gateway.http.ApiHandler;
 import dev.orderpipe.gateway.http.ApiServer;
+import dev.orderpipe.gateway.monitoring.GatewayMetrics;
+import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.IoLoop;
+import dev.orderpipe.gateway.net.IoThread;
 import dev.orderpipe.gateway.net.TcpServer;
+import dev.orderpipe.gateway.net.TlsIdentity;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway process. One thread polls the FIX connections and the cluster session. */
-public final class GatewayServer {
-  /**
-   * The front ends of a gateway.
-   *
-   * @param fix null to disable FIX
-   * @param http null to disable HTTP
-   */
+/**
+ * A gateway process. The polling thread has the cluster session and all FIX sessions, and other
+ * threads make most of the sockets' system calls.
+ */
+public final class GatewayServer implements Closeable {
+  /** The FIX front end. */
+  public record FixSettings(Endpoint endpoint, FieldPolicy fieldPolicy, StoreDirectory stores) {}
+
+  /** The front ends of a gateway, each null if it is disabled. */
   public record FrontEnds(
-      @Nullable Endpoint fix,
+      @Nullable FixSettings fix,
       @Nullable Endpoint http,
-      ClientRegistry clients,
-      FieldPolicy fieldPolicy) {}
+      @Nullable Endpoint metrics,
+      ClientRegistry clients) {}
 
-  /** Bounds the time for which an open FIX session outlives a change of its client's file. */
-  private static final long CLIENT_RELOAD_MILLIS = 100;
+  private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_IO_THREADS = 8;
+
+  /** The polling thread has other work, so it gets fewer connections than an I/O thread. */
+  private static final int IO_THREAD_WEIGHT = 3;
 
   /**
-   * The thread spins only while its waits are this short, when it nearly fills a core anyway. See
+   * A thread spins only while its waits are this short, when it nearly fills a core anyway. See
    * journal/fix-engine.md.
    */
   private static final PollingSettings POLLING =
@@ -51,81 +72,205 @@ public final class GatewayServer {
           TimeUnit.MICROSECONDS.toNanos(200),
           /* spinsForDisk= */ false);
 
-  private GatewayServer() {}
+  /** Closed in the reverse order of their creation. */
+  private final Deque<Closeable> resources = new ArrayDeque<>();
+
+  private final List<Agent> agents = new ArrayList<>();
+  private final List<IoThread> ioThreads = new ArrayList<>();
+  private final GatewayMetrics metrics = new GatewayMetrics();
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final Selector selector = Selector.open();
+  private final SystemEnvironment environment = new SystemEnvironment(POLLING, selector);
+  private final Clock clock = environment.getClock();
+  private final ConnectionLimit limit =
+      new ConnectionLimit(ConnectionLimit.computeMaxCount(), clock);
+
+  /** Reads the files of clients that connect. */
+  private final ExecutorService diskExecutor =
+      Executors.newSingleThreadExecutor(createThreadFactory("authenticate"));
+
+  private volatile boolean isStopRequested;
+
+  public GatewayServer() throws IOException {
+    resources.push(environment::close);
+    resources.push(diskExecutor::shutdown);
+  }
 
   /**
-   * Serves clients on the calling thread until the cluster session has ended for good.
+   * Serves clients on the calling thread, which must also call {@link #close}.
    *
    * @param readyListener called once all front ends listen
-   * @return the cause of the end
+   * @return why the cluster session has ended for good, or null after {@link #requestStop}
    */
-  public static String serveClients(
+  public @Nullable String serveClients(
       ClusterAccess access, GatewaySettings settings, FrontEnds frontEnds, Runnable readyListener)
       throws IOException {
-    Selector selector = Selector.open();
-    try (SystemEnvironment environment = new SystemEnvironment(POLLING, selector);
-        // A process that cannot bind its ports must fail before it fences the one that has them.
-        ServerSocketChannel fixListener = openListener(frontEnds.fix);
-        ServerSocketChannel httpListener = openListener(frontEnds.http);
-        Dispatcher dispatcher = new Dispatcher(environment, access, settings);
-        ScheduledExecutorService diskExecutor = Executors.newSingleThreadScheduledExecutor()) {
-      while (!dispatcher.finishConnect()) {
-        environment.runCycle(dispatcher);
+    FixSettings fix = frontEnds.fix;
+    // A process that cannot bind its ports must fail before it fences the one that has them.
+    ServerSocketChannel fixListener = openListener(fix == null ? null : fix.endpoint);
+    ServerSocketChannel httpListener = openListener(frontEnds.http);
+    ServerSocketChannel metricsListener = openListener(frontEnds.metrics);
+    Dispatcher dispatcher = new Dispatcher(environment, access, settings);
+    resources.push(dispatcher::close);
+    while (!dispatcher.finishConnect() && !isStopRequested) {
+      environment.runCycle(dispatcher);
+    }
+    agents.add(dispatcher);
+    ClientReloader clients = startReloading(frontEnds);
+    addMetrics(dispatcher);
+    if (httpListener != null || metricsListener != null) {
+      ApiServer http = new ApiServer(Math.min(coreCount, MAX_IO_THREADS), limit, metrics);
+      resources.push(http::close);
+      if (httpListener != null) {
+        http.serveApi(
+            Objects.requireNonNull(frontEnds.http),
+            httpListener,
+            new ApiHandler(clients, diskExecutor, dispatcher));
       }
-      ClientRegistry clients = frontEnds.clients;
-      Clock clock = environment.getClock();
-      SessionContext sessions =
-          new SessionContext(
-              clock,
-              clients,
-              new RequestQuota(dispatcher),
-              diskExecutor,
-              new OrderApplication(dispatcher, frontEnds.fieldPolicy));
-      sessions.reloadClients();
-      var _ =
-          diskExecutor.scheduleWithFixedDelay(
-              sessions::reloadClients, 0, CLIENT_RELOAD_MILLIS, TimeUnit.MILLISECONDS);
-      try (TcpServer fix =
-              frontEnds.fix == null
-                  ? null
-                  : new TcpServer(
-                      frontEnds.fix,
-                      Objects.requireNonNull(fixListener),
-                      selector,
-                      sessions::createConnection);
-          var _ =
-              frontEnds.http == null
-                  ? null
-                  : ApiServer.start(
-                      frontEnds.http, Objects.requireNonNull(httpListener), clients, dispatcher)) {
-        readyListener.run();
-        Agent agent = fix == null ? dispatcher : new PollingCycle(fix, dispatcher, clock);
-        String stopCause;
-        while ((stopCause = dispatcher.findStopCause()) == null) {
-          environment.runCycle(agent);
-        }
-        // Answers the waiting HTTP requests while their connections are open.
-        dispatcher.stopAcceptingCalls();
-        return stopCause;
+      if (metricsListener != null) {
+        http.serveMetrics(Objects.requireNonNull(frontEnds.metrics), metricsListener);
+      }
+    }
+    // Closed after FIX, whose unanswered requests are thus asked for again after a restart, but
+    // while the HTTP connections can still carry the results.
+    resources.push(dispatcher::close);
+    if (fix != null) {
+      startFix(fix, Objects.requireNonNull(fixListener), dispatcher, clients);
+    }
+    readyListener.run();
+    Agent cycle = new PollingCycle(agents.toArray(Agent[]::new), clock);
+    while (dispatcher.findStopCause() == null && !isStopRequested) {
+      environment.runCycle(cycle);
+      ioThreads.forEach(IoThread::checkRunning);
+    }
+    return dispatcher.findStopCause();
+  }
+
+  /** Makes {@link #serveClients} return. Thread-safe. */
+  public void requestStop() {
+    isStopRequested = true;
+    environment.wakeUp();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!resources.isEmpty()) {
+      try (Closeable _ = this) {
+        resources.pop().close();
       }
     }
   }
 
-  private static @Nullable ServerSocketChannel openListener(@Nullable Endpoint endpoint)
+  private @Nullable ServerSocketChannel openListener(@Nullable Endpoint endpoint)
       throws IOException {
-    return endpoint == null ? null : endpoint.openListener();
+    if (endpoint == null) {
+      return null;
+    }
+    ServerSocketChannel listener = endpoint.openListener();
+    resources.push(listener);
+    return listener;
   }
 
-  /** Forwards requests, and then reports, in the cycle in which they arrive. */
-  private record PollingCycle(TcpServer fix, Dispatcher dispatcher, Clock clock) implements Agent {
+  private ClientReloader startReloading(FrontEnds frontEnds) {
+    ClientReloader clients = new ClientReloader(frontEnds.clients, clock);
+    clients.watchDirectory();
+    clients.reloadClients();
+    resources.push(clients);
+    repeatTask("reload-clients", clients::reloadClients, ClientReloader.RELOAD_INTERVAL);
+    Stream.of(frontEnds.fix == null ? null : frontEnds.fix.endpoint, frontEnds.http)
+        .<TlsIdentity>mapMulti(
+            (endpoint, identities) -> {
+              if (endpoint != null && endpoint.tls() != null) {
+                identities.accept(endpoint.tls());
+              }
+            })
+        .distinct()
+        .forEach(tls -> repeatTask("reload-tls", tls::reloadIfChanged, TLS_RELOAD_INTERVAL));
+    return clients;
+  }
+
+  private void repeatTask(String threadName, Runnable task, Duration interval) {
+    ScheduledExecutorService executor =
+        Executors.newSingleThreadScheduledExecutor(createThreadFactory(threadName));
+    resources.push(executor::shutdown);
+    var _ = executor.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void startFix(
+      FixSettings fix, ServerSocketChannel listener, Dispatcher dispatcher, ClientReloader clients)
+      throws IOException {
+    RequestQuota quota = new RequestQuota(dispatcher);
+    SessionContext sessions =
+        new SessionContext(
+            clock,
+            clients,
+            fix.stores,
+            quota,
+            metrics,
+            diskExecutor,
+            new OrderApplication(dispatcher, fix.fieldPolicy));
+    resources.push(sessions::close);
+    List<IoLoop> loops = new ArrayList<>(List.of(new IoLoop(selector, environment::wakeUp, 1)));
+    for (int index = 1; index < Math.min(coreCount, MAX_IO_THREADS); index++) {
+      IoThread thread = new IoThread("fix-io-" + index, POLLING, IO_THREAD_WEIGHT);
+      resources.push(thread::close);
+      ioThreads.add(thread);
+      loops.add(thread.getLoop());
+    }
+    TcpServer server =
+        new TcpServer(fix.endpoint, listener, loops, limit, sessions::createConnection);
+    resources.push(server::close);
+    // Requests, and then reports, are forwarded in the cycle in which they arrive.
+    agents.addFirst(server);
+    agents.add(loops.getFirst());
+    metrics.addMetric(
+        "store_allocation_failures_total",
+        "Times that a FIX session's store could not grow.",
+        fix.stores::getAllocationFailureCount);
+  }
+
+  private void addMetrics(Dispatcher dispatcher) {
+    metrics.addMetric(
+        "available",
+        "1 while every partition accepts this gateway's orders.",
+        () -> dispatcher.findRefusalReason() == null ? 1 : 0);
+    metrics.addMetric("connections", "Open FIX and HTTP connections.", limit::getCount);
+    metrics.addMetric("max_connections", "The limit on connections.", limit::getMaxCount);
+    metrics.addMetric(
+        "connection_overflows_total",
+        "Connections that were closed because of that limit.",
+        limit::getOverflowCount);
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().daemon().name(name).factory();
+  }
+
+  private static final class PollingCycle implements Agent {
+    private final Agent[] agents;
+    private final Clock clock;
+
+    PollingCycle(Agent[] agents, Clock clock) {
+      this.agents = agents;
+      this.clock = clock;
+    }
+
     @Override
     public int doWork(long nowNs) {
-      return fix.doWork(nowNs) + dispatcher.doWork(clock.getMonotonicNs()) + fix.doWork(nowNs);
+      int workCount = 0;
+      for (Agent agent : agents) {
+        workCount += agent.doWork(workCount == 0 ? nowNs : clock.getMonotonicNs());
+      }
+      return workCount;
     }
 
     @Override
     public long getNextDeadlineNs() {
-      return Math.min(fix.getNextDeadlineNs(), dispatcher.getNextDeadlineNs());
+      long deadlineNs = Long.MAX_VALUE;
+      for (Agent agent : agents) {
+        deadlineNs = Math.min(deadlineNs, agent.getNextDeadlineNs());
+      }
+      return deadlineNs;
     }
   }
 }

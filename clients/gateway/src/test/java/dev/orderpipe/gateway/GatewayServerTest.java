@@ -7,6 +7,7 @@ import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
+import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
@@ -48,17 +49,22 @@ class GatewayServerTest {
     ClusterAccess access = bindNodeSockets();
     try (ServerSocketChannel holder = ServerSocketChannel.open().bind(ANY_PORT)) {
       Endpoint endpoint = new Endpoint((InetSocketAddress) holder.getLocalAddress(), null);
+      StoreDirectory stores = new StoreDirectory(directory, 1 << 20);
+      var fix = new GatewayServer.FixSettings(endpoint, new FieldPolicy("EUR", Set.of()), stores);
       var frontEnds =
           new GatewayServer.FrontEnds(
-              isFixPort ? endpoint : null,
+              isFixPort ? fix : null,
               isFixPort ? null : endpoint,
-              new ClientRegistry(directory),
-              new FieldPolicy("EUR", Set.of()));
+              null,
+              new ClientRegistry(directory));
 
-      Throwable failure =
-          catchThrowable(
-              () ->
-                  GatewayServer.serveClients(access, GatewaySettings.DEFAULT, frontEnds, () -> {}));
+      Throwable failure;
+      try (stores;
+          GatewayServer server = new GatewayServer()) {
+        failure =
+            catchThrowable(
+                () -> server.serveClients(access, GatewaySettings.DEFAULT, frontEnds, () -> {}));
+      }
 
       for (DatagramChannel socket : nodeSockets) {
         assertThat(socket.receive(ByteBuffer.allocate(1))).isNull();

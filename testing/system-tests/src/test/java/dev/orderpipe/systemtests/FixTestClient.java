@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
+import quickfix.DefaultMessageFactory;
 import quickfix.MemoryStoreFactory;
 import quickfix.Message;
 import quickfix.SLF4JLogFactory;
@@ -23,6 +25,7 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
+import quickfix.field.MsgType;
 import quickfix.field.OrdType;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
@@ -33,7 +36,6 @@ import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TransactTime;
 import quickfix.fix44.Logout;
-import quickfix.fix44.MessageFactory;
 import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.OrderCancelRequest;
 import quickfix.fix44.OrderStatusRequest;
@@ -44,15 +46,21 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
   private final BlockingQueue<Message> reports = new LinkedBlockingQueue<>();
   private final CompletableFuture<Session> session = new CompletableFuture<>();
   private final CompletableFuture<String> logoutText = new CompletableFuture<>();
-  private final CompletableFuture<SessionID> disconnection = new CompletableFuture<>();
+  private final List<String> sentRejects = new CopyOnWriteArrayList<>();
   private final SocketInitiator initiator;
 
   FixTestClient(GatewayProcess gateway, Credentials credentials) throws ConfigError {
+    this(gateway, credentials, "FIX.4.4", "ResetOnLogon=Y\n");
+  }
+
+  FixTestClient(
+      GatewayProcess gateway, Credentials credentials, String version, String furtherSettings)
+      throws ConfigError {
     String text =
         """
         [SESSION]
         ConnectionType=initiator
-        BeginString=FIX.4.4
+        BeginString=%s
         SenderCompID=%s
         TargetCompID=ORDERPIPE
         LogonTag=554=%s
@@ -60,11 +68,10 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
         SocketConnectPort=%d
         HeartBtInt=30
         NonStopSession=Y
-        ResetOnLogon=Y
-        UseDataDictionary=Y
-        DataDictionary=FIX44.xml
+        ReconnectInterval=1
         """
-            .formatted(credentials.name(), credentials.password(), gateway.fixPort());
+                .formatted(version, credentials.name(), credentials.password(), gateway.fixPort())
+            + furtherSettings;
     if (gateway.keyStore() != null) {
       text +=
           """
@@ -81,7 +88,7 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
             new MemoryStoreFactory(),
             settings,
             new SLF4JLogFactory(settings),
-            new MessageFactory());
+            new DefaultMessageFactory());
     initiator.start();
   }
 
@@ -126,6 +133,18 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
     assertThat(awaitValue(session).send(request)).isTrue();
   }
 
+  /**
+   * While it is disconnected, the engine stores the request, and sends it after a ResendRequest.
+   */
+  void queueRequest(Message request) throws Exception {
+    awaitValue(session).send(request);
+  }
+
+  /** Returns the Rejects with which the engine has answered invalid messages. */
+  List<String> getSentRejects() {
+    return List.copyOf(sentRejects);
+  }
+
   Message awaitReport() throws InterruptedException {
     Message report = reports.poll(CommandProcess.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     assertThat(report).as("the next report").isNotNull();
@@ -157,15 +176,6 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
     open.setNextSenderMsgSeqNum(open.getExpectedSenderNum() + count);
   }
 
-  void awaitDisconnection() throws Exception {
-    awaitValue(disconnection);
-  }
-
-  @Override
-  public void onLogout(SessionID sessionId) {
-    disconnection.complete(sessionId);
-  }
-
   @Override
   public void onLogon(SessionID sessionId) {
     session.complete(Session.lookupSession(sessionId));
@@ -175,6 +185,13 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
   public void fromAdmin(Message message, SessionID sessionId) {
     if (message instanceof Logout) {
       logoutText.complete(message.getOptionalString(Text.FIELD).orElse(""));
+    }
+  }
+
+  @Override
+  public void toAdmin(Message message, SessionID sessionId) {
+    if (message.getHeader().getOptionalString(MsgType.FIELD).orElseThrow().equals(MsgType.REJECT)) {
+      sentRejects.add(message.toString());
     }
   }
 

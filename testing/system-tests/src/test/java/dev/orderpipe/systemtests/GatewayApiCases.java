@@ -106,13 +106,12 @@ abstract class GatewayApiCases extends GatewayCases {
   }
 
   @Test
-  void fixRepairsASmallSequenceGapAndDisconnectsAtALargeOne() throws Exception {
+  void fixRepairsASequenceGapOfAnySize() throws Exception {
     try (FixTestClient fix = new FixTestClient(gateway, fixture.getTreasury())) {
       fix.skipSequenceNumbers(5);
       assertFields(fix.requestReport(createOrder(3, "after-small-gap", 1_000_000)), "150=8");
       fix.skipSequenceNumbers(20_000);
-      fix.sendRequest(createOrder(3, "after-large-gap", 1_000_000));
-      fix.awaitDisconnection();
+      assertFields(fix.requestReport(createOrder(3, "after-large-gap", 1_000_000)), "150=8");
     }
   }
 

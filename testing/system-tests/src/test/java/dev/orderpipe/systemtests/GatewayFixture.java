@@ -20,7 +20,19 @@ final class GatewayFixture {
   record Credentials(String name, String password) {}
 
   record GatewayProcess(
-      CommandProcess process, int fixPort, int httpPort, @Nullable Path keyStore) {}
+      CommandProcess process, int fixPort, int httpPort, @Nullable Path keyStore) {
+    /** Returns the log, once it contains {@code expected}. */
+    String awaitLogText(String expected) throws Exception {
+      for (int attempt = 0;
+          attempt < 600 && !process.readErrorOutput().contains(expected);
+          attempt++) {
+        Thread.sleep(50);
+      }
+      String log = process.readErrorOutput();
+      assertThat(log).contains(expected);
+      return log;
+    }
+  }
 
   private final ClusterFixture cluster;
   private final Path directory;
@@ -65,34 +77,54 @@ final class GatewayFixture {
   }
 
   GatewayProcess startGateway(int gatewayId, String... options) throws IOException {
-    return startProcess(cluster, gatewayId, null, options);
+    return startProcess(cluster, gatewayId, PortReservations.reservePorts(2), null, options);
   }
 
   static GatewayProcess startGateway(ClusterFixture cluster, int gatewayId) throws IOException {
-    return startProcess(cluster, gatewayId, null);
+    return startProcess(cluster, gatewayId, PortReservations.reservePorts(2), null);
+  }
+
+  void stopGateway(GatewayProcess gateway, boolean isForced) throws Exception {
+    ProcessHandle process = gateway.process().getHandle();
+    assertThat(isForced ? process.destroyForcibly() : process.destroy()).isTrue();
+    gateway.process().awaitResult();
+  }
+
+  /** Uses the ports of {@code stopped}. */
+  GatewayProcess restartGateway(int gatewayId, GatewayProcess stopped) throws IOException {
+    return startProcess(cluster, gatewayId, stopped.fixPort(), null);
   }
 
   GatewayProcess startTlsGateway(int gatewayId) throws Exception {
-    Path keyStore = directory.resolve("gateway.p12");
+    Path keyStore = createKeyStore();
     Path passwordFile = Files.writeString(directory.resolve("password"), KEY_STORE_PASSWORD);
+    return startProcess(
+        cluster,
+        gatewayId,
+        PortReservations.reservePorts(2),
+        keyStore,
+        "--tls-keystore=" + keyStore,
+        "--tls-password-file=" + passwordFile);
+  }
+
+  Path createKeyStore() throws Exception {
+    Path keyStore = directory.resolve("gateway.p12");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=test"));
     command.addAll(List.of("-ext", "san=ip:127.0.0.1", "-keystore", keyStore.toString()));
     command.addAll(List.of("-storepass", KEY_STORE_PASSWORD));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-    return startProcess(
-        cluster,
-        gatewayId,
-        keyStore,
-        "--tls-keystore=" + keyStore,
-        "--tls-password-file=" + passwordFile);
+    return keyStore;
   }
 
   private static GatewayProcess startProcess(
-      ClusterFixture cluster, int gatewayId, @Nullable Path keyStore, String... options)
+      ClusterFixture cluster,
+      int gatewayId,
+      int fixPort,
+      @Nullable Path keyStore,
+      String... options)
       throws IOException {
-    int fixPort = PortReservations.reservePorts(2);
     int httpPort = fixPort + 1;
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(

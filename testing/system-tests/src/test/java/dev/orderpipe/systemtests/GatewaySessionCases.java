@@ -44,7 +44,7 @@ abstract class GatewaySessionCases extends GatewayCases {
       client.sendText(client.formatLogon(password).replaceFirst("\\|9=\\d+", "|9=20"));
       client.readMessage();
     }
-    assertThat(awaitLogText("BodyLength"))
+    assertThat(gateway.awaitLogText("BodyLength"))
         .doesNotContain(password)
         .doesNotContainIgnoringCase(
             HexFormat.ofDelimiter(" ").formatHex(password.getBytes(UTF_8), 0, 8));
@@ -57,8 +57,8 @@ abstract class GatewaySessionCases extends GatewayCases {
         HttpTestClient http = new HttpTestClient(gateway, temporary)) {
       http.getJson("/v1/accounts/62", 200);
       Files.delete(fixture.getClientFile(temporary));
-      http.getJson("/v1/accounts/62", 401);
       assertThat(fix.readMessage()).contains("|35=5|", "revoked");
+      http.getJson("/v1/accounts/62", 401);
     }
     try (FixTestClient fix = new FixTestClient(gateway, temporary)) {
       assertThat(fix.awaitLogoutText()).contains("wrong Password(554)");
@@ -109,7 +109,8 @@ abstract class GatewaySessionCases extends GatewayCases {
               })
           .isInstanceOf(SocketException.class);
     }
-    assertThat(awaitLogText("bytes unread").lines().filter(line -> line.contains(slow.name())))
+    assertThat(
+            gateway.awaitLogText("bytes unread").lines().filter(line -> line.contains(slow.name())))
         .as("the logon and the disconnection")
         .hasSize(2);
   }
@@ -122,16 +123,5 @@ abstract class GatewaySessionCases extends GatewayCases {
       assertThat(client.readMessage()).contains("|35=5|", "the gateway is stopping");
       first.process().awaitResult().assertExitCode(3);
     }
-  }
-
-  private String awaitLogText(String expected) throws Exception {
-    for (int attempt = 0;
-        attempt < 600 && !gateway.process().readErrorOutput().contains(expected);
-        attempt++) {
-      Thread.sleep(50);
-    }
-    String log = gateway.process().readErrorOutput();
-    assertThat(log).contains(expected);
-    return log;
   }
 }

@@ -91,7 +91,12 @@ final class HttpTestClient implements AutoCloseable {
     URI uri = URI.create(baseUrl);
     try (Socket socket =
         client.sslContext().getSocketFactory().createSocket(uri.getHost(), uri.getPort())) {
-      String request = "GET " + path + " HTTP/1.1\r\nAuthorization: " + authorization + "\r\n\r\n";
+      String request =
+          "GET "
+              + path
+              + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: "
+              + authorization
+              + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       socket.shutdownOutput();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);

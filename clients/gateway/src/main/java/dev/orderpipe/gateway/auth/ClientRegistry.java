@@ -11,9 +11,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +43,9 @@ public final class ClientRegistry {
   /** At most one entry per file. */
   private final Map<String, Version> versionsByName = new ConcurrentHashMap<>();
 
-  private final Path directory;
+  private final AtomicLong changeCount = new AtomicLong();
+
+  final Path directory;
 
   public ClientRegistry(Path clusterDirectory) {
     directory = clusterDirectory.resolve("clients");
@@ -82,12 +87,10 @@ public final class ClientRegistry {
   }
 
   /** Creates a client's file, and returns its password. Fails if the client exists. */
-  public String addClient(String name, Permissions permissions)
-      throws IOException {
+  public String addClient(String name, Permissions permissions) throws IOException {
     checkName(name);
     String password = Passwords.generatePassword();
-    String json =
-        new Client(name, Passwords.hashPassword(password), permissions).formatJson();
+    String json = new Client(name, Passwords.hashPassword(password), permissions).formatJson();
     Directories.createDurably(directory);
     Files.writeString(
         getFile(name), json + "\n", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
@@ -102,10 +105,37 @@ public final class ClientRegistry {
         .filter(client -> Passwords.matchesHash(password, client.passwordHash()));
   }
 
-  /** Reads the files of all clients that have connected, for {@link #findLatestVersion}. */
-  public void reloadClients() {
+  /** Like {@link #authenticateClient}, but only among the clients as last read. Does no I/O. */
+  public Optional<Client> findLoadedClient(String name, String password) {
+    return Optional.ofNullable(versionsByName.get(name))
+        .map(Version::client)
+        .filter(client -> Passwords.matchesHash(password, client.passwordHash()));
+  }
+
+  /** Returns a number that grows after each change of a result of {@link #findLatestVersion}. */
+  public long getChangeCount() {
+    return changeCount.get();
+  }
+
+  /** Returns a live view of the names of the clients that have connected. */
+  Set<String> getLoadedNames() {
+    return versionsByName.keySet();
+  }
+
+  /** Reads the files of those {@code names} that have connected. */
+  void reloadClients(Set<String> names) {
     long deadlineNs = computeRewriteDeadlineNs();
-    versionsByName.keySet().forEach(name -> reloadClient(name, deadlineNs));
+    names.stream()
+        .filter(versionsByName::containsKey)
+        .forEach(name -> reloadClient(name, deadlineNs));
+  }
+
+  /** Returns the client's name, or null if {@code file} is not named like a client's. */
+  static @Nullable String findName(Path file) {
+    String fileName = file.getFileName().toString();
+    return fileName.endsWith(SUFFIX)
+        ? fileName.substring(0, fileName.length() - SUFFIX.length())
+        : null;
   }
 
   /** Returns {@code client} as last read, unless its password is no longer valid. Does no I/O. */
@@ -131,11 +161,14 @@ public final class ClientRegistry {
           return previous.client;
         }
         Client client = Client.parseJson(name, json);
-        versionsByName.put(name, new Version(content, client));
+        if (versionsByName.put(name, new Version(content, client)) != null) {
+          changeCount.incrementAndGet();
+        }
         return client;
       } catch (IOException | IllegalArgumentException e) {
         if (previous == null || previous.client == null || System.nanoTime() - deadlineNs >= 0) {
           recordInvalidFile(name, new Version(content, null), e);
+          changeCount.addAndGet(previous == null || previous.client == null ? 0 : 1);
           return null;
         }
         LockSupport.parkNanos(REREAD_INTERVAL_NS);
@@ -164,8 +197,7 @@ public final class ClientRegistry {
   }
 
   private static void checkFile(Path file) throws IOException {
-    String fileName = file.getFileName().toString();
-    String name = fileName.substring(0, fileName.length() - SUFFIX.length());
+    String name = Objects.requireNonNull(findName(file));
     try {
       checkName(name);
       Client.parseJson(name, Files.readAllBytes(file));

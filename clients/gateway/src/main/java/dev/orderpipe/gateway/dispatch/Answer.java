@@ -3,7 +3,7 @@ package dev.orderpipe.gateway.dispatch;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Reason;
 
-/** What a blocked caller learns about its request. */
+/** What a caller on another thread learns about its request. */
 public sealed interface Answer {
   /** The request's durable decision. */
   record Decided(Result result) implements Answer {
@@ -13,9 +13,7 @@ public sealed interface Answer {
     }
   }
 
-  /**
-   * The outcome is refused or unknown. Neither excludes that another attempt was executed.
-   */
+  /** The outcome is refused or unknown. Neither excludes that another attempt was executed. */
   record Undecided(Reason reason) implements Answer {}
 
   static Answer fromResult(Result result) {

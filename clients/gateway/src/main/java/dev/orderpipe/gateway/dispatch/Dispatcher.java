@@ -11,26 +11,29 @@ import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Shares one cluster session between the front ends, and routes each result to its listener. */
-public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, AutoCloseable {
-  private record Call(Request request, CompletableFuture<Answer> answer) {}
+public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCloseable {
+  private record Call(Request request, Consumer<Answer> listener) {}
+
+  /** Each connection has one call at a time, but that of a closed one remains until its answer. */
+  private static final int MAX_PENDING_CALLS = 16_384;
 
   /** One entry per request that the library holds, which its queue capacity bounds. */
   private final Long2ObjectHashMap<Listener> listenersByTag = new Long2ObjectHashMap<>();
 
-  /** One entry per blocked thread, so at most one per connection. */
+  /** The calls that the polling thread has yet to submit. */
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
 
   private final Environment environment;
   private final Gateway gateway;
   private final long clusterId;
   private long nextTag;
+  private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
 
@@ -70,15 +73,13 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   }
 
   @Override
-  public Answer awaitAnswer(Request request) {
-    Call call = new Call(request, new CompletableFuture<>());
-    calls.add(call);
+  public void submitCall(Request request, Consumer<Answer> listener) {
+    calls.add(new Call(request, listener));
     environment.wakeUp();
     // Read after the insertion, so that either this thread or close() finds the call.
     if (isClosed) {
       refuseCalls();
     }
-    return call.answer.join();
   }
 
   @Override
@@ -119,10 +120,13 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   @Override
   public int doWork(long nowNs) {
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
-      submitCall(call);
+      startCall(call);
     }
     int workCount = gateway.doWork(nowNs);
-    refusalReason = gateway.findRefusalReason();
+    Reason reason = gateway.findRefusalReason();
+    if (reason != refusalReason) {
+      refusalReason = reason;
+    }
     return workCount;
   }
 
@@ -134,29 +138,32 @@ public final class Dispatcher implements Pipeline, BlockingPipeline, Agent, Auto
   /** Reports every pending request as unknown or refused. */
   @Override
   public void close() {
-    stopAcceptingCalls();
-    gateway.close();
-  }
-
-  /** Refuses the queued and all later calls of {@link #awaitAnswer}. */
-  public void stopAcceptingCalls() {
     isClosed = true;
     refusalReason = Reason.CLOSED;
     refuseCalls();
+    gateway.close();
   }
 
-  private void submitCall(Call call) {
+  private void startCall(Call call) {
     Reason refusal =
-        submitRequest(
-            call.request, result -> call.answer.complete(Answer.fromResult(result.copy())));
-    if (refusal != null) {
-      call.answer.complete(new Answer.Undecided(refusal));
+        pendingCallCount == MAX_PENDING_CALLS
+            ? Reason.OVERLOADED
+            : submitRequest(
+                call.request,
+                result -> {
+                  pendingCallCount--;
+                  call.listener.accept(Answer.fromResult(result.copy()));
+                });
+    if (refusal == null) {
+      pendingCallCount++;
+    } else {
+      call.listener.accept(new Answer.Undecided(refusal));
     }
   }
 
   private void refuseCalls() {
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
-      call.answer.complete(new Answer.Undecided(Reason.CLOSED));
+      call.listener.accept(new Answer.Undecided(Reason.CLOSED));
     }
   }
 }

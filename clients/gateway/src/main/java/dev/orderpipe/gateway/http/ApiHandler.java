@@ -6,33 +6,41 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.PermissionException;
-import dev.orderpipe.gateway.dispatch.BlockingPipeline;
+import dev.orderpipe.gateway.dispatch.SharedPipeline;
+import dev.orderpipe.gateway.http.ApiRequest.Credentials;
+import dev.orderpipe.gateway.http.RequestHandler.Responder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Authenticates an HTTP request, routes it to its operation, and maps errors to status codes. */
-final class ApiHandler {
-  private static final Logger LOG = LoggerFactory.getLogger(ApiHandler.class);
+public final class ApiHandler {
   private static final String DESCRIPTION_PATH = "/openapi.yaml";
   private static final String HEALTH_PATH = "/health";
   private static final Pattern QUERY_PATH =
       Pattern.compile("/v1/accounts/([^/]+)(?:/(requests|orders)/(.+))?");
 
-  private final ClientRegistry clients;
-  private final BlockingPipeline pipeline;
+  private final ClientReloader clients;
+  private final Executor diskExecutor;
+  private final SharedPipeline pipeline;
   private final Response description;
 
-  ApiHandler(ClientRegistry clients, BlockingPipeline pipeline) throws IOException {
+  /**
+   * {@code diskExecutor} reads the file of a client that is not loaded, or has another password.
+   */
+  public ApiHandler(ClientReloader clients, Executor diskExecutor, SharedPipeline pipeline)
+      throws IOException {
     this.clients = clients;
+    this.diskExecutor = diskExecutor;
     this.pipeline = pipeline;
     try (InputStream input = ApiHandler.class.getResourceAsStream("openapi.yaml")) {
       String text = new String(Objects.requireNonNull(input).readAllBytes(), UTF_8);
@@ -40,46 +48,83 @@ final class ApiHandler {
     }
   }
 
-  /** Blocks. Calls {@code authenticationListener} first if the request has a valid password. */
-  Response createResponse(ApiRequest request, Runnable authenticationListener) throws IOException {
-    try {
-      return routeRequest(request, authenticationListener);
-    } catch (HttpError e) {
-      return e.toResponse();
-    } catch (PermissionException e) {
-      return new HttpError(
-              HTTP_FORBIDDEN,
-              e.getMessage() + ". This is no decision: another attempt may have been accepted")
-          .toResponse();
-    } catch (IllegalArgumentException e) {
-      return Response.fromError(HTTP_BAD_REQUEST, e);
-    } catch (RuntimeException e) {
-      LOG.error("cannot answer a request for {}", request.uri().getRawPath(), e);
-      throw e;
-    }
+  /** See {@link RequestHandler}. */
+  void handleRequest(ApiRequest request, Responder responder) {
+    runStep(responder, () -> routeRequest(request, responder));
   }
 
-  private Response routeRequest(ApiRequest request, Runnable authenticationListener)
-      throws IOException {
+  private void routeRequest(ApiRequest request, Responder responder) {
     String path = request.uri().getPath();
     if (path.equals(DESCRIPTION_PATH) || path.equals(HEALTH_PATH)) {
       request.checkMethod("GET");
-      return path.equals(HEALTH_PATH)
-          ? Response.fromHealth(pipeline.findRefusalReason())
-          : description;
+      responder.sendResponse(
+          path.equals(HEALTH_PATH)
+              ? Response.fromHealth(pipeline.findRefusalReason())
+              : description);
+      return;
     }
-    Operations operations = new Operations(pipeline, request.authenticateClient(clients));
-    authenticationListener.run();
-    Optional<Submission> submission = Submission.findByPath(path);
+    Credentials credentials = request.decodeCredentials();
+    ClientRegistry registry = clients.getRegistry();
+    Optional<Client> client =
+        clients.isCurrent()
+            ? registry.findLoadedClient(credentials.name(), credentials.password())
+            : Optional.empty();
+    if (client.isPresent()) {
+      startOperation(request, client.get(), responder);
+      return;
+    }
+    Runnable authentication =
+        () ->
+            startOperation(
+                request,
+                registry
+                    .authenticateClient(credentials.name(), credentials.password())
+                    .orElseThrow(ApiRequest::createAuthenticationError),
+                responder);
+    diskExecutor.execute(() -> runStep(responder, authentication));
+  }
+
+  private void startOperation(ApiRequest request, Client client, Responder responder) {
+    responder.setClient(client.name());
+    Operation operation = routeOperation(request, new Operations(pipeline, client));
+    pipeline.submitCall(
+        operation.request(),
+        answer ->
+            responder.execute(
+                () ->
+                    runStep(
+                        responder,
+                        () -> responder.sendResponse(operation.responseFactory().apply(answer)))));
+  }
+
+  /** Turns an exception of {@code step} into the response. */
+  private static void runStep(Responder responder, Runnable step) {
+    try {
+      step.run();
+    } catch (HttpError e) {
+      responder.sendResponse(e.toResponse());
+    } catch (PermissionException e) {
+      String text =
+          e.getMessage() + ". This is no decision: another attempt may have been accepted";
+      responder.sendResponse(new HttpError(HTTP_FORBIDDEN, text).toResponse());
+    } catch (IllegalArgumentException e) {
+      responder.sendResponse(Response.fromError(HTTP_BAD_REQUEST, e));
+    } catch (RuntimeException e) {
+      responder.abortResponse(e);
+    }
+  }
+
+  private static Operation routeOperation(ApiRequest request, Operations operations) {
+    Optional<Submission> submission = Submission.findByPath(request.uri().getPath());
     if (submission.isEmpty()) {
       return routeQuery(request, operations);
     }
     request.checkMethod("POST");
     request.checkNoParameters("put every field into the body");
-    return operations.submitRequest(submission.get(), request.readJsonBody());
+    return operations.submitRequest(submission.get(), request.getJsonBody());
   }
 
-  private static Response routeQuery(ApiRequest request, Operations operations) {
+  private static Operation routeQuery(ApiRequest request, Operations operations) {
     Matcher path = QUERY_PATH.matcher(request.uri().getPath());
     if (!path.matches()) {
       throw new HttpError(

@@ -7,57 +7,57 @@ import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.client.Request;
-import dev.orderpipe.gateway.auth.Client;
-import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.net.Endpoint;
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.util.Base64;
 import java.util.Map;
-import java.util.Optional;
 
 /** The parts of an HTTP request that are read. An absent header is empty. */
-record ApiRequest(
-    String method, URI uri, String authorization, String contentType, InputStream body) {
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+record ApiRequest(String method, URI uri, String authorization, String contentType, byte[] body) {
+  record Credentials(String name, String password) {}
+
   private static final String BASIC_SCHEME = "Basic ";
   private static final String DAY_PARAMETER = Submission.TRADING_DAY + "=";
 
+  /** HEAD is permitted wherever GET is. */
   void checkMethod(String expected) {
-    if (!method.equals(expected)) {
+    boolean isGet = expected.equals("GET");
+    if (!method.equals(expected) && !(isGet && method.equals("HEAD"))) {
       throw new HttpError(
           HTTP_BAD_METHOD,
           "the method must be " + expected + ", but is " + method,
-          Map.of("Allow", expected));
+          Map.of("Allow", isGet ? "GET, HEAD" : expected));
     }
   }
 
-  Client authenticateClient(ClientRegistry clients) {
-    String[] credentials = decodeCredentials().split(":", 2);
-    Optional<Client> client =
-        credentials.length == 2
-            ? clients.authenticateClient(credentials[0], credentials[1])
-            : Optional.empty();
-    return client.orElseThrow(
-        () ->
-            new HttpError(
-                HTTP_UNAUTHORIZED,
-                "Basic credentials are missing or wrong",
-                Map.of("WWW-Authenticate", "Basic realm=\"orderpipe\"")));
+  Credentials decodeCredentials() {
+    String text = decodeAuthorization();
+    int separatorIndex = text.indexOf(':');
+    if (separatorIndex < 0) {
+      throw createAuthenticationError();
+    }
+    return new Credentials(text.substring(0, separatorIndex), text.substring(separatorIndex + 1));
   }
 
-  byte[] readJsonBody() throws IOException {
+  static HttpError createAuthenticationError() {
+    return new HttpError(
+        HTTP_UNAUTHORIZED,
+        "Basic credentials are missing or wrong",
+        Map.of("WWW-Authenticate", "Basic realm=\"orderpipe\""));
+  }
+
+  byte[] getJsonBody() {
     // A cross-site form cannot send this type, so it cannot use a browser's cached credentials.
     if (!contentType.split(";", 2)[0].strip().equalsIgnoreCase(Response.JSON)) {
       throw new HttpError(HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + Response.JSON);
     }
-    byte[] bytes = body.readNBytes(Endpoint.MAX_MESSAGE_BYTES + 1);
-    if (bytes.length > Endpoint.MAX_MESSAGE_BYTES) {
+    if (body.length > Endpoint.MAX_MESSAGE_BYTES) {
       throw new HttpError(
           HTTP_ENTITY_TOO_LARGE, "the body exceeds " + Endpoint.MAX_MESSAGE_BYTES + " bytes");
     }
-    return bytes;
+    return body;
   }
 
   void checkNoParameters(String advice) {
@@ -86,7 +86,7 @@ record ApiRequest(
   }
 
   /** Returns {@code name:password}, or an empty string if the header is malformed. */
-  private String decodeCredentials() {
+  private String decodeAuthorization() {
     if (!authorization.regionMatches(true, 0, BASIC_SCHEME, 0, BASIC_SCHEME.length())) {
       return "";
     }

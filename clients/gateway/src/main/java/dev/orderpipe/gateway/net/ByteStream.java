@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** A TCP connection, with or without TLS. No method blocks. */
-public interface ByteStream {
-  /** The free space that {@link #readBytes} needs, which suffices for any TLS record. */
-  int MIN_READ_BYTES = 20 << 10;
+interface ByteStream {
+  /** Returns the free space that {@link #readBytes} needs. */
+  int getReadSize();
 
   /**
    * Returns whether another call may find more bytes although the socket is not readable.
@@ -23,6 +23,8 @@ public interface ByteStream {
     return false;
   }
 
-  /** Tells the peer that nothing follows, if the protocol has a message for that. */
-  default void finishOutput() throws IOException {}
+  /** Tells the peer that nothing follows, if there is a message for that. Returns as writeBytes. */
+  default boolean finishOutput() throws IOException {
+    return true;
+  }
 }

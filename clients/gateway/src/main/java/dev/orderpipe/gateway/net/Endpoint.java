@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls null for unencrypted connections
  */
-public record Endpoint(InetSocketAddress address, @Nullable SSLContext tls) {
-  /** The maximum number of open connections of one front end. */
-  public static final int MAX_CONNECTIONS = 1024;
-
+public record Endpoint(InetSocketAddress address, @Nullable TlsIdentity tls) {
   /** The maximum length of a FIX message, of HTTP headers, and of an HTTP body. */
   public static final int MAX_MESSAGE_BYTES = 8192;
 
@@ -30,14 +26,14 @@ public record Endpoint(InetSocketAddress address, @Nullable SSLContext tls) {
   public ServerSocketChannel openListener() throws IOException {
     ServerSocketChannel listener = ServerSocketChannel.open();
     try {
-      return listener.bind(address, MAX_CONNECTIONS);
+      return listener.bind(address, ConnectionLimit.MAX_CONNECTIONS);
     } catch (IOException e) {
       listener.close();
       throw createBindError(e);
     }
   }
 
-  public IOException createBindError(Throwable failure) {
+  private IOException createBindError(Throwable failure) {
     Throwable cause = failure;
     while (cause.getCause() != null) {
       cause = cause.getCause();

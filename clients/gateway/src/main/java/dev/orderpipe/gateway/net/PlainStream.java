@@ -6,7 +6,15 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 
 /** An unencrypted connection. */
-public record PlainStream(SocketChannel channel) implements ByteStream {
+record PlainStream(SocketChannel channel) implements ByteStream {
+  /** About 25 requests, which bounds both a connection's memory and its turn in an overload. */
+  private static final int READ_BYTES = 4 << 10;
+
+  @Override
+  public int getReadSize() {
+    return READ_BYTES;
+  }
+
   @Override
   public boolean readBytes(ByteBuffer target) throws IOException {
     if (channel.read(target) < 0) {

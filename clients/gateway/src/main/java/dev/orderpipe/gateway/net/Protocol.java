@@ -9,15 +9,21 @@ public interface Protocol {
     /** Returns the remote address, for the log. */
     String getAddress();
 
-    /** Returns the bytes to send, and has them sent after the current call. */
-    OutputBuffer getOutput();
+    /** After false, {@link Protocol#writeOutput} is called once there is room again. */
+    boolean isWritable();
 
-    /** Causes a call of {@link Protocol#processInput}. Thread-safe. */
-    void resumeInput();
+    /** Queues a copy of {@code bytes}, even if the peer is not writable. */
+    void sendBytes(ByteBuffer bytes);
+
+    /** Causes calls of {@link #processInput} and {@link #writeOutput}. Thread-safe. */
+    void resumeProtocol();
   }
 
   /** Consumes the complete messages of {@code input}, for as long as {@link #isReading}. */
   void processInput(ByteBuffer input);
+
+  /** Sends what it has held back while the peer was not writable. Returns whether that was all. */
+  boolean writeOutput();
 
   /** Returns false to apply backpressure. */
   boolean isReading();
@@ -27,7 +33,7 @@ public interface Protocol {
    */
   boolean isAuthenticated();
 
-  /** Called about ten times a second. */
+  /** Called ten times a second, or at least once a second among very many connections. */
   void checkTimers();
 
   /** Returns true to discard all further input, and to close unless {@link #isDraining}. */
@@ -39,16 +45,12 @@ public interface Protocol {
    */
   boolean isDraining();
 
-  /**
-   * Returns whether the connection stays open although its input has ended. It then reads no more.
-   */
-  default boolean tryEndInput() {
-    return false;
-  }
+  /** Returns whether the connection stays open although its input has ended. */
+  boolean tryEndInput();
 
   /** Called once, when the connection ends. */
   void onDisconnect(String cause);
 
-  /** The server stops. The output gets one more attempt to be sent. */
-  void onShutdown();
+  /** The server is about to close the connection. The output gets one more attempt to be sent. */
+  void onShutdown(String cause);
 }

@@ -2,197 +2,184 @@ package dev.orderpipe.gateway.net;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves bytes between one socket and its {@link Protocol}. */
-final class TcpConnection implements Protocol.Peer {
+/**
+ * Moves bytes between one socket and two queues, on the thread of its {@link IoLoop}. A {@link
+ * ProtocolDriver} is at the queues' other ends, and uses only the volatile and final fields.
+ */
+final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runnable {
+  /** What the driver asks for. It only moves forward. */
+  enum Mode {
+    OPEN,
+    /** Sends the rest of the output, and closes when the peer has closed its side too. */
+    FINISH,
+    /** Closes after one more attempt to write. */
+    ABORT
+  }
+
+  /** The socket is not read while {@link #input} has this size, which holds any message. */
+  private static final int INPUT_LIMIT_BYTES = Endpoint.MAX_MESSAGE_BYTES;
+
+  static final int MAX_INPUT_BYTES = INPUT_LIMIT_BYTES + TlsStream.MAX_RECORD_BYTES;
+
   private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
 
-  /** A peer that sends more than its socket's buffers can hold is not reading the output. */
-  private static final int MAX_DISCARDED_BYTES = 8 << 20;
+  final ByteQueue input = new ByteQueue();
+  final ByteQueue output = new ByteQueue();
 
-  /** An incomplete message and the next read fit. */
-  private final ByteBuffer input =
-      ByteBuffer.allocate(Endpoint.MAX_MESSAGE_BYTES + ByteStream.MIN_READ_BYTES);
+  volatile Mode mode = Mode.OPEN;
 
-  private final OutputBuffer output = new OutputBuffer();
-  private final TcpServer server;
-  private final InetAddress host;
-  private final String address;
+  /**
+   * Set while {@link #input} is full. The driver then schedules a transfer after it removes some.
+   */
+  volatile boolean isInputBlocked;
+
+  /** Set by the driver, to be resumed after the next write. */
+  volatile boolean isOutputAwaited;
+
+  volatile boolean hasInputEnded;
+  volatile @Nullable String closeCause;
+
+  private final IoLoop loop;
   private final SocketChannel channel;
   private final ByteStream stream;
-  private final SelectionKey key;
-  private final Protocol protocol;
+  private final Protocol.Peer driver;
+  private @Nullable SelectionKey key;
+  private int selectedOperations;
   private boolean isReadable;
-  private boolean isScheduled;
+  private boolean isWriteBlocked;
   private boolean hasOutputEnded;
-  private int discardedBytes;
 
-  TcpConnection(TcpServer server, SocketChannel channel, @Nullable SSLContext tls)
-      throws IOException {
-    this.server = server;
+  TcpConnection(
+      IoLoop loop, SocketChannel channel, @Nullable TlsIdentity tls, Protocol.Peer driver) {
+    this.loop = loop;
     this.channel = channel;
-    host = channel.socket().getInetAddress();
-    address = String.valueOf(channel.getRemoteAddress());
-    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    this.driver = driver;
     stream =
         tls == null
             ? new PlainStream(channel)
-            : new TlsStream(new PlainStream(channel), tls, this::resumeInput);
-    key = server.registerChannel(channel, SelectionKey.OP_READ, this::onSelection);
-    protocol = server.createProtocol(this);
+            : new TlsStream(new PlainStream(channel), tls.createEngine(), this::scheduleTransfer);
   }
 
-  @Override
-  public String getAddress() {
-    return address;
-  }
-
-  @Override
-  public OutputBuffer getOutput() {
-    scheduleTransfer();
-    return output;
-  }
-
-  @Override
-  public void resumeInput() {
-    server.resumeConnection(this);
-  }
-
-  boolean isClosed() {
-    return !key.isValid();
-  }
-
-  InetAddress getHost() {
-    return host;
-  }
-
-  /** A finished connection does not count, so that draining locks no client out. */
-  boolean isAuthenticated() {
-    return protocol.isAuthenticated() && !protocol.isFinished();
-  }
-
+  /** Thread-safe. */
   void scheduleTransfer() {
-    if (!isScheduled) {
-      isScheduled = true;
-      server.scheduleConnection(this);
-    }
+    loop.scheduledConnections.addEntry(this);
   }
 
-  void checkTimers() {
-    protocol.checkTimers();
-    if (protocol.isFinished() && !(hasOutputEnded && protocol.isDraining())) {
-      scheduleTransfer();
-    }
-  }
-
-  void shutDown() {
-    protocol.onShutdown();
+  /** The selector has found the socket ready. */
+  @Override
+  public void run() {
+    isReadable = true;
     transferBytes();
   }
 
   /** Reads at most once, so that one busy client cannot starve the others. */
   void transferBytes() {
-    if (isClosed()) {
+    if (closeCause != null) {
       return;
     }
     try {
-      receiveInput();
-      isScheduled = false;
-      sendOutput();
+      // Read before the output, so that no byte that was queued before a change is omitted.
+      Mode currentMode = mode;
+      if (isReadable && !hasInputEnded && !stream.isBusy() && checkInputRoom()) {
+        receiveInput();
+      }
+      if (!stream.isBusy()) {
+        sendOutput(currentMode);
+      }
+      if (currentMode == Mode.ABORT || (hasInputEnded && hasOutputEnded)) {
+        closeSocket("the gateway has closed the connection");
+      } else {
+        selectOperations();
+      }
     } catch (IOException e) {
-      abortConnection(String.valueOf(e.getMessage()));
+      closeSocket(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
-      LOG.error("cannot serve {}", address, e);
-      abortConnection("an internal error occurred");
+      LOG.error("cannot serve {}", driver.getAddress(), e);
+      closeSocket("an internal error occurred");
     }
   }
 
-  private void onSelection() {
-    isReadable = true;
-    scheduleTransfer();
+  /** Sets {@link #isInputBlocked} before it rereads the size, so that no removal is missed. */
+  private boolean checkInputRoom() {
+    if (input.getSize() >= INPUT_LIMIT_BYTES) {
+      isInputBlocked = true;
+    }
+    boolean hasRoom = input.getSize() < INPUT_LIMIT_BYTES;
+    if (hasRoom && isInputBlocked) {
+      isInputBlocked = false;
+    }
+    return hasRoom;
   }
 
   private void receiveInput() throws IOException {
-    processInput();
-    if (isReadable && protocol.isReading() && !stream.isBusy()) {
-      try {
-        isReadable = stream.readBytes(input);
-      } catch (EOFException e) {
-        // The peer may have closed only its own direction.
-        if (protocol.tryEndInput()) {
-          return;
-        }
-        output.writeTo(stream);
-        throw e;
-      }
-      processInput();
+    ByteBuffer bytes = loop.buffer.clear().limit(stream.getReadSize());
+    try {
+      isReadable = stream.readBytes(bytes);
+    } catch (EOFException _) {
+      hasInputEnded = true;
+    }
+    if (bytes.position() > 0 || hasInputEnded) {
+      input.appendBytes(bytes.flip());
+      driver.resumeProtocol();
     }
   }
 
-  private void processInput() {
-    protocol.processInput(input.flip());
-    input.compact();
-  }
-
-  private void sendOutput() throws IOException {
-    boolean isUsable = !stream.isBusy();
-    boolean isWriting = isUsable && !output.writeTo(stream);
-    if (protocol.isFinished()) {
-      if (isUsable && protocol.isDraining()) {
-        drainConnection(isWriting);
-      } else {
-        abortConnection("the gateway has closed the connection");
-      }
+  private void sendOutput(Mode currentMode) throws IOException {
+    if (hasOutputEnded) {
       return;
     }
-    boolean isReading = isUsable && protocol.isReading();
-    selectOperations(isReading, isWriting);
+    ByteBuffer bytes = loop.buffer.clear();
+    if (output.getSize() > 0) {
+      output.peekBytes(bytes);
+    }
+    isWriteBlocked = !stream.writeBytes(bytes.flip());
+    if (bytes.position() > 0) {
+      output.removeBytes(bytes.position());
+      if (isOutputAwaited) {
+        isOutputAwaited = false;
+        driver.resumeProtocol();
+      }
+    }
+    if (!isWriteBlocked && output.getSize() > 0) {
+      scheduleTransfer();
+    } else if (!isWriteBlocked && currentMode != Mode.OPEN) {
+      isWriteBlocked = !stream.finishOutput();
+      hasOutputEnded = !isWriteBlocked;
+      if (hasOutputEnded) {
+        channel.shutdownOutput();
+      }
+    }
+  }
+
+  private void selectOperations() throws IOException {
+    boolean isUsable = !stream.isBusy();
+    boolean isReading = isUsable && !hasInputEnded && checkInputRoom();
+    int operations =
+        (isReading ? SelectionKey.OP_READ : 0)
+            | (isUsable && isWriteBlocked ? SelectionKey.OP_WRITE : 0);
+    if (key == null) {
+      channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
+      key = channel.register(loop.selector, operations, this);
+    } else if (operations != selectedOperations) {
+      key.interestOps(operations);
+    }
+    selectedOperations = operations;
     if (isReading && isReadable) {
       scheduleTransfer();
     }
   }
 
-  private void drainConnection(boolean isWriting) throws IOException {
-    if (!isWriting && !hasOutputEnded) {
-      stream.finishOutput();
-      hasOutputEnded = output.writeTo(stream);
-      if (hasOutputEnded) {
-        channel.shutdownOutput();
-      }
-    }
-    boolean hasInputEnded = channel.read(input.clear()) < 0;
-    discardedBytes += input.position();
-    input.clear();
-    if ((hasInputEnded && hasOutputEnded) || discardedBytes > MAX_DISCARDED_BYTES) {
-      abortConnection("draining has ended");
-    } else {
-      selectOperations(!hasInputEnded, !hasOutputEnded);
-    }
-  }
-
-  private void selectOperations(boolean isReading, boolean isWriting) {
-    key.interestOps(
-        (isReading ? SelectionKey.OP_READ : 0) | (isWriting ? SelectionKey.OP_WRITE : 0));
-  }
-
-  void abortConnection(String cause) {
-    protocol.onDisconnect(cause);
-    try {
-      if (!stream.isBusy()) {
-        stream.finishOutput();
-      }
-    } catch (IOException e) {
-      LOG.debug("cannot finish the output to {}", address, e);
-    }
-    TcpServer.closeChannel(key.channel());
+  private void closeSocket(String cause) {
+    TcpServer.closeChannel(channel);
+    closeCause = cause;
+    driver.resumeProtocol();
   }
 }

@@ -2,66 +2,79 @@ package dev.orderpipe.gateway.net;
 
 import dev.orderpipe.io.Agent;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.nio.channels.SelectableChannel;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channel;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts and serves at most {@link Endpoint#MAX_CONNECTIONS} connections on a polling thread. */
+/**
+ * Accepts connections, and runs all their protocols on the polling thread, in turn. Their system
+ * calls cost more than that, and are divided among {@link IoLoop}s. See
+ * journal/gateway-capacity.md.
+ */
 public final class TcpServer implements Agent, AutoCloseable {
+  /** Evicted connections count until their sockets are closed. */
+  private static final int MAX_DRIVER_COUNT = ConnectionLimit.MAX_CONNECTIONS + 64;
+
   private static final Logger LOG = LoggerFactory.getLogger(TcpServer.class);
   private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final List<TcpConnection> connections = new ArrayList<>();
+  // These bound one cycle, so that the cluster's results never wait for long.
+  private static final int MAX_INPUT_BYTES_PER_CYCLE = 8 << 10;
+  private static final int MAX_RUNS_PER_CYCLE = 64;
+  private static final int MAX_ACCEPTS_PER_CYCLE = 4;
+  private static final int TIMER_CHECKS_PER_SLICE = 32;
+  private static final long MIN_SLICE_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(1_800);
 
-  /** Holds each connection at most once. */
-  private final Queue<TcpConnection> scheduledConnections = new ArrayDeque<>();
+  final Endpoint endpoint;
+  final ConnectionLimit limit;
+  final RunQueue<ProtocolDriver> scheduledDrivers;
+  final Function<Protocol.Peer, Protocol> protocolFactory;
 
-  /** Filled by any thread, and emptied in every cycle. */
-  private final Queue<TcpConnection> resumedConnections = new ConcurrentLinkedQueue<>();
+  private final List<ProtocolDriver> drivers = new ArrayList<>();
 
-  private final Endpoint endpoint;
-  private final Selector selector;
-  private final Function<Protocol.Peer, Protocol> protocolFactory;
+  private final ByteBuffer inputBuffer = ByteBuffer.allocate(TcpConnection.MAX_INPUT_BYTES);
+  private final List<IoLoop> loops;
+  private final IoLoop ownLoop;
   private final ServerSocketChannel listener;
   private final SelectionKey listenerKey;
-  private boolean isAcceptable;
-  private long timerDeadlineNs;
+  private long timerDeadlineNs = Long.MIN_VALUE;
+  private int timerIndex;
 
-  /** The polling thread must run the attachment of each key that {@code selector} selects. */
-  public TcpServer(
-      Endpoint endpoint, Selector selector, Function<Protocol.Peer, Protocol> protocolFactory)
-      throws IOException {
-    this(endpoint, endpoint.openListener(), selector, protocolFactory);
-  }
-
-  /** Takes over {@code listener}, which is a result of {@link Endpoint#openListener}. */
+  /**
+   * Takes over {@code listener}, which is a result of {@link Endpoint#openListener}.
+   *
+   * @param loops the polling thread must run the first one
+   */
   public TcpServer(
       Endpoint endpoint,
       ServerSocketChannel listener,
-      Selector selector,
+      List<IoLoop> loops,
+      ConnectionLimit limit,
       Function<Protocol.Peer, Protocol> protocolFactory)
       throws IOException {
     this.endpoint = endpoint;
-    this.selector = selector;
-    this.protocolFactory = protocolFactory;
     this.listener = listener;
-    listenerKey = registerChannel(listener, SelectionKey.OP_ACCEPT, () -> isAcceptable = true);
+    this.loops = loops;
+    this.limit = limit;
+    this.protocolFactory = protocolFactory;
+    ownLoop = loops.getFirst();
+    scheduledDrivers = new RunQueue<>(ownLoop.wakeUpAction);
+    Runnable action = this::acceptConnections;
+    listenerKey =
+        listener
+            .configureBlocking(false)
+            .register(ownLoop.selector, SelectionKey.OP_ACCEPT, action);
   }
 
   public int getPort() {
@@ -70,24 +83,19 @@ public final class TcpServer implements Agent, AutoCloseable {
 
   @Override
   public int doWork(long nowNs) {
-    if (isAcceptable) {
-      isAcceptable = false;
-      acceptConnection();
-    }
     if (nowNs >= timerDeadlineNs) {
-      timerDeadlineNs = nowNs + TIMER_INTERVAL_NS;
-      listenerKey.interestOps(SelectionKey.OP_ACCEPT);
-      connections.removeIf(TcpConnection::isClosed);
-      connections.forEach(TcpConnection::checkTimers);
+      checkTimers(nowNs);
     }
-    while (!resumedConnections.isEmpty()) {
-      resumedConnections.remove().scheduleTransfer();
+    int runCount = 0;
+    int byteCount = 0;
+    ProtocolDriver driver;
+    while (runCount < MAX_RUNS_PER_CYCLE
+        && byteCount < MAX_INPUT_BYTES_PER_CYCLE
+        && (driver = scheduledDrivers.pollEntry()) != null) {
+      byteCount += driver.runProtocol(inputBuffer);
+      runCount++;
     }
-    int workCount = scheduledConnections.size();
-    for (int index = 0; index < workCount; index++) {
-      scheduledConnections.remove().transferBytes();
-    }
-    return workCount;
+    return runCount;
   }
 
   @Override
@@ -95,31 +103,25 @@ public final class TcpServer implements Agent, AutoCloseable {
     return timerDeadlineNs;
   }
 
+  /** Call it before the loops' threads are stopped. */
   @Override
   public void close() {
     closeChannel(listener);
-    connections.forEach(TcpConnection::shutDown);
+    drivers.forEach(driver -> driver.shutDown("the gateway is stopping"));
+    ownLoop.finishTransfers();
   }
 
-  Protocol createProtocol(Protocol.Peer peer) {
-    return protocolFactory.apply(peer);
+  void removeDriver(ProtocolDriver driver) {
+    if (driver.index >= 0) {
+      drivers.set(driver.index, drivers.getLast());
+      drivers.getLast().index = driver.index;
+      drivers.removeLast();
+      driver.index = -1;
+      driver.loop.connectionCount--;
+    }
   }
 
-  SelectionKey registerChannel(SelectableChannel channel, int operations, Runnable action)
-      throws IOException {
-    return channel.configureBlocking(false).register(selector, operations, action);
-  }
-
-  void scheduleConnection(TcpConnection connection) {
-    scheduledConnections.add(connection);
-  }
-
-  void resumeConnection(TcpConnection connection) {
-    resumedConnections.add(connection);
-    selector.wakeup();
-  }
-
-  static void closeChannel(SelectableChannel channel) {
+  static void closeChannel(Channel channel) {
     try {
       channel.close();
     } catch (IOException e) {
@@ -127,11 +129,30 @@ public final class TcpServer implements Agent, AutoCloseable {
     }
   }
 
-  private void acceptConnection() {
+  /** Checks one slice of the connections, because 10,000 at once would stall the thread. */
+  private void checkTimers(long nowNs) {
+    if (timerIndex >= drivers.size()) {
+      timerIndex = 0;
+      listenerKey.interestOps(SelectionKey.OP_ACCEPT);
+    }
+    int endIndex = Math.min(drivers.size(), timerIndex + TIMER_CHECKS_PER_SLICE);
+    for (; timerIndex < endIndex; timerIndex++) {
+      drivers.get(timerIndex).checkTimers();
+    }
+    int sliceCount = Math.max(1, Math.ceilDiv(drivers.size(), TIMER_CHECKS_PER_SLICE));
+    timerDeadlineNs = nowNs + Math.max(MIN_SLICE_INTERVAL_NS, TIMER_INTERVAL_NS / sliceCount);
+  }
+
+  private void acceptConnections() {
     try {
-      SocketChannel channel = listener.accept();
-      if (channel != null) {
-        addConnection(channel);
+      for (int count = 0;
+          count < MAX_ACCEPTS_PER_CYCLE && drivers.size() < MAX_DRIVER_COUNT;
+          count++) {
+        SocketChannel channel = listener.accept();
+        if (channel == null) {
+          return;
+        }
+        addDriver(channel, (InetSocketAddress) channel.getRemoteAddress());
       }
     } catch (IOException e) {
       // The usual cause is the limit on open files, so an immediate retry would fail too.
@@ -140,40 +161,13 @@ public final class TcpServer implements Agent, AutoCloseable {
     }
   }
 
-  private void addConnection(SocketChannel channel) {
-    connections.removeIf(TcpConnection::isClosed);
-    if (connections.size() == Endpoint.MAX_CONNECTIONS) {
-      evictConnection();
-    }
-    try {
-      if (connections.size() < Endpoint.MAX_CONNECTIONS) {
-        connections.add(new TcpConnection(this, channel, endpoint.tls()));
-        return;
-      }
-    } catch (IOException e) {
-      LOG.debug("cannot configure {}", channel, e);
-    }
-    closeChannel(channel);
-  }
-
-  /**
-   * Closes the oldest unauthenticated connection of the host that has the most, if there is one.
-   */
-  private void evictConnection() {
-    Map<InetAddress, List<TcpConnection>> candidatesByHost =
-        connections.stream()
-            .filter(connection -> !connection.isAuthenticated())
-            .collect(
-                Collectors.groupingBy(
-                    TcpConnection::getHost, LinkedHashMap::new, Collectors.toList()));
-    candidatesByHost.values().stream()
-        .max(Comparator.comparingInt(List::size))
-        .map(List::getFirst)
-        .ifPresent(
-            connection -> {
-              connection.abortConnection(
-                  "it is not authenticated, and the connection limit is reached");
-              connections.remove(connection);
-            });
+  private void addDriver(SocketChannel channel, InetSocketAddress remote) {
+    IoLoop loop =
+        Collections.min(
+            loops, Comparator.comparingDouble(each -> (double) each.connectionCount / each.weight));
+    ProtocolDriver driver = new ProtocolDriver(this, loop, channel, remote);
+    driver.index = drivers.size();
+    drivers.add(driver);
+    loop.connectionCount++;
   }
 }

@@ -3,7 +3,6 @@ package dev.orderpipe.gateway.net;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -12,19 +11,25 @@ import javax.net.ssl.SSLException;
 
 /** The server's side of a TLS connection. The handshake's computations run on another thread. */
 final class TlsStream implements ByteStream {
-  private final ByteBuffer receivedRecords = ByteBuffer.allocate(MIN_READ_BYTES);
-  private final ByteBuffer unsentRecord = ByteBuffer.allocate(MIN_READ_BYTES).flip();
+  static final int MAX_RECORD_BYTES = 20 << 10;
+
+  private final ByteBuffer receivedRecords = ByteBuffer.allocate(MAX_RECORD_BYTES);
+  private final ByteBuffer unsentRecord = ByteBuffer.allocate(MAX_RECORD_BYTES).flip();
   private final ByteStream socket;
   private final SSLEngine engine;
   private final Runnable taskListener;
   private volatile boolean isBusy;
 
   /** {@code taskListener} is called, on any thread, when the stream has ceased to be busy. */
-  TlsStream(ByteStream socket, SSLContext context, Runnable taskListener) {
+  TlsStream(ByteStream socket, SSLEngine engine, Runnable taskListener) {
     this.socket = socket;
     this.taskListener = taskListener;
-    engine = context.createSSLEngine();
-    engine.setUseClientMode(false);
+    this.engine = engine;
+  }
+
+  @Override
+  public int getReadSize() {
+    return MAX_RECORD_BYTES;
   }
 
   @Override
@@ -37,7 +42,7 @@ final class TlsStream implements ByteStream {
       throw new EOFException("the client has closed the TLS session");
     }
     if (!receivedRecords.hasRemaining()) {
-      throw new SSLException("cannot decrypt a record within " + MIN_READ_BYTES + " bytes");
+      throw new SSLException("cannot decrypt a record within " + MAX_RECORD_BYTES + " bytes");
     }
     socket.readBytes(receivedRecords);
     return decryptRecords(target);
@@ -64,9 +69,9 @@ final class TlsStream implements ByteStream {
   }
 
   @Override
-  public void finishOutput() throws IOException {
+  public boolean finishOutput() throws IOException {
     engine.closeOutbound();
-    writeBytes(ByteBuffer.allocate(0));
+    return writeBytes(ByteBuffer.allocate(0));
   }
 
   /** Returns whether a record was consumed, or the handshake has a step that needs no input. */

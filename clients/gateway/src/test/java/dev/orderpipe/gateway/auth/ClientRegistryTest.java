@@ -71,7 +71,7 @@ class ClientRegistryTest {
     Path file = directory.resolve("clients/desk.json");
     byte[] content = Files.readAllBytes(file);
     try (OutputStream copy = Files.newOutputStream(file)) {
-      Thread reload = Thread.ofPlatform().start(clients::reloadClients);
+      Thread reload = Thread.ofPlatform().start(() -> clients.reloadClients(Set.of("desk")));
       while (reload.isAlive() && reload.getState() != Thread.State.TIMED_WAITING) {
         Thread.onSpinWait();
       }

@@ -2,17 +2,24 @@ package dev.orderpipe.gateway.fix;
 
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.fix.store.SessionStore;
+import dev.orderpipe.gateway.fix.store.StoreDirectory;
+import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.io.Clock;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -31,6 +38,14 @@ final class FixFixture implements Clock {
   final FakePipeline pipeline = new FakePipeline();
   final ClientRegistry clients;
   final String password;
+  final GatewayMetrics metrics = new GatewayMetrics();
+  int machineCrashCount;
+
+  /** Applies to the stores that are created later. */
+  int storeBytes = StoreDirectory.DEFAULT_STORE_MIB << 20;
+
+  private final Map<String, ByteBuffer> storeBytesByClient = new HashMap<>();
+  private ClientReloader reloader;
   private SessionContext context;
   private long elapsedNs;
 
@@ -41,14 +56,18 @@ final class FixFixture implements Clock {
     restartGateway();
   }
 
+  /** As after SIGKILL, only the bytes of the stores remain. */
   void restartGateway() {
     pipeline.calls.clear();
+    reloader = new ClientReloader(clients, this);
     FieldPolicy policy = new FieldPolicy("EUR", Set.of(7001));
     context =
         new SessionContext(
             this,
-            clients,
+            reloader,
+            this::openStore,
             new RequestQuota(pipeline),
+            metrics,
             Runnable::run,
             new OrderApplication(pipeline, policy));
   }
@@ -63,7 +82,7 @@ final class FixFixture implements Clock {
   }
 
   void reloadClients() {
-    context.reloadClients();
+    reloader.reloadClients();
   }
 
   TestConnection openConnection() {
@@ -85,11 +104,24 @@ final class FixFixture implements Clock {
     return connection;
   }
 
+  /** Continues the session. The caller checks the reply. */
+  TestConnection reconnect(int logonNumber) {
+    TestConnection connection = openConnection();
+    connection.sendFields(formatLogon().replace("|141=Y", "").replace("34=1", "34=" + logonNumber));
+    return connection;
+  }
+
   void advanceTime(Duration duration, TestConnection... connections) {
     for (long step = 0; step < duration.toMillis() / 100; step++) {
       elapsedNs += TimeUnit.MILLISECONDS.toNanos(100);
       Stream.of(connections).forEach(TestConnection::checkTimers);
     }
+  }
+
+  private SessionStore openStore(String name) {
+    ByteBuffer bytes =
+        storeBytesByClient.computeIfAbsent(name, _ -> ByteBuffer.allocate(storeBytes));
+    return new SessionStore(bytes, (_, _) -> true, machineCrashCount, name.hashCode());
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * The fuzz target of the FIX front end. Whatever desk-a sends, nothing throws, every output is a
- * well-formed message, and every submission names that client and one of its accounts.
+ * valid message, and every submission names that client and one of its accounts.
  */
 public final class FixFuzzer {
   /** Each has a MsgType, and then the body. */
@@ -55,11 +55,14 @@ public final class FixFuzzer {
     fixture.restartGateway();
     while (mutator.hasInput()) {
       TestConnection connection = fixture.openConnection();
-      connection.sendFields(mutator.mutateText(fixture.formatLogon()));
+      String version = mutator.selectElement(List.of("FIX.4.4", "FIX.4.4", "FIX.4.2"));
+      connection.sendText(
+          TestConnection.frameFields(version, mutator.mutateText(fixture.formatLogon())));
       for (int number = 2; mutator.hasInput() && !connection.protocol.isFinished(); ) {
         String template = mutator.selectElement(TEMPLATES);
         String text =
             TestConnection.frameFields(
+                version,
                 mutator.mutateText(
                     TestConnection.addHeader(template.charAt(0), number, template.substring(1))));
         connection.sendText(mutator.selectIndex(8) == 7 ? mutator.mutateText(text) : text);
@@ -87,10 +90,9 @@ public final class FixFuzzer {
     }
   }
 
-  /** A rejection repeats invalid values, so only the framing is checked. */
   private static void checkOutput(TestConnection connection) {
     String message;
-    while ((message = connection.pollMessage(/* checksDictionary= */ false)) != null) {
+    while ((message = connection.pollMessage(/* checksDictionary= */ true)) != null) {
       assertThat(message).containsAnyOf("|56=desk-a|", "|35=5|");
     }
   }

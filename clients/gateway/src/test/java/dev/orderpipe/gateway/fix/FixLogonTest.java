@@ -31,6 +31,7 @@ class FixLogonTest {
     "554=, 554=x, wrong Password(554)",
     "554=, 553=, wrong Password(554)",
     "56=ORDERPIPE, 56=OTHER, TargetCompID(56)",
+    "34=1, 34=2, MsgSeqNum(34)",
     "34=1, 34=0, MsgSeqNum(34)",
     "34=1, 34=18446744073709551617, MsgSeqNum(34)",
     "35=A, 35=D, MsgType(35)",
@@ -94,7 +95,7 @@ class FixLogonTest {
     TestConnection connection = fixture.logOn();
     Path file = directory.resolve("clients/desk-a.json");
     Files.writeString(file, Files.readString(file).replace("1-2", "2"));
-    fixture.clients.reloadClients();
+    fixture.reloadClients();
     connection.checkTimers();
     connection.sendMessage('D', 2, ORDER);
     assertThat(connection.expectMessage("35=j", "380=6", "379=A"))
@@ -102,7 +103,7 @@ class FixLogonTest {
     assertThat(fixture.pipeline.calls).isEmpty();
 
     Files.delete(file);
-    fixture.clients.reloadClients();
+    fixture.reloadClients();
     connection.checkTimers();
     connection.expectLogout("revoked");
   }

@@ -3,7 +3,9 @@ package dev.orderpipe.gateway.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.IoLoop;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.gateway.net.TcpServer;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +42,7 @@ class FixLogoutTest {
 
   private FixFixture fixture;
   private Selector selector;
+  private IoLoop loop;
   private TcpServer server;
   private SocketChannel client;
   private Protocol protocol;
@@ -50,10 +54,14 @@ class FixLogoutTest {
     fixture = new FixFixture(directory);
     selector = Selector.open();
     InetAddress host = InetAddress.getLoopbackAddress();
+    Endpoint endpoint = new Endpoint(new InetSocketAddress(host, 0), null);
+    loop = new IoLoop(selector, () -> {}, 1);
     server =
         new TcpServer(
-            new Endpoint(new InetSocketAddress(host, 0), null),
-            selector,
+            endpoint,
+            endpoint.openListener(),
+            List.of(loop),
+            new ConnectionLimit(10, fixture),
             peer -> protocol = fixture.createProtocol(peer));
     client = SocketChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, 128 << 10);
     client.connect(new InetSocketAddress(host, server.getPort()));
@@ -150,5 +158,6 @@ class FixLogoutTest {
     assertThat(Thread.interrupted()).as("whether the test has timed out").isFalse();
     selector.selectNow(key -> ((Runnable) key.attachment()).run());
     server.doWork(fixture.getMonotonicNs());
+    loop.doWork(fixture.getMonotonicNs());
   }
 }

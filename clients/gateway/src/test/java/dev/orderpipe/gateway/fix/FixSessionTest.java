@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The session rules of FIX 4.4. */
+/** The session rules of FIX within one connection. */
 class FixSessionTest {
   private FixFixture fixture;
   private TestConnection connection;
@@ -91,12 +91,7 @@ class FixSessionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "0, 1, MsgSeqNum too low",
-    "0, 20000, ahead of the expected",
-    "5, 2, logged out",
-    "A, 2, further Logon"
-  })
+  @CsvSource({"0, 1, MsgSeqNum too low", "5, 2, logged out", "A, 2, further Logon"})
   void endsTheSession(char type, int number, String expectedText) {
     connection.sendMessage(type, number, "");
     connection.expectLogout(expectedText);
@@ -154,18 +149,13 @@ class FixSessionTest {
   }
 
   @Test
-  void onlyAClientsLatestEndedSessionDrainsAndOnlyForTenMinutes() {
-    fixture.restartGateway();
-    TestConnection first = fixture.logOn();
-    first.sendMessage('5', 2, "");
-    assertThat(first.protocol.isDraining()).isTrue();
-    TestConnection second = fixture.logOn();
-    second.sendMessage('5', 2, "");
-    fixture.advanceTime(Duration.ofMinutes(9), second);
-    assertThat(first.protocol.isDraining()).isFalse();
-    assertThat(second.protocol.isDraining()).isTrue();
-    fixture.advanceTime(Duration.ofMinutes(1), second);
-    assertThat(second.protocol.isDraining()).isFalse();
+  void anEndedSessionDrainsForTenMinutes() {
+    connection.sendMessage('5', 2, "");
+    fixture.advanceTime(Duration.ofMinutes(9), connection);
+    assertThat(connection.protocol.isDraining()).isTrue();
+
+    fixture.advanceTime(Duration.ofMinutes(1), connection);
+    assertThat(connection.protocol.isDraining()).isFalse();
   }
 
   @Test

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.gateway.fix.session.SessionContext;
-import dev.orderpipe.gateway.net.ByteStream;
-import dev.orderpipe.gateway.net.OutputBuffer;
 import dev.orderpipe.gateway.net.Protocol;
 import java.nio.ByteBuffer;
 import quickfix.ConfigError;
@@ -13,12 +11,15 @@ import quickfix.DataDictionary;
 import quickfix.Message;
 
 /** A client's end of a connection in memory. Texts have "|" for the delimiter. */
-final class TestConnection implements Protocol.Peer, ByteStream {
-  private static final DataDictionary DICTIONARY = readDictionary();
+final class TestConnection implements Protocol.Peer {
+  private static final DataDictionary FIX_42_DICTIONARY = readDictionary("FIX42.xml");
+  private static final DataDictionary FIX_44_DICTIONARY = readDictionary("FIX44.xml");
+
+  /** As a socket whose client does not read, it takes no more output from this size on. */
+  private static final int MAX_UNREAD_BYTES = 64 << 10;
 
   final Protocol protocol;
   private final ByteBuffer input = ByteBuffer.allocate(32 << 10);
-  private final OutputBuffer output = new OutputBuffer();
   private final StringBuilder receivedText = new StringBuilder();
 
   TestConnection(SessionContext context) {
@@ -26,7 +27,11 @@ final class TestConnection implements Protocol.Peer, ByteStream {
   }
 
   static String frameFields(String fields) {
-    String text = "8=FIX.4.4|9=" + (fields.length() + 1) + "|" + fields + "|";
+    return frameFields("FIX.4.4", fields);
+  }
+
+  static String frameFields(String beginString, String fields) {
+    String text = "8=" + beginString + "|9=" + (fields.length() + 1) + "|" + fields + "|";
     return text + "10=%03d|".formatted(text.replace('|', '\001').chars().sum() % 256);
   }
 
@@ -48,6 +53,7 @@ final class TestConnection implements Protocol.Peer, ByteStream {
     input.compact();
     protocol.processInput(input.flip());
     input.compact();
+    protocol.writeOutput();
   }
 
   void checkTimers() {
@@ -58,16 +64,18 @@ final class TestConnection implements Protocol.Peer, ByteStream {
   /** Returns the next message, after QuickFIX/J has validated it, or null if there is none. */
   String pollMessage(boolean checksDictionary) {
     try {
-      output.writeTo(this);
+      protocol.writeOutput();
       if (receivedText.isEmpty()) {
         return null;
       }
       int end = receivedText.indexOf("\00110=") + "|10=000|".length();
       String text = receivedText.substring(0, end);
       receivedText.delete(0, end);
-      Message message = new Message(text, DICTIONARY, true);
+      DataDictionary dictionary =
+          text.startsWith("8=FIX.4.2") ? FIX_42_DICTIONARY : FIX_44_DICTIONARY;
+      Message message = new Message(text, dictionary, true);
       if (checksDictionary) {
-        DICTIONARY.validate(message);
+        dictionary.validate(message);
       }
       return text.replace('\001', '|');
     } catch (Exception e) {
@@ -97,27 +105,21 @@ final class TestConnection implements Protocol.Peer, ByteStream {
   }
 
   @Override
-  public OutputBuffer getOutput() {
-    return output;
+  public boolean isWritable() {
+    return receivedText.length() < MAX_UNREAD_BYTES;
   }
 
   @Override
-  public void resumeInput() {}
-
-  @Override
-  public boolean readBytes(ByteBuffer target) {
-    throw new UnsupportedOperationException();
+  public void sendBytes(ByteBuffer bytes) {
+    receivedText.append(ISO_8859_1.decode(bytes));
   }
 
   @Override
-  public boolean writeBytes(ByteBuffer source) {
-    receivedText.append(ISO_8859_1.decode(source));
-    return true;
-  }
+  public void resumeProtocol() {}
 
-  private static DataDictionary readDictionary() {
+  private static DataDictionary readDictionary(String name) {
     try {
-      return new DataDictionary("FIX44.xml");
+      return new DataDictionary(name);
     } catch (ConfigError e) {
       throw new IllegalStateException(e);
     }

@@ -1,23 +1,27 @@
 package dev.orderpipe.gateway.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
 import dev.orderpipe.gateway.dispatch.Answer;
-import dev.orderpipe.gateway.dispatch.BlockingPipeline;
-import dev.orderpipe.gateway.net.ByteStream;
-import dev.orderpipe.gateway.net.OutputBuffer;
-import dev.orderpipe.gateway.net.Protocol;
-import dev.orderpipe.io.Clock;
+import dev.orderpipe.gateway.dispatch.SharedPipeline;
+import dev.orderpipe.gateway.monitoring.GatewayMetrics;
+import dev.orderpipe.gateway.net.ConnectionLimit;
+import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.protocol.Reason;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,9 +31,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** One HTTP connection without a socket, on a manual clock. The current trading day is 20270108. */
-final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, Clock {
+final class HttpFixture implements SharedPipeline {
   static final String DEPOSIT = "{\"account\":1,\"id\":\"D\",\"amount\":1}";
 
   /** The cluster's next answers. Without one it accepts. */
@@ -41,11 +48,14 @@ final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, 
   /** The request line and headers of a deposit, without those that frame its body. */
   final String head;
 
-  final Protocol protocol;
-  private final ByteBuffer input = ByteBuffer.allocate(1 << 20);
-  private final OutputBuffer output = new OutputBuffer();
-  private final StringBuilder receivedText = new StringBuilder();
-  private long elapsedNs;
+  final EmbeddedChannel channel = new EmbeddedChannel();
+  final GatewayMetrics metrics = new GatewayMetrics();
+  final ConnectionLimit limit = new ConnectionLimit(2, new SystemClock());
+
+  /** The requests that {@link #holdsRequests} has kept from running. */
+  final Queue<Runnable> heldRequests = new ArrayDeque<>();
+
+  boolean holdsRequests;
 
   HttpFixture(Path directory) throws IOException {
     clients = new ClientRegistry(directory);
@@ -53,10 +63,60 @@ final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, 
         clients.addClient(
             "desk", new Permissions(AccountSet.parse("1"), Set.of(Privilege.DEPOSITS)));
     head =
-        "POST /v1/deposits HTTP/1.1\r\nContent-Type: application/json\r\nAuthorization: Basic %s\r\n"
+        "POST /v1/deposits HTTP/1.1\r\nHost: a\r\nContent-Type: application/json\r\nAuthorization: Basic %s\r\n"
             .formatted(
                 Base64.getEncoder().encodeToString(("desk:" + password).getBytes(ISO_8859_1)));
-    protocol = new HttpProtocol(this, new ApiHandler(clients, this), Runnable::run, this);
+    ApiHandler handler = createHandler(clients, this);
+    Executor executor =
+        task -> {
+          if (holdsRequests) {
+            heldRequests.add(task);
+          } else {
+            task.run();
+          }
+        };
+    channel.freezeTime();
+    var _ =
+        new HttpConnection(
+            channel,
+            InetAddress.getLoopbackAddress(),
+            (request, responder) ->
+                executor.execute(() -> handler.handleRequest(request, responder)),
+            limit,
+            metrics);
+  }
+
+  static ApiHandler createHandler(ClientRegistry clients, SharedPipeline pipeline)
+      throws IOException {
+    return new ApiHandler(new ClientReloader(clients, new SystemClock()), Runnable::run, pipeline);
+  }
+
+  /** The handler's pipeline must answer at once. */
+  static Response getResponse(ApiHandler handler, ApiRequest request) {
+    List<Response> responses = new ArrayList<>();
+    handler.handleRequest(
+        request,
+        new RequestHandler.Responder() {
+          @Override
+          public void setClient(String clientName) {}
+
+          @Override
+          public void execute(Runnable task) {
+            task.run();
+          }
+
+          @Override
+          public void sendResponse(Response response) {
+            responses.add(response);
+          }
+
+          @Override
+          public void abortResponse(Throwable cause) {
+            throw new AssertionError(cause);
+          }
+        });
+    assertThat(responses).hasSize(1);
+    return responses.getFirst();
   }
 
   String formatPost(String body) {
@@ -68,29 +128,33 @@ final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, 
   }
 
   void sendText(String text) {
-    input.put(text.getBytes(ISO_8859_1));
-    int earlierPosition;
-    do {
-      earlierPosition = input.position();
-      protocol.processInput(input.flip());
-      input.compact();
-    } while (input.position() < earlierPosition);
+    if (channel.isOpen()) {
+      channel.writeInbound(Unpooled.copiedBuffer(text, ISO_8859_1));
+    }
   }
 
-  String exchangeText(String text) throws IOException {
+  String exchangeText(String text) {
     sendText(text);
-    receivedText.setLength(0);
-    output.writeTo(this);
+    channel.runPendingTasks();
+    StringBuilder receivedText = new StringBuilder();
+    for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+      receivedText.append(bytes.toString(ISO_8859_1));
+      bytes.release();
+    }
     return receivedText.toString();
   }
 
   void advanceTime(Duration duration) {
-    elapsedNs += duration.toNanos();
-    protocol.checkTimers();
+    channel.advanceTimeBy(duration.toNanos(), TimeUnit.NANOSECONDS);
+    channel.runPendingTasks();
   }
 
   @Override
-  public Answer awaitAnswer(Request request) {
+  public void submitCall(Request request, Consumer<Answer> listener) {
+    listener.accept(createAnswer(request));
+  }
+
+  private Answer createAnswer(Request request) {
     submittedDays.add(LibraryInternals.getTradingDay(request));
     return Objects.requireNonNullElse(
         answers.poll(),
@@ -107,39 +171,5 @@ final class HttpFixture implements BlockingPipeline, Protocol.Peer, ByteStream, 
   @Override
   public Reason findRefusalReason() {
     return null;
-  }
-
-  @Override
-  public String getAddress() {
-    return "test";
-  }
-
-  @Override
-  public OutputBuffer getOutput() {
-    return output;
-  }
-
-  @Override
-  public void resumeInput() {}
-
-  @Override
-  public boolean readBytes(ByteBuffer target) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean writeBytes(ByteBuffer source) {
-    receivedText.append(ISO_8859_1.decode(source));
-    return true;
-  }
-
-  @Override
-  public long getMonotonicNs() {
-    return elapsedNs;
-  }
-
-  @Override
-  public long getEpochMicros() {
-    return 0;
   }
 }

@@ -14,11 +14,10 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
 import dev.orderpipe.gateway.dispatch.Answer;
-import dev.orderpipe.gateway.dispatch.BlockingPipeline;
+import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -27,13 +26,14 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * The fuzz target of the HTTP front end, behind {@link RequestParser}. Nothing throws, every
+ * The fuzz target of the HTTP front end, behind {@link RequestAssembler}. Nothing throws, every
  * response is JSON, an error follows no execution, and every submission is within the client's
  * permissions.
  */
-public final class HttpFuzzer implements BlockingPipeline {
+public final class HttpFuzzer implements SharedPipeline {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Each has a path, and then the further fields of a POST. */
@@ -65,7 +65,7 @@ public final class HttpFuzzer implements BlockingPipeline {
             new Permissions(AccountSet.parse("1-2"), Set.of(Privilege.DEPOSITS, Privilege.FILLS)));
     authorization =
         "Basic " + Base64.getEncoder().encodeToString(("desk:" + password).getBytes(UTF_8));
-    handler = new ApiHandler(clients, this);
+    handler = HttpFixture.createHandler(clients, this);
   }
 
   /** Jazzer's entry point. */
@@ -81,16 +81,20 @@ public final class HttpFuzzer implements BlockingPipeline {
     while (mutator.hasInput()) {
       try {
         hasExecuted = false;
-        Response response = handler.createResponse(createRequest(), () -> {});
+        Response response = HttpFixture.getResponse(handler, createRequest());
         assertThat(MAPPER.readTree(response.body()).has("error") && hasExecuted).isFalse();
       } catch (URISyntaxException _) {
-        // RequestParser rejects such a request.
+        // RequestAssembler rejects such a request.
       }
     }
   }
 
   @Override
-  public Answer awaitAnswer(Request request) {
+  public void submitCall(Request request, Consumer<Answer> listener) {
+    listener.accept(createAnswer(request));
+  }
+
+  private Answer createAnswer(Request request) {
     assertThat(LibraryInternals.getAccount(request)).isBetween(1L, 2L);
     assertThat(LibraryInternals.getType(request))
         .isNotIn(RecordType.WITHDRAWAL, RecordType.SETTLEMENT);
@@ -120,6 +124,6 @@ public final class HttpFuzzer implements BlockingPipeline {
         new URI("/v1/" + mutator.mutateText(parts[0])),
         altersHeaders ? mutator.mutateText(authorization) : authorization,
         altersHeaders ? mutator.mutateText(Response.JSON) : Response.JSON,
-        new ByteArrayInputStream(mutator.mutateText(body).getBytes(ISO_8859_1)));
+        mutator.mutateText(body).getBytes(ISO_8859_1));
   }
 }

@@ -17,10 +17,9 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
 import dev.orderpipe.gateway.dispatch.Answer;
-import dev.orderpipe.gateway.dispatch.BlockingPipeline;
+import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -31,6 +30,7 @@ import java.util.Base64;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -38,7 +38,7 @@ import java.util.regex.Pattern;
  * credentials get status 401, each submission equals an {@link ExpectedHttpRequest}, the response
  * reports an acceptance exactly if there was one, and the log has no password.
  */
-public final class HttpRequestFuzzer implements BlockingPipeline {
+public final class HttpRequestFuzzer implements SharedPipeline {
   /** Each has a method, a resource and fields. */
   private static final List<String> TEMPLATES =
       List.of(
@@ -74,7 +74,7 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
     Set<Privilege> privileges = EnumSet.complementOf(EnumSet.of(Privilege.WITHDRAWALS));
     password = clients.addClient("desk-a", new Permissions(AccountSet.parse("1-2"), privileges));
     clients.addClient("desk-b", new Permissions(AccountSet.parse("3"), privileges));
-    handler = new ApiHandler(clients, this);
+    handler = HttpFixture.createHandler(clients, this);
   }
 
   /** Jazzer's entry point. */
@@ -103,7 +103,7 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
       String token = Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
       reasons.clear();
       try (CapturedLog log = new CapturedLog()) {
-        Response response = handler.createResponse(encodeRequest(parts[0], token), () -> {});
+        Response response = HttpFixture.getResponse(handler, encodeRequest(parts[0], token));
         checkResponse(response, credentials.equals(validCredentials));
         log.checkOmitsSecret(password);
         log.checkOmitsSecret(token);
@@ -112,7 +112,11 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
   }
 
   @Override
-  public Answer awaitAnswer(Request request) {
+  public void submitCall(Request request, Consumer<Answer> listener) {
+    listener.accept(createAnswer(request));
+  }
+
+  private Answer createAnswer(Request request) {
     assertThat(FieldList.encodeRecord(() -> request))
         .as("the submission for %s", expected)
         .isEqualTo(expected.encodeContent());
@@ -154,7 +158,7 @@ public final class HttpRequestFuzzer implements BlockingPipeline {
         URI.create("/v1/" + (expected.isPost() ? expected.resource() : formatQueryPath())),
         "Basic " + token,
         Response.JSON,
-        new ByteArrayInputStream((expected.isPost() ? formatBody() : "").getBytes(UTF_8)));
+        (expected.isPost() ? formatBody() : "").getBytes(UTF_8));
   }
 
   private String formatBody() {

@@ -5,10 +5,11 @@ import dev.orderpipe.cli.traffic.TimeoutOption;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.GatewayServer;
+import dev.orderpipe.gateway.GatewayServer.FixSettings;
+import dev.orderpipe.gateway.GatewayServer.FrontEnds;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
-import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.supervisor.GatewayLock;
 import dev.orderpipe.supervisor.PublicFiles;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -23,6 +24,8 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,11 +33,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code gateway} command. */
-@Command(name = "gateway", description = "Serve FIX 4.4 and HTTP clients, in the foreground.")
+@Command(name = "gateway", description = "Serve FIX and HTTP clients, in the foreground.")
 public final class GatewayCommand implements Callable<Integer> {
+  private static final long STOP_TIMEOUT_SECONDS = 60;
+
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
   @Mixin private ListenOptions listenOptions;
+  @Mixin private StoreOptions storeOptions;
   @Mixin private TimeoutOption timeoutOption;
 
   @Option(
@@ -61,25 +67,48 @@ public final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Endpoint fix = listenOptions.createFixEndpoint();
-    Endpoint http = listenOptions.createHttpEndpoint();
-    if (fix == null && http == null) {
-      throw CommandException.forBadInput("--fix-port and --http-port must not both be 0");
-    }
+    ListenOptions.Endpoints endpoints = listenOptions.createEndpoints();
     GatewaySettings settings =
         GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
     ClusterAccess access = readAccess();
     PublicFiles.revokeAccess(directory.getDirectory());
-    var frontEnds =
-        new GatewayServer.FrontEnds(fix, http, readClients(), createFieldPolicy(access));
-    if (fix != null && warmUpSeconds > 0) {
-      warmUpFix(frontEnds.fieldPolicy());
+    ClientRegistry clients = readClients();
+    FieldPolicy policy = createFieldPolicy(access);
+    FixSettings fix =
+        endpoints.fix() == null
+            ? null
+            : new FixSettings(
+                endpoints.fix(),
+                policy,
+                storeOptions.openStores(directory.getDirectory().path(), gatewayId));
+    var frontEnds = new FrontEnds(fix, endpoints.http(), endpoints.metrics(), clients);
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    try (Closeable _ = fix == null ? null : fix.stores();
+        Closeable _ = lockClients();
+        GatewayServer server = new GatewayServer()) {
+      if (fix != null && warmUpSeconds > 0) {
+        warmUpFix(policy);
+      }
+      stopOnShutdown(server, completion);
+      String stopCause =
+          server.serveClients(access, settings, frontEnds, () -> reportReadiness(endpoints));
+      if (stopCause != null) {
+        throw CommandException.forFencedNode(stopCause);
+      }
+      return 0;
+    } finally {
+      completion.complete(null);
     }
-    try (Closeable _ = lockClients()) {
-      throw CommandException.forFencedNode(
-          GatewayServer.serveClients(
-              access, settings, frontEnds, () -> reportReadiness(frontEnds)));
-    }
+  }
+
+  /** After SIGTERM, the clients are logged out and the stores are synced. */
+  private static void stopOnShutdown(GatewayServer server, CompletableFuture<Void> completion) {
+    Runnable hook =
+        () -> {
+          server.requestStop();
+          completion.completeOnTimeout(null, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook, "stop-gateway"));
   }
 
   /** A gateway also runs from a read-only directory. */
@@ -109,15 +138,15 @@ public final class GatewayCommand implements Callable<Integer> {
     }
   }
 
-  private void reportReadiness(GatewayServer.FrontEnds frontEnds) {
+  private void reportReadiness(ListenOptions.Endpoints endpoints) {
     Logging.logEventsToConsole();
     spec.commandLine()
         .getOut()
         .printf(
             "Gateway %d is ready. FIX: %s. HTTP: %s.%n",
             gatewayId,
-            Objects.toString(frontEnds.fix(), "off"),
-            Objects.toString(frontEnds.http(), "off"));
+            Objects.toString(endpoints.fix(), "off"),
+            Objects.toString(endpoints.http(), "off"));
   }
 
   private FieldPolicy createFieldPolicy(ClusterAccess access) {

@@ -2,14 +2,12 @@ package dev.orderpipe.cli.gateway;
 
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.gateway.net.Endpoint;
-import dev.orderpipe.gateway.net.TlsContexts;
+import dev.orderpipe.gateway.net.TlsIdentity;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,7 +17,7 @@ final class ListenOptions {
       names = "--listen",
       paramLabel = "ADDRESS",
       defaultValue = "127.0.0.1",
-      description = "The local address of both front ends. Default: ${DEFAULT-VALUE}.")
+      description = "The local address of all ports. Default: ${DEFAULT-VALUE}.")
   private InetAddress address;
 
   @Option(
@@ -37,9 +35,16 @@ final class ListenOptions {
   private int httpPort;
 
   @Option(
+      names = "--metrics-port",
+      paramLabel = "PORT",
+      description = "Serve Prometheus metrics, which name the clients, without a password.")
+  private int metricsPort;
+
+  @Option(
       names = "--tls-keystore",
       paramLabel = "FILE",
-      description = "Enable TLS with the key and certificate in this PKCS #12 file.")
+      description =
+          "Enable TLS with the key and certificate in this PKCS #12 file, which may change.")
   private @Nullable Path keyStoreFile;
 
   @Option(
@@ -53,29 +58,35 @@ final class ListenOptions {
       description = "Permit an address other than loopback without TLS.")
   private boolean allowPlaintext;
 
-  @Nullable Endpoint createFixEndpoint() throws IOException {
-    return createEndpoint("--fix-port", fixPort);
+  /** Each is null if it is disabled. */
+  record Endpoints(@Nullable Endpoint fix, @Nullable Endpoint http, @Nullable Endpoint metrics) {}
+
+  Endpoints createEndpoints() throws IOException {
+    if (fixPort == 0 && httpPort == 0) {
+      throw CommandException.forBadInput("--fix-port and --http-port must not both be 0");
+    }
+    TlsIdentity tls = readTlsIdentity();
+    return new Endpoints(
+        createEndpoint("--fix-port", fixPort, tls),
+        createEndpoint("--http-port", httpPort, tls),
+        createEndpoint("--metrics-port", metricsPort, tls));
   }
 
-  @Nullable Endpoint createHttpEndpoint() throws IOException {
-    return createEndpoint("--http-port", httpPort);
-  }
-
-  private @Nullable Endpoint createEndpoint(String option, int port) throws IOException {
+  private @Nullable Endpoint createEndpoint(String option, int port, @Nullable TlsIdentity tls)
+      throws IOException {
     OptionRanges.checkPortOrZero(option, port);
     if (port == 0) {
       return null;
     }
-    Endpoint endpoint = new Endpoint(new InetSocketAddress(address, port), readTlsContext());
+    Endpoint endpoint = new Endpoint(new InetSocketAddress(address, port), tls);
     // A command that was started twice must fail before it fences the running gateway.
     endpoint.checkBindable();
     return endpoint;
   }
 
-  private @Nullable SSLContext readTlsContext() throws IOException {
+  private @Nullable TlsIdentity readTlsIdentity() throws IOException {
     if (keyStoreFile != null) {
-      String password = passwordFile == null ? "" : Files.readString(passwordFile).strip();
-      return TlsContexts.readKeyStore(keyStoreFile, password.toCharArray());
+      return new TlsIdentity(keyStoreFile, passwordFile);
     }
     if (!address.isLoopbackAddress() && !allowPlaintext) {
       throw CommandException.forBadInput(

@@ -1,6 +1,6 @@
 package dev.orderpipe.gateway.fix.codec;
 
-/** A connection's input is not a stream of FIX 4.4 messages of the permitted size. */
+/** A connection's input is not a stream of FIX messages of the permitted size. */
 public final class FramingException extends Exception {
   FramingException(String message) {
     super(message);

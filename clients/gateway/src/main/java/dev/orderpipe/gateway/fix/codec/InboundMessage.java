@@ -13,15 +13,44 @@ public final class InboundMessage {
   /** The type of a message whose MsgType(35) is longer than one character. */
   public static final char OTHER_TYPE = 0;
 
+  /** Above every tag of FIX 4.4. */
+  static final int TAG_LIMIT = 1024;
+
+  private static final short ABSENT = 0;
+  private static final short REPEATED = -1;
+
+  /** A field's index plus 1, or one of the two constants. */
+  private final short[] positionsByTag = new short[TAG_LIMIT];
+
   private final FIXMessage fields;
+  private FixVersion version = FixVersion.FIX_4_4;
   private int byteCount;
 
   InboundMessage(FIXMessage fields) {
     this.fields = fields;
   }
 
-  void setByteCount(int byteCount) {
-    this.byteCount = byteCount;
+  /** Call it when all fields have been read. */
+  void indexFields(FixVersion messageVersion, int messageBytes) {
+    version = messageVersion;
+    byteCount = messageBytes;
+    for (int index = 0; index < fields.getFieldCount(); index++) {
+      int tag = fields.tagAt(index);
+      if (tag < TAG_LIMIT) {
+        positionsByTag[tag] = positionsByTag[tag] == ABSENT ? (short) (index + 1) : REPEATED;
+      }
+    }
+  }
+
+  void clearFields() {
+    for (int index = 0; index < fields.getFieldCount(); index++) {
+      positionsByTag[Math.min(fields.tagAt(index), TAG_LIMIT - 1)] = ABSENT;
+    }
+    fields.reset();
+  }
+
+  public FixVersion getVersion() {
+    return version;
   }
 
   public int getByteCount() {
@@ -48,12 +77,13 @@ public final class InboundMessage {
     return fields.valueAt(index);
   }
 
+  /** {@code tag} must be one of FIX 4.4. */
   public @Nullable FIXValue findValue(int tag) {
-    int index = fields.indexOf(tag);
-    if (index < 0) {
+    int index = positionsByTag[tag] - 1;
+    if (positionsByTag[tag] == ABSENT) {
       return null;
     }
-    if (fields.indexOf(tag, index + 1) >= 0) {
+    if (positionsByTag[tag] == REPEATED) {
       throw new FieldException(
           tag, SessionRejectReasonValues.TagAppearsMoreThanOnce, "appears more than once");
     }

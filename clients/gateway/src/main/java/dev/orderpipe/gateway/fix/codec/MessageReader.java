@@ -1,12 +1,14 @@
 package dev.orderpipe.gateway.fix.codec;
 
 import static dev.orderpipe.gateway.net.Endpoint.MAX_MESSAGE_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.FIXValueOverflowException;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The only parser of received bytes. The sessions of one thread share an instance. */
 public final class MessageReader {
@@ -23,8 +25,7 @@ public final class MessageReader {
   private static final int MAX_DIGIT_COUNT = 9;
   private static final byte SOH = 1;
   private static final String MESSAGE_START = "8=FIX";
-  private static final String BEGIN_STRING = "8=FIX.4.4\001";
-  private static final String HEADER = BEGIN_STRING + "9=";
+  private static final int PREFIX_BYTES = FixVersion.FIX_4_4.prefix.length();
   private static final String CHECKSUM_PREFIX = "10=";
   private static final int TRAILER_BYTES = "10=000\001".length();
 
@@ -36,19 +37,28 @@ public final class MessageReader {
     return message;
   }
 
-  /** Consumes at most one message of {@code input}. */
-  public Status readMessage(ByteBuffer input) throws FramingException {
+  /**
+   * Consumes at most one message of {@code input}, which must have an array.
+   *
+   * @param expectedVersion null if any supported version may follow
+   */
+  public Status readMessage(ByteBuffer input, @Nullable FixVersion expectedVersion)
+      throws FramingException {
     int start = input.position();
-    if (input.remaining() <= HEADER.length() + MAX_DIGIT_COUNT) {
+    if (input.remaining() <= PREFIX_BYTES + MAX_DIGIT_COUNT) {
       return Status.INCOMPLETE;
     }
-    if (!hasText(input, start, HEADER)) {
-      if (hasText(input, start, MESSAGE_START) && !hasText(input, start, BEGIN_STRING)) {
-        throw new FramingException("BeginString(8) must be FIX.4.4");
+    FixVersion version = expectedVersion == null ? guessVersion(input) : expectedVersion;
+    if (!hasText(input, start, version.prefix)) {
+      if (hasText(input, start, MESSAGE_START)
+          && !hasText(input, start, "8=" + version.beginString + (char) SOH)) {
+        throw new FramingException(
+            "BeginString(8) must be "
+                + (expectedVersion == null ? "FIX.4.2 or FIX.4.4" : version.beginString));
       }
       return skipToNextMessage(input, start);
     }
-    int bodyLength = readNumber(input.position(start + HEADER.length()), SOH);
+    int bodyLength = readNumber(input.position(start + PREFIX_BYTES), SOH);
     if (bodyLength < 0) {
       return skipToNextMessage(input, start);
     }
@@ -66,11 +76,12 @@ public final class MessageReader {
     if (!hasValidTrailer(input, start, bodyEnd)) {
       return skipToNextMessage(input, start);
     }
-    message.setByteCount(end - start);
     try {
-      return readFields(input.position(bodyStart).limit(bodyEnd))
-          ? Status.COMPLETE
-          : Status.GARBLED;
+      if (!readFields(input.position(bodyStart).limit(bodyEnd))) {
+        return Status.GARBLED;
+      }
+      message.indexFields(version, end - start);
+      return Status.COMPLETE;
     } catch (FIXValueOverflowException e) {
       throw new IllegalStateException("a value is shorter than its message", e);
     } finally {
@@ -78,33 +89,50 @@ public final class MessageReader {
     }
   }
 
+  static int computeChecksum(byte[] bytes, int start, int end) {
+    int sum = 0;
+    for (int index = start; index < end; index++) {
+      sum += bytes[index];
+    }
+    return sum & 0xff;
+  }
+
+  private static FixVersion guessVersion(ByteBuffer input) {
+    return hasText(input, input.position(), "8=" + FixVersion.FIX_4_2.beginString)
+        ? FixVersion.FIX_4_2
+        : FixVersion.FIX_4_4;
+  }
+
   private boolean readFields(ByteBuffer body) throws FramingException, FIXValueOverflowException {
-    fields.reset();
+    message.clearFields();
     while (body.hasRemaining()) {
       if (fields.getFieldCount() == MAX_FIELD_COUNT) {
         throw new FramingException("a message exceeds " + MAX_FIELD_COUNT + " fields");
       }
       int tag = readNumber(body, (byte) '=');
       if (tag < 0
-          || !(getLengthTag(tag) == 0 ? fields.addField(tag).get(body) : skipData(tag, body))) {
+          || !(getLengthTag(tag) == 0 ? fields.addField(tag).get(body) : readData(tag, body))) {
         return false;
       }
     }
     return fields.indexOf(FIX44Tags.MsgType) == 0 && !fields.valueAt(0).isEmpty();
   }
 
-  /** A data field may contain the delimiter. No such field is read, so only its tag is kept. */
-  private boolean skipData(int tag, ByteBuffer body) {
+  /** A data field may contain the delimiter, so the field before it has its length. */
+  private boolean readData(int tag, ByteBuffer body) {
     int lengthIndex = fields.getFieldCount() - 1;
     if (lengthIndex < 0 || fields.tagAt(lengthIndex) != getLengthTag(tag)) {
       return false;
     }
     FIXValue lengthText = fields.valueAt(lengthIndex);
     long length = ValueParser.parseDigits(lengthText, 0, lengthText.length());
-    fields.addField(tag).reset();
-    return length >= 0
-        && length < body.remaining()
-        && body.position(body.position() + (int) length).get() == SOH;
+    if (length < 0 || length >= body.remaining()) {
+      return false;
+    }
+    byte[] data = new byte[(int) length];
+    body.get(data);
+    fields.addField(tag).setString(new String(data, ISO_8859_1));
+    return body.get() == SOH;
   }
 
   /** Covers the data fields of the supported messages. Returns 0 for any other tag. */
@@ -128,11 +156,9 @@ public final class MessageReader {
     if (!hasText(input, bodyEnd, CHECKSUM_PREFIX)) {
       return false;
     }
-    int sum = 0;
-    for (int index = start; index < bodyEnd; index++) {
-      sum += input.get(index);
-    }
-    return readNumber(input.position(bodyEnd + CHECKSUM_PREFIX.length()), SOH) == (sum & 0xff)
+    int checksum =
+        computeChecksum(input.array(), input.arrayOffset() + start, input.arrayOffset() + bodyEnd);
+    return readNumber(input.position(bodyEnd + CHECKSUM_PREFIX.length()), SOH) == checksum
         && input.position() == bodyEnd + TRAILER_BYTES;
   }
 

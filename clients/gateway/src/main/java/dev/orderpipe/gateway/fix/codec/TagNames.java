@@ -1,14 +1,13 @@
 package dev.orderpipe.gateway.fix.codec;
 
+import static dev.orderpipe.gateway.fix.codec.InboundMessage.TAG_LIMIT;
+
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 
 /** The FIX 4.4 names of tags, for error messages. */
 public final class TagNames {
-  /** Above every tag of FIX 4.4. */
-  private static final int TAG_LIMIT = 1024;
-
   private static final String[] NAMES = readNames();
 
   private TagNames() {}

@@ -12,19 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** One FIX connection. Its first message starts a logon, and all others go to its own session. */
 final class FixProtocol implements Protocol {
   private final SessionContext context;
-  private final SessionOutput output;
+  private final Transmitter transmitter;
   private final long logonDeadlineNs;
   private @Nullable PendingLogon logon;
   private @Nullable Session session;
 
   FixProtocol(SessionContext context, Peer peer) {
     this.context = context;
-    output = new SessionOutput(context, peer);
+    transmitter = new Transmitter(context, peer);
     logonDeadlineNs = context.clock.getMonotonicNs() + Endpoint.READ_TIMEOUT.toNanos();
   }
 
   @Override
   public void processInput(ByteBuffer input) {
+    context.nowNs = context.clock.getMonotonicNs();
     if (session == null && logon != null && !isFinished()) {
       session = logon.tryOpenSession();
     }
@@ -36,9 +37,14 @@ final class FixProtocol implements Protocol {
       }
     } catch (FramingException | FieldException e) {
       if (!tryEndInput()) {
-        output.logOut(String.valueOf(e.getMessage()));
+        transmitter.logOut(String.valueOf(e.getMessage()));
       }
     }
+  }
+
+  @Override
+  public boolean writeOutput() {
+    return transmitter.writeOutput();
   }
 
   @Override
@@ -56,23 +62,24 @@ final class FixProtocol implements Protocol {
     if (isFinished()) {
       return;
     }
+    context.nowNs = context.clock.getMonotonicNs();
     if (session != null) {
       session.checkTimers();
-    } else if (context.clock.getMonotonicNs() >= logonDeadlineNs) {
-      output.close("no logon within " + Endpoint.READ_TIMEOUT.toSeconds() + " s");
+    } else if (context.nowNs >= logonDeadlineNs) {
+      transmitter.close("no logon within " + Endpoint.READ_TIMEOUT.toSeconds() + " s");
     } else if (logon != null) {
-      output.resumeInput();
+      transmitter.resumeInput();
     }
   }
 
   @Override
   public boolean isFinished() {
-    return output.isClosed();
+    return transmitter.isClosed();
   }
 
   @Override
   public boolean isDraining() {
-    return output.isDraining();
+    return transmitter.isDraining();
   }
 
   @Override
@@ -82,20 +89,23 @@ final class FixProtocol implements Protocol {
 
   @Override
   public void onDisconnect(String cause) {
-    output.close(cause);
-    output.stopDraining();
+    transmitter.close(cause);
+    transmitter.detachSession();
+    if (session != null) {
+      session.onDisconnect();
+    }
   }
 
   @Override
-  public void onShutdown() {
-    output.logOut("the gateway is stopping");
-    output.stopDraining();
+  public void onShutdown(String cause) {
+    transmitter.logOut(cause);
   }
 
   /** Returns false if {@code input} is incomplete. */
   private boolean processMessage(ByteBuffer input) throws FramingException {
     int start = input.position();
-    Status status = context.reader.readMessage(input);
+    Status status =
+        context.reader.readMessage(input, session == null ? null : session.getVersion());
     if (status == Status.INCOMPLETE) {
       return false;
     }
@@ -105,11 +115,10 @@ final class FixProtocol implements Protocol {
         session.onMessage(message, input, start);
       }
     } else if (status == Status.COMPLETE) {
-      logon = new PendingLogon(context, output, message);
+      logon = new PendingLogon(context, transmitter, message);
     } else {
-      output.logOut(
-          "the first message must be a FIX.4.4 Logon with a correct BodyLength(9) and"
-              + " CheckSum(10)");
+      transmitter.logOut(
+          "the first message must be a Logon with a correct BodyLength(9) and" + " CheckSum(10)");
     }
     return true;
   }

@@ -11,28 +11,38 @@ final class GapQueue {
   /** Further messages are dropped. A ResendRequest has no upper end, so they arrive again. */
   private static final int MAX_BYTES = 4 << 20;
 
+  private static final int MAX_TOTAL_BYTES = 32 << 20;
+
   private final NavigableMap<Long, byte[]> messagesByNumber = new TreeMap<>();
+  private final Budget budget;
   private int byteCount;
 
-  boolean isEmpty() {
-    return messagesByNumber.isEmpty();
+  /** What the queues of all sessions hold together. */
+  static final class Budget {
+    private int byteCount;
+  }
+
+  GapQueue(Budget budget) {
+    this.budget = budget;
   }
 
   /** Copies the message that lies between {@code start} and the position of {@code input}. */
   void addMessage(long number, ByteBuffer input, int start) {
-    if (byteCount < MAX_BYTES && !messagesByNumber.containsKey(number)) {
+    if (byteCount < MAX_BYTES
+        && budget.byteCount < MAX_TOTAL_BYTES
+        && !messagesByNumber.containsKey(number)) {
       byte[] message = new byte[input.position() - start];
       input.get(start, message);
       messagesByNumber.put(number, message);
-      byteCount += message.length;
+      addBytes(message.length);
     }
   }
 
   /** Removes all messages up to {@code number}, and returns the one with that number, if any. */
   @Nullable ByteBuffer pollMessage(long number) {
-    while (!isEmpty() && messagesByNumber.firstKey() <= number) {
+    while (byteCount > 0 && messagesByNumber.firstKey() <= number) {
       Map.Entry<Long, byte[]> entry = messagesByNumber.pollFirstEntry();
-      byteCount -= entry.getValue().length;
+      addBytes(-entry.getValue().length);
       if (entry.getKey() == number) {
         return ByteBuffer.wrap(entry.getValue());
       }
@@ -42,6 +52,11 @@ final class GapQueue {
 
   void clear() {
     messagesByNumber.clear();
-    byteCount = 0;
+    addBytes(-byteCount);
+  }
+
+  private void addBytes(int delta) {
+    byteCount += delta;
+    budget.byteCount += delta;
   }
 }

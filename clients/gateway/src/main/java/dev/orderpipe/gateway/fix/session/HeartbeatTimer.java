@@ -5,12 +5,14 @@ import java.util.concurrent.TimeUnit;
 /** Sends Heartbeats and TestRequests, and ends a session whose client stays silent. */
 final class HeartbeatTimer {
   private final SessionOutput output;
+  private final Transmitter transmitter;
   private final long intervalNs;
   private long receiveDeadlineNs;
   private boolean isTestRequestSent;
 
-  HeartbeatTimer(SessionOutput output, long intervalSeconds, long nowNs) {
+  HeartbeatTimer(SessionOutput output, Transmitter transmitter, long intervalSeconds, long nowNs) {
     this.output = output;
+    this.transmitter = transmitter;
     intervalNs = TimeUnit.SECONDS.toNanos(intervalSeconds);
     recordActivity(nowNs);
   }
@@ -22,11 +24,11 @@ final class HeartbeatTimer {
 
   void checkDeadlines(long nowNs) {
     if (nowNs < receiveDeadlineNs) {
-      if (nowNs - output.getLastSendNs() >= intervalNs) {
+      if (nowNs - transmitter.getLastSendNs() >= intervalNs) {
         output.sendHeartbeat(null);
       }
     } else if (isTestRequestSent) {
-      output.logOut("the client has not answered a TestRequest");
+      transmitter.logOut("the client has not answered a TestRequest");
     } else {
       output.sendTestRequest("idle");
       isTestRequestSent = true;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingRequest {
   static final int NOT_ADMITTED = -1;
 
-  @Nullable PendingRequests owner;
+  @Nullable SessionState owner;
   @Nullable PendingRequest previous;
   @Nullable PendingRequest next;
   ReplyRoute route = ReplyRoute.NONE;
@@ -28,7 +28,7 @@ public final class PendingRequest {
     getOwner().removeRequest(this);
   }
 
-  private PendingRequests getOwner() {
+  private SessionState getOwner() {
     return Objects.requireNonNull(owner, "the request is already finished");
   }
 }

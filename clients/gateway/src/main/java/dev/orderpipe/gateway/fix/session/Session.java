@@ -4,57 +4,86 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReaso
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.auth.Client;
+import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.codec.FieldException;
+import dev.orderpipe.gateway.fix.codec.FixVersion;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The FIX 4.4 session rules after the logon. A session lives and ends with its connection, and its
- * client is the one whose password that connection presented: no later field can change it.
+ * The FIX session rules for the input of one connection, after its logon. Its client is the one
+ * whose password that connection presented: no later field can change it.
  */
 final class Session {
-  private static final int MAX_SEQUENCE_GAP = 16_384;
   private static final long NO_LOGOUT = -1;
-  private static final long LIMIT_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long LOGOUT_GAP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long OVERLOAD_REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long CLIENT_RELOAD_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-  /** A pause of this process does not count towards {@link #CLIENT_RELOAD_TIMEOUT_NS}. */
-  private static final long MAX_TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** A pause of this process counts this much towards {@link #CLIENT_RELOAD_TIMEOUT_NS}. */
+  private static final long MAX_TIMER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final GapQueue gapQueue = new GapQueue();
   private final SessionContext context;
+  private final SessionState state;
   private final SessionOutput output;
-  private final PendingRequests requests;
+  private final Transmitter transmitter;
+  private final GapQueue gapQueue;
   private final HeartbeatTimer heartbeats;
   private final long heartbeatSeconds;
   private Client client;
-  private long clientExpiryNs;
+  private long clientChangeCount = -1;
   private long reloadWaitNs;
   private long lastReloadCheckNs;
-  private long expectedNumber = 2;
+
+  /** The number of the message that caused the last ResendRequest. */
+  private long gapEndNumber;
+
   private long resendDeadlineNs;
   private long logoutNumber = NO_LOGOUT;
   private long logoutDeadlineNs;
+  private long nextOverloadReportNs = Long.MIN_VALUE;
   private boolean isLoggingOut;
   private boolean wasPaused;
   private boolean hasReachedQuota;
-  private long nextLimitReportNs = Long.MIN_VALUE;
 
   Session(
       SessionContext context,
-      SessionOutput output,
+      SessionState state,
+      Transmitter transmitter,
       Client client,
       long heartbeatSeconds) {
     this.context = context;
-    this.output = output;
+    this.state = state;
+    this.transmitter = transmitter;
     this.client = client;
     this.heartbeatSeconds = heartbeatSeconds;
-    requests = new PendingRequests(context, this::resumeIfPossible);
-    lastReloadCheckNs = context.clock.getMonotonicNs();
-    heartbeats = new HeartbeatTimer(output, heartbeatSeconds, context.clock.getMonotonicNs());
+    output = state.output;
+    gapQueue = new GapQueue(context.gapBudget);
+    lastReloadCheckNs = context.nowNs;
+    heartbeats = new HeartbeatTimer(output, transmitter, heartbeatSeconds, context.nowNs);
+  }
+
+  static String describeLowNumber(SessionState state, long number) {
+    return "MsgSeqNum too low, expecting " + state.getExpectedNumber() + " but received " + number;
+  }
+
+  FixVersion getVersion() {
+    return output.addressing.getVersion();
+  }
+
+  /** {@code number} is at least the expected one. */
+  void onLogon(long number) {
+    if (number == state.getExpectedNumber()) {
+      state.setExpectedNumber(number + 1);
+    } else {
+      requestResend(number);
+    }
+  }
+
+  void onDisconnect() {
+    gapQueue.clear();
   }
 
   boolean isReading() {
@@ -70,79 +99,35 @@ final class Session {
     return isLoggingOut;
   }
 
-  private boolean hasCapacity() {
-    boolean requiresPause = requests.requiresPause();
-    hasReachedQuota |= requiresPause;
-    boolean hasCapacity =
-        !requiresPause && context.clock.getMonotonicNs() < context.getClientsExpiryNs();
-    wasPaused |= !hasCapacity;
-    return hasCapacity;
-  }
-
   /** Returns the next message in sequence, if it arrived behind a gap that is now filled. */
   @Nullable ByteBuffer pollQueuedMessage() {
-    return gapQueue.pollMessage(expectedNumber);
+    return gapQueue.pollMessage(state.getExpectedNumber());
   }
 
   void checkTimers() {
-    long nowNs = context.clock.getMonotonicNs();
-    if (!hasCapacity()) {
+    long nowNs = context.nowNs;
+    boolean hasCapacity = hasCapacity();
+    if (!hasCapacity) {
       logoutDeadlineNs = nowNs + LOGOUT_GAP_TIMEOUT_NS;
+    } else if (wasPaused) {
+      // Nothing else announces the start of an outage, or the end of a slow reload.
+      wasPaused = false;
+      transmitter.resumeInput();
     }
     isLoggingOut |= logoutNumber != NO_LOGOUT && nowNs >= logoutDeadlineNs;
     if (isLoggingOut) {
       confirmLogoutIfAnswered();
     }
-    // No report announces the start of an outage.
-    resumeIfPossible();
-    reportQuota(nowNs);
-    if (isLoggingOut || !hasCapacity()) {
+    if (isLoggingOut || !hasCapacity) {
       // The client's messages are not being read, so it cannot be blamed for silence.
       heartbeats.recordActivity(nowNs);
     }
-    heartbeats.checkDeadlines(nowNs);
     updateClient();
     checkReloadTimeout(nowNs);
-  }
-
-  private void resumeIfPossible() {
-    if (wasPaused && hasCapacity()) {
-      wasPaused = false;
-      output.resumeInput();
+    if (!transmitter.isClosed()) {
+      reportOverload(nowNs);
+      heartbeats.checkDeadlines(nowNs);
     }
-  }
-
-  private void reportQuota(long nowNs) {
-    boolean hasRefused = requests.pollRefusal();
-    if ((hasRefused || hasReachedQuota) && nowNs >= nextLimitReportNs) {
-      nextLimitReportNs = nowNs + LIMIT_REPORT_INTERVAL_NS;
-      output.reportLimit(
-          "overloaded: too many unanswered requests; "
-              + (hasRefused ? "refusing more" : "input paused"));
-    }
-    hasReachedQuota = false;
-  }
-
-  /** Heartbeats of a session that reads no input would keep its client from failing over. */
-  private void checkReloadTimeout(long nowNs) {
-    long elapsedNs = Math.min(nowNs - lastReloadCheckNs, MAX_TIMER_INTERVAL_NS);
-    lastReloadCheckNs = nowNs;
-    reloadWaitNs = nowNs < context.getClientsExpiryNs() ? 0 : reloadWaitNs + elapsedNs;
-    if (reloadWaitNs >= CLIENT_RELOAD_TIMEOUT_NS && requests.isEmpty()) {
-      output.logOut(
-          "this gateway cannot read its clients/ directory in time; resend through another"
-              + " gateway");
-    }
-  }
-
-  private void updateClient() {
-    clientExpiryNs = context.getClientsExpiryNs();
-    context
-        .clients
-        .findLatestVersion(client)
-        .ifPresentOrElse(
-            latest -> client = latest,
-            () -> output.logOut("this client's password has been revoked"));
   }
 
   /**
@@ -151,10 +136,7 @@ final class Session {
    * @throws FieldException if it has no valid sequence number, which ends the session
    */
   void onMessage(InboundMessage message, ByteBuffer input, int start) {
-    heartbeats.recordActivity(context.clock.getMonotonicNs());
-    if (isLoggingOut) {
-      return;
-    }
+    heartbeats.recordActivity(context.nowNs);
     long number = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     try {
       checkHeader(message);
@@ -164,47 +146,96 @@ final class Session {
       } else if (type == FIX44MsgTypes.Logon) {
         restartSequences(message, number);
       } else if (type == FIX44MsgTypes.SequenceReset && !message.getFlag(FIX44Tags.GapFillFlag)) {
-        advanceSequence(message);
-      } else if (number == expectedNumber) {
-        expectedNumber++;
-        handleInSequence(message);
-      } else if (number > expectedNumber) {
+        advanceSequence(message, state.getExpectedNumber());
+      } else if (number == state.getExpectedNumber()) {
+        handleInSequence(message, number);
+      } else if (number > state.getExpectedNumber()) {
         handleGap(message, number, input, start);
       } else if (!message.getFlag(FIX44Tags.PossDupFlag)) {
-        output.logOut("MsgSeqNum too low, expecting " + expectedNumber + " but received " + number);
+        transmitter.logOut(describeLowNumber(state, number));
       }
     } catch (FieldException e) {
       rejectMessage(message, number, e);
     }
-    if (logoutNumber != NO_LOGOUT && expectedNumber >= logoutNumber) {
+    if (logoutNumber != NO_LOGOUT && state.getExpectedNumber() >= logoutNumber) {
       isLoggingOut = true;
       confirmLogoutIfAnswered();
+    }
+  }
+
+  private boolean hasCapacity() {
+    if (state.share.requiresPause()) {
+      state.awaitsQuota = true;
+      hasReachedQuota = true;
+    } else if (context.clients.isCurrent(context.nowNs)) {
+      return true;
+    }
+    wasPaused = true;
+    return false;
+  }
+
+  private void reportOverload(long nowNs) {
+    if ((state.hasRefused || hasReachedQuota) && nowNs >= nextOverloadReportNs) {
+      nextOverloadReportNs = nowNs + OVERLOAD_REPORT_INTERVAL_NS;
+      transmitter.reportOverload(
+          "overloaded: too many unanswered requests; "
+              + (state.hasRefused ? "refusing more" : "input paused"));
+    }
+    state.hasRefused = false;
+    hasReachedQuota = false;
+  }
+
+  /** Heartbeats of a session that reads no input would keep its client from failing over. */
+  private void checkReloadTimeout(long nowNs) {
+    long elapsedNs = Math.min(nowNs - lastReloadCheckNs, MAX_TIMER_INTERVAL_NS);
+    lastReloadCheckNs = nowNs;
+    reloadWaitNs = context.clients.isCurrent(nowNs) ? 0 : reloadWaitNs + elapsedNs;
+    if (reloadWaitNs >= CLIENT_RELOAD_TIMEOUT_NS && !state.hasPendingRequests()) {
+      transmitter.logOut(
+          "this gateway cannot read its clients/ directory in time; resend through another"
+              + " gateway");
+    }
+  }
+
+  private void updateClient() {
+    ClientRegistry registry = context.clients.getRegistry();
+    long changeCount = registry.getChangeCount();
+    if (changeCount != clientChangeCount) {
+      clientChangeCount = changeCount;
+      registry
+          .findLatestVersion(client)
+          .ifPresentOrElse(
+              latest -> client = latest,
+              () -> transmitter.logOut("this client's password has been revoked"));
     }
   }
 
   /** A Logout behind a gap takes effect once the messages before it have arrived. */
   private void handleLogout(InboundMessage logout, long number, ByteBuffer input, int start) {
     logoutNumber = number;
-    logoutDeadlineNs = context.clock.getMonotonicNs() + LOGOUT_GAP_TIMEOUT_NS;
-    if (number > expectedNumber) {
+    logoutDeadlineNs = context.nowNs + LOGOUT_GAP_TIMEOUT_NS;
+    if (number > state.getExpectedNumber()) {
       handleGap(logout, number, input, start);
     }
   }
 
   /** The request timeout bounds the wait for the reports. */
   private void confirmLogoutIfAnswered() {
-    if (requests.isEmpty()) {
-      output.logOut(
-          expectedNumber >= logoutNumber
+    if (state.getExpectedNumber() == logoutNumber) {
+      state.setExpectedNumber(logoutNumber + 1);
+    }
+    if (!state.hasPendingRequests()) {
+      transmitter.logOut(
+          state.getExpectedNumber() > logoutNumber
               ? "the client has logged out"
               : "the client has logged out without resending MsgSeqNum(34) "
-                  + expectedNumber
+                  + state.getExpectedNumber()
                   + "; all later messages were ignored");
     }
   }
 
   private void checkHeader(InboundMessage message) {
-    checkCompId(message, FIX44Tags.SenderCompID, client.name());
+    checkCompId(message, FIX44Tags.SenderCompID, state.clientName);
     checkCompId(message, FIX44Tags.TargetCompID, SessionContext.GATEWAY_COMP_ID);
     context.checkSendingTime(message);
     if (message.getFlag(FIX44Tags.PossDupFlag)
@@ -224,77 +255,92 @@ final class Session {
     }
   }
 
-  private void handleInSequence(InboundMessage message) {
+  private void handleInSequence(InboundMessage message, long number) {
     switch (message.getType()) {
       case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.Reject -> {}
       case FIX44MsgTypes.TestRequest -> output.sendHeartbeat(message.getValue(FIX44Tags.TestReqID));
-      case FIX44MsgTypes.ResendRequest -> output.sendGapFill(message);
-      case FIX44MsgTypes.SequenceReset -> advanceSequence(message);
-      default -> handleRequest(message);
+      case FIX44MsgTypes.ResendRequest -> transmitter.startResend(message);
+      case FIX44MsgTypes.SequenceReset -> {
+        state.setExpectedNumber(number + 1);
+        advanceSequence(message, number + 1);
+        return;
+      }
+      default -> {
+        updateClient();
+        if (transmitter.isClosed()) {
+          return;
+        }
+        handleRequest(message);
+      }
     }
+    state.setExpectedNumber(number + 1);
   }
 
   private void handleRequest(InboundMessage message) {
-    if (clientExpiryNs != context.getClientsExpiryNs()) {
-      updateClient();
+    if (message.getType() == FIX44MsgTypes.OrderMassCancelRequest
+        && message.getVersion() == FixVersion.FIX_4_2) {
+      throw new FieldException(
+          FIX44Tags.MsgType, SessionRejectReasonValues.InvalidMsgType, "q is not in FIX 4.2");
     }
-    if (output.isClosed()) {
-      return;
-    }
-    PendingRequest request = requests.addRequest(message, expectedNumber - 1);
+    PendingRequest request = state.addRequest(message);
     try {
       context.application.onMessage(message, client, request, output);
-    } catch (FieldException e) {
-      request.finish();
+    } catch (RuntimeException e) {
+      if (request.owner != null) {
+        request.finish();
+      }
       throw e;
     }
   }
 
   private void handleGap(InboundMessage message, long number, ByteBuffer input, int start) {
-    if (number - expectedNumber > MAX_SEQUENCE_GAP) {
-      output.logOut("MsgSeqNum(34) is over " + MAX_SEQUENCE_GAP + " ahead of the expected one");
-      return;
-    }
-    boolean isNewGap = gapQueue.isEmpty();
     if (message.getType() == FIX44MsgTypes.ResendRequest) {
       // Answered at once, or both sides could wait for the other to fill its gap.
-      output.sendGapFill(message);
+      transmitter.startResend(message);
     } else {
       gapQueue.addMessage(number, input, start);
     }
-    long nowNs = context.clock.getMonotonicNs();
-    if (isNewGap || nowNs >= resendDeadlineNs) {
-      resendDeadlineNs = nowNs + TimeUnit.SECONDS.toNanos(heartbeatSeconds);
-      output.sendResendRequest(expectedNumber);
+    if (state.getExpectedNumber() > gapEndNumber || context.nowNs >= resendDeadlineNs) {
+      requestResend(number);
     }
   }
 
-  private void advanceSequence(InboundMessage sequenceReset) {
+  private void requestResend(long receivedNumber) {
+    gapEndNumber = receivedNumber;
+    resendDeadlineNs = context.nowNs + TimeUnit.SECONDS.toNanos(heartbeatSeconds);
+    output.sendResendRequest(state.getExpectedNumber());
+  }
+
+  private void advanceSequence(InboundMessage sequenceReset, long minNumber) {
     long newNumber = sequenceReset.getUnsignedLong(FIX44Tags.NewSeqNo);
-    if (newNumber < expectedNumber) {
-      throw FieldException.forIncorrectValue(FIX44Tags.NewSeqNo, "at least " + expectedNumber);
+    if (newNumber < minNumber) {
+      throw FieldException.forIncorrectValue(FIX44Tags.NewSeqNo, "at least " + minNumber);
     }
-    expectedNumber = newNumber;
+    state.setExpectedNumber(newNumber);
   }
 
   private void restartSequences(InboundMessage logon, long number) {
-    if (number == 1 && logon.getFlag(FIX44Tags.ResetSeqNumFlag)) {
-      expectedNumber = 2;
-      gapQueue.clear();
-      logoutNumber = NO_LOGOUT;
-      output.sendLogon(heartbeatSeconds, /* confirmsReset= */ true);
+    if (number != 1 || !logon.getFlag(FIX44Tags.ResetSeqNumFlag)) {
+      transmitter.logOut("a further Logon must have MsgSeqNum(34)=1 and ResetSeqNumFlag(141)=Y");
+    } else if (transmitter.hasUnsentMessages()) {
+      transmitter.logOut("a reset would discard messages that the client has not read");
     } else {
-      output.logOut("a further Logon must have MsgSeqNum(34)=1 and ResetSeqNumFlag(141)=Y");
+      gapQueue.clear();
+      gapEndNumber = 0;
+      logoutNumber = NO_LOGOUT;
+      transmitter.resetStore();
+      state.restartInboundSequence();
+      output.sendLogon(heartbeatSeconds, /* confirmsReset= */ true);
     }
   }
 
   private void rejectMessage(InboundMessage message, long number, FieldException error) {
-    if (number == expectedNumber && message.getType() != FIX44MsgTypes.SequenceReset) {
-      expectedNumber++;
-    }
     output.sendReject(message, number, error);
+    if (number == state.getExpectedNumber() && message.getType() != FIX44MsgTypes.SequenceReset) {
+      state.setExpectedNumber(number + 1);
+    }
     if (error.endsSession()) {
-      output.logOut(error.getMessage());
+      transmitter.logOut(error.getMessage());
     }
   }
 }

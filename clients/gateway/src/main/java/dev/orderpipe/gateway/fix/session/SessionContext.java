@@ -1,22 +1,30 @@
 package dev.orderpipe.gateway.fix.session;
 
+import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.MessageReader;
 import dev.orderpipe.gateway.fix.codec.MessageWriter;
+import dev.orderpipe.gateway.fix.store.SessionStore;
+import dev.orderpipe.gateway.fix.store.StoreProvider;
+import dev.orderpipe.gateway.monitoring.EventLog;
+import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.io.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 
 /** What the sessions of one polling thread share. */
 public final class SessionContext {
@@ -26,66 +34,91 @@ public final class SessionContext {
   /** A client whose SendingTime(52) is further from the gateway's clock is disconnected. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(2);
 
-  /** A change of a client's file takes effect within this time. */
-  private static final Duration MAX_CLIENT_AGE = Duration.ofMillis(500);
-
   final MessageReader reader = new MessageReader();
-  final MessageWriter writer = new MessageWriter(GATEWAY_COMP_ID);
+  final MessageWriter writer = new MessageWriter();
 
-  /** One entry per session that is logged on. */
-  final Map<String, SessionOutput> outputsByClient = new HashMap<>();
+  /** Holds one message that was read from a store. */
+  final ByteBuffer storedMessage = ByteBuffer.allocate(MessageWriter.MAX_ENCODED_BYTES);
 
-  /** At most one ended session per client, which bounds the memory of unsent reports. */
-  final Map<String, SessionOutput> drainingOutputsByClient = new HashMap<>();
+  /** One entry per client that has logged on. */
+  final Map<String, SessionState> sessionsByClient = new HashMap<>();
 
   /** Finished requests, for reuse. {@link #quota} bounds how many exist. */
-  final Queue<PendingRequest> requestPool = new ArrayDeque<>();
+  final Deque<PendingRequest> requestPool = new ArrayDeque<>();
 
-  final RequestQuota quota;
+  final GapQueue.Budget gapBudget = new GapQueue.Budget();
   final Clock clock;
-  final SessionLog log;
-
-  /** Separate, so that strangers cannot exhaust the rate of the clients' events. */
-  final SessionLog unauthenticatedLog;
-
-  final ClientRegistry clients;
+  final ClientReloader clients;
+  final RequestQuota quota;
+  final GatewayMetrics metrics;
   final Executor diskExecutor;
   final Application application;
 
-  private volatile long clientsExpiryNs = Long.MAX_VALUE;
+  // Separate, so that no kind of event can exhaust the rate of another.
+  final EventLog log;
+  final EventLog unauthenticatedLog;
+  final EventLog limitLog;
 
-  /** {@code diskExecutor} reads the clients' files, which the polling thread must not wait for. */
+  /** The time at which the current connection's input or timer began to be handled. */
+  long nowNs;
+
+  private final Map<String, SessionStore> storesByClient = new ConcurrentHashMap<>();
+
+  private final StoreProvider stores;
+
+  /** {@code diskExecutor} opens the clients' files and stores, which can block. */
   public SessionContext(
       Clock clock,
-      ClientRegistry clients,
+      ClientReloader clients,
+      StoreProvider stores,
       RequestQuota quota,
+      GatewayMetrics metrics,
       Executor diskExecutor,
       Application application) {
     this.clock = clock;
     this.clients = clients;
+    this.stores = stores;
     this.quota = quota;
+    this.metrics = metrics;
     this.diskExecutor = diskExecutor;
     this.application = application;
-    log = new SessionLog(clock);
-    unauthenticatedLog = new SessionLog(clock);
+    log = new EventLog(clock, "FIX session events");
+    unauthenticatedLog = new EventLog(clock, "FIX connections without a session");
+    limitLog = new EventLog(clock, "FIX sessions reached a limit");
   }
 
   public Protocol createConnection(Protocol.Peer peer) {
     return new FixProtocol(this, peer);
   }
 
-  /** Blocking. After the first call, sessions read no input unless the calls keep completing. */
-  public void reloadClients() {
-    long startNs = clock.getMonotonicNs();
-    clients.reloadClients();
-    clientsExpiryNs = startNs + MAX_CLIENT_AGE.toNanos();
+  /** Stores nothing further, so the clients will resend their unanswered requests. */
+  public void close() {
+    sessionsByClient.values().forEach(state -> state.output.close());
   }
 
-  long getClientsExpiryNs() {
-    return clientsExpiryNs;
+  /** Blocking and thread-safe. */
+  SessionStore loadStore(String clientName) {
+    return storesByClient.computeIfAbsent(
+        clientName,
+        _ -> {
+          try {
+            return stores.openStore(clientName);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
-  long getEpochMillis() {
+  FIXMessage beginMessage(char type) {
+    updateSendingTime();
+    return writer.beginMessage(type);
+  }
+
+  void updateSendingTime() {
+    writer.setSendingTime(getEpochMillis());
+  }
+
+  private long getEpochMillis() {
     return clock.getEpochMicros() / 1000;
   }
 

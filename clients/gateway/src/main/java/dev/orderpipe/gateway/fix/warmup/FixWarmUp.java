@@ -2,12 +2,17 @@ package dev.orderpipe.gateway.fix.warmup;
 
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.fix.store.StoreDirectory;
+import dev.orderpipe.gateway.monitoring.GatewayMetrics;
+import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.gateway.net.IoLoop;
 import dev.orderpipe.gateway.net.TcpServer;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.system.SystemClock;
@@ -18,6 +23,7 @@ import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -28,6 +34,7 @@ public final class FixWarmUp {
   private static final int SESSION_COUNT = 4;
   private static final int MIN_CYCLE_COUNT = 100;
   private static final int MAX_BURST_LENGTH = 4;
+  private static final int STORE_BYTES = 1 << 20;
 
   private FixWarmUp() {}
 
@@ -41,17 +48,30 @@ public final class FixWarmUp {
         clients.addClient(WarmUpClient.NAME, new Permissions(AccountSet.parse("1"), Set.of()));
     Clock clock = new SystemClock();
     AcceptingPipeline pipeline = new AcceptingPipeline(Instant.now());
+    StoreDirectory stores = new StoreDirectory(scratchDirectory.resolve("stores"), STORE_BYTES);
     SessionContext sessions =
         new SessionContext(
             clock,
-            clients,
+            new ClientReloader(clients, clock),
+            stores,
             new RequestQuota(pipeline),
+            new GatewayMetrics(),
             Runnable::run,
             new OrderApplication(pipeline, policy));
     Endpoint endpoint =
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
-    try (Selector selector = Selector.open();
-        TcpServer server = new TcpServer(endpoint, selector, sessions::createConnection)) {
+    Selector selector = Selector.open();
+    IoLoop loop = new IoLoop(selector, () -> {}, 1);
+    ConnectionLimit limit = new ConnectionLimit(SESSION_COUNT, clock);
+    try (stores;
+        selector;
+        TcpServer server =
+            new TcpServer(
+                endpoint,
+                endpoint.openListener(),
+                List.of(loop),
+                limit,
+                sessions::createConnection)) {
       for (int index = 0; index < SESSION_COUNT; index++) {
         long endNs = clock.getMonotonicNs() + duration.toNanos() / SESSION_COUNT;
         try (WarmUpClient client = new WarmUpClient(server.getPort(), password, clock)) {
@@ -60,6 +80,7 @@ public final class FixWarmUp {
             selector.selectNow(key -> ((Runnable) key.attachment()).run());
             server.doWork(clock.getMonotonicNs());
             pipeline.acceptRequests();
+            loop.doWork(clock.getMonotonicNs());
           }
         }
       }

@@ -5,13 +5,13 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.fix.codec.FixVersion;
 import dev.orderpipe.gateway.fix.codec.MessageWriter;
+import dev.orderpipe.gateway.fix.codec.MessageWriter.Addressing;
 import dev.orderpipe.gateway.fix.session.SessionContext;
-import dev.orderpipe.gateway.net.ByteStream;
-import dev.orderpipe.gateway.net.OutputBuffer;
-import dev.orderpipe.gateway.net.PlainStream;
 import dev.orderpipe.io.Clock;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,9 +23,13 @@ import java.nio.channels.SocketChannel;
 final class WarmUpClient implements Closeable {
   static final String NAME = "warm-up";
 
-  private final ByteBuffer input = ByteBuffer.allocate(ByteStream.MIN_READ_BYTES);
-  private final OutputBuffer output = new OutputBuffer();
-  private final MessageWriter writer = new MessageWriter(NAME);
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final Addressing ADDRESSING =
+      new Addressing(FixVersion.FIX_4_4, NAME, SessionContext.GATEWAY_COMP_ID);
+
+  private final ByteBuffer input = ByteBuffer.allocate(BUFFER_BYTES);
+  private final ByteBuffer output = ByteBuffer.allocate(BUFFER_BYTES);
+  private final MessageWriter writer = new MessageWriter();
   private final SocketChannel channel;
   private final Clock clock;
   private long nextNumber = 1;
@@ -39,16 +43,18 @@ final class WarmUpClient implements Closeable {
     logon.addField(FIX44Tags.HeartBtInt).setInt(30);
     logon.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(true);
     logon.addField(FIX44Tags.Password).setString(password);
-    writer.finishMessage(output);
+    output.put(writer.encodeMessage(ADDRESSING, nextNumber++));
   }
 
   void sendRequests(int requestCount) throws IOException {
-    for (int index = 0; index < requestCount; index++) {
+    for (int index = 0; index < requestCount && output.position() < BUFFER_BYTES / 2; index++) {
       appendRequest(nextNumber);
     }
-    ByteStream stream = new PlainStream(channel);
-    output.writeTo(stream);
-    stream.readBytes(input.clear());
+    channel.write(output.flip());
+    output.compact();
+    if (channel.read(input.clear()) < 0) {
+      throw new EOFException("the warm-up session has ended");
+    }
   }
 
   @Override
@@ -72,11 +78,11 @@ final class WarmUpClient implements Closeable {
       request.addField(FIX44Tags.OrdType).setChar(OrdTypeValues.Limit);
       request.addField(FIX44Tags.Price).setString("412.50");
     }
-    writer.finishMessage(output);
+    output.put(writer.encodeMessage(ADDRESSING, nextNumber++));
   }
 
   private FIXMessage beginMessage(char type) {
     writer.setSendingTime(clock.getEpochMicros() / 1000);
-    return writer.beginMessage(type, SessionContext.GATEWAY_COMP_ID, nextNumber++);
+    return writer.beginMessage(type);
   }
 }

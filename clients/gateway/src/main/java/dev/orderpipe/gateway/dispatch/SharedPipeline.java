@@ -2,11 +2,15 @@ package dev.orderpipe.gateway.dispatch;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Reason;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster, as a front end with a thread per request sees it. Thread-safe. */
-public interface BlockingPipeline {
-  Answer awaitAnswer(Request request);
+/** The cluster, as a front end on other threads than the polling one sees it. Thread-safe. */
+public interface SharedPipeline {
+  /**
+   * Takes over {@code request}. {@code listener} is called once, on any thread, and must not block.
+   */
+  void submitCall(Request request, Consumer<Answer> listener);
 
   /** Returns the latest known trading day of {@code account}, or 0. */
   int getTradingDay(long account);

@@ -23,14 +23,6 @@
       <artifactId>aeron-cluster</artifactId>
       <version>1.51.0</version>
     </dependency>
-    <dependency>
-      <groupId>org.quickfixj</groupId>
-      <artifactId>quickfixj-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.quickfixj</groupId>
-      <artifactId>quickfixj-messages-fix44</artifactId>
-    </dependency>
   </dependencies>
 
   <build>

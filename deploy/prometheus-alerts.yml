@@ -129,3 +129,39 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.node }} cannot write, read or archive an audit file
+  # For the --metrics-port of each gateway, scraped as the job "orderpipe-gateway".
+  - name: orderpipe-gateway
+    rules:
+      - alert: OrderpipeGatewayDown
+        expr: up{job="orderpipe-gateway"} == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Gateway {{ $labels.instance }} does not answer
+      - alert: OrderpipeGatewayRefusesOrders
+        expr: orderpipe_gateway_available == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: Gateway {{ $labels.instance }} is cut off from a partition, or that partition refuses orders
+      - alert: OrderpipeGatewayNearConnectionLimit
+        expr: orderpipe_gateway_connections > 0.8 * orderpipe_gateway_max_connections
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} will soon evict or refuse connections
+      - alert: OrderpipeGatewayOverloaded
+        expr: sum by (instance) (increase(orderpipe_gateway_fix_overloads_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} has paused FIX sessions or refused their requests
+      - alert: OrderpipeGatewayStoreCannotGrow
+        expr: increase(orderpipe_gateway_store_allocation_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} lacks disk space, so it keeps fewer FIX reports
+      - alert: OrderpipeGatewayLostReports
+        expr: increase(orderpipe_gateway_fix_lost_messages_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Client {{ $labels.client }} asked for FIX messages that were no longer stored

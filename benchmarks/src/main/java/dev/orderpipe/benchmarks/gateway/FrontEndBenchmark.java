@@ -1,129 +1,214 @@
 package dev.orderpipe.benchmarks.gateway;
 
-import dev.orderpipe.client.ClusterAccess;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
-import java.util.stream.Stream;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.HdrHistogram.Histogram;
 
-/** Prints the latency of each run of {@code benchmarks/run-gateway}, and of its warm-up. */
-public record FrontEndBenchmark(
-    Path directory, String gatewayCores, int warmUpSeconds, int measuredSeconds) {
-  private static final int LIBRARY_GATEWAY_ID = 2;
-  private static final int FUNDING_GATEWAY_ID = 3;
-  private static final String LAUNCHER = "./orderpipe";
+/** Measures a gateway process, and checks every response. See benchmarks/run-gateway. */
+public final class FrontEndBenchmark {
   private static final String CLIENT_NAME = "benchmark";
+  private static final int FUNDING_THREAD_COUNT = 32;
 
-  private enum Api {
-    LIBRARY,
-    FIX,
-    QUICKFIX,
-    HTTP
-  }
-
-  private record Run(Api api, int rate, String launcher) {
+  /** An argument of the form API:CONNECTIONS:RATE:CORES. */
+  private record Run(String api, int connectionCount, int rate, int coreCount) {
     static Run parse(String text) {
-      String[] parts = text.split(":", 3);
+      String[] parts = text.split(":", -1);
+      if (parts.length != 4 || !List.of("fix", "http").contains(parts[0])) {
+        throw new IllegalArgumentException("expected fix|http:CONNECTIONS:RATE:CORES: " + text);
+      }
       return new Run(
-          Api.valueOf(parts[0].toUpperCase(Locale.ROOT)),
+          parts[0],
           Integer.parseInt(parts[1]),
-          parts.length > 2 ? parts[2] : LAUNCHER);
+          Integer.parseInt(parts[2]),
+          Integer.parseInt(parts[3]));
     }
   }
 
-  /** Takes the record's components, and then the runs. */
+  private final Path directory;
+  private final int firstCore;
+  private final int warmUpSeconds;
+  private final int measuredSeconds;
+  private final String password;
+  private final String authorization;
+  private int tradingDay;
+
+  private FrontEndBenchmark(String[] arguments) throws IOException {
+    directory = Path.of(arguments[0]);
+    firstCore = Integer.parseInt(arguments[1]);
+    warmUpSeconds = Integer.parseInt(arguments[2]);
+    measuredSeconds = Integer.parseInt(arguments[3]);
+    password = Files.readString(directory.resolve("password")).strip();
+    authorization =
+        "Basic "
+            + Base64.getEncoder().encodeToString((CLIENT_NAME + ":" + password).getBytes(UTF_8));
+  }
+
+  /** The arguments are DIR FIRST_GATEWAY_CORE WARM_UP_SECONDS MEASURED_SECONDS RUN... */
   public static void main(String[] arguments) throws Exception {
-    var benchmark =
-        new FrontEndBenchmark(
-            Path.of(arguments[0]),
-            arguments[1],
-            Integer.parseInt(arguments[2]),
-            Integer.parseInt(arguments[3]));
-    List<List<Run>> groups =
-        Stream.of(arguments)
-            .skip(4)
-            .map(text -> Stream.of(text.split("\\+", -1)).map(Run::parse).toList())
-            .toList();
-    benchmark.fundAccounts();
-    for (List<Run> group : groups) {
-      benchmark.measureConcurrently(group);
+    FrontEndBenchmark benchmark = new FrontEndBenchmark(arguments);
+    List<Run> runs =
+        List.of(arguments).subList(4, arguments.length).stream().map(Run::parse).toList();
+    benchmark.addClients(runs.stream().mapToInt(Run::connectionCount).max().orElse(0));
+    for (Run run : runs) {
+      benchmark.measureRun(run);
     }
   }
 
-  /** Uses the launcher, because another build's cluster may have another wire format. */
-  private void fundAccounts() throws IOException, InterruptedException {
-    List<String> lines =
-        new ArrayList<>(
-            List.of("time_us,gateway,type,account,id,symbol,side,quantity,price,amount,order_id"));
-    for (int account = 1; account <= TestRequest.ACCOUNT_COUNT; account++) {
-      lines.add("0," + FUNDING_GATEWAY_ID + ",deposit," + account + ",funds,,,,,1000000,");
+  /** Copies the benchmark's client file, and funds the accounts through a gateway of its own. */
+  private void addClients(int count) throws Exception {
+    Path clients = directory.resolve("clients");
+    byte[] content = Files.readAllBytes(clients.resolve(CLIENT_NAME + ".json"));
+    for (int account = 1; account <= count; account++) {
+      Files.write(clients.resolve("c" + account + ".json"), content);
     }
-    Path file = Files.write(directory.resolve("funds.csv"), lines);
-    Process replay =
-        new ProcessBuilder(
-                LAUNCHER,
-                "replay",
-                directory.toString(),
-                file.toString(),
-                "--output=" + directory.resolve("funded.csv"))
-            .inheritIO()
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    if (replay.waitFor() != 0) {
-      throw new IOException("cannot replay " + file);
+    try (var _ = new GatewayProcess(directory, firstCore, 4, "--fix-port=0");
+        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      List<Callable<String>> deposits = new ArrayList<>();
+      for (int account = 1; account <= count; account++) {
+        String body = "{\"account\":" + account + ",\"id\":\"D\",\"amount\":100000000}";
+        deposits.add(() -> sendRequest(http, "deposits", body));
+      }
+      runTasks(deposits, FUNDING_THREAD_COUNT);
+      Matcher day =
+          Pattern.compile("\"trading_day\":(\\d+)").matcher(sendRequest(http, "accounts/1", ""));
+      tradingDay = day.find() ? Integer.parseInt(day.group(1)) : 0;
     }
   }
 
-  private void measureConcurrently(List<Run> runs) throws Exception {
-    try (var gateway = new GatewayProcess(runs.getLast().launcher, directory, gatewayCores);
-        ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (var report :
-          runs.stream().map(run -> threads.submit(() -> measureRun(run, gateway))).toList()) {
-        System.out.print(report.get());
+  private String sendRequest(HttpClient http, String path, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + GatewayProcess.API_PORT + "/v1/" + path))
+            .header("Authorization", authorization)
+            .header("Content-Type", "application/json")
+            .method(body.isEmpty() ? "GET" : "POST", HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() != 200) {
+      throw new IOException(path + " returned " + response.body());
+    }
+    return response.body();
+  }
+
+  private void measureRun(Run run) throws Exception {
+    int threadCount =
+        Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, run.connectionCount);
+    List<LoadThread> threads = new ArrayList<>();
+    try (GatewayProcess gateway =
+        new GatewayProcess(
+            directory, firstCore, run.coreCount, "--fix-port=" + GatewayProcess.FIX_PORT)) {
+      String idPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
+      boolean isFix = run.api.equals("fix");
+      for (int account = 1; account <= run.connectionCount; account++) {
+        if (account <= threadCount) {
+          // An HTTP client spreads a busy account's requests over its connections.
+          threads.add(new LoadThread(/* isUneven= */ isFix));
+        }
+        threads
+            .get((account - 1) % threadCount)
+            .addConnection(
+                isFix
+                    ? new FixConnection(account, idPrefix, password)
+                    : new HttpConnection(account, idPrefix, authorization, tradingDay));
+      }
+      for (LoadThread thread : threads) {
+        thread.awaitLogons();
+      }
+      double coreLoad = sendLoad(run, threads, gateway);
+      printResult(run, threads, coreLoad, gateway.readResidentMib());
+    } finally {
+      for (LoadThread thread : threads) {
+        thread.close();
       }
     }
   }
 
-  private String measureRun(Run run, GatewayProcess gateway) throws Exception {
-    int endSecond = warmUpSeconds + measuredSeconds;
-    LoadRun load = new LoadRun(run.rate, endSecond);
-    try (Driver driver = createDriver(run.api, load::recordAcceptance)) {
-      CompletableFuture<Duration> timeAfterWarmUp =
-          CompletableFuture.supplyAsync(
-              gateway::getProcessorTime,
-              CompletableFuture.delayedExecutor(warmUpSeconds, TimeUnit.SECONDS));
-      load.sendRequests(driver);
-      Duration processorTime = gateway.getProcessorTime().minus(timeAfterWarmUp.join());
-      load.awaitAnswers(driver);
-      String label = "api=%s rate=%d launcher=%s".formatted(run.api, run.rate, run.launcher);
-      return String.format(
-              "%s phase=warm-up %s%n", label, load.createReport(0, warmUpSeconds).formatKeyValues())
-          + String.format(
-              Locale.ROOT,
-              "%s phase=measured %s gateway_cores=%.2f%n",
-              label,
-              load.createReport(warmUpSeconds, endSecond).formatKeyValues(),
-              processorTime.toMillis() / 1000.0 / measuredSeconds);
+  /** Returns the number of cores that the gateway used in the measured seconds. */
+  private double sendLoad(Run run, List<LoadThread> threads, GatewayProcess gateway)
+      throws Exception {
+    long startNs = System.nanoTime();
+    List<Callable<Double>> tasks = new ArrayList<>();
+    tasks.add(
+        () -> {
+          Thread.sleep(Duration.ofSeconds(warmUpSeconds));
+          Duration earlierTime = gateway.getProcessorTime();
+          Thread.sleep(Duration.ofSeconds(measuredSeconds));
+          return gateway.getProcessorTime().minus(earlierTime).toMillis()
+              / 1000.0
+              / measuredSeconds;
+        });
+    for (LoadThread thread : threads) {
+      tasks.add(
+          () -> {
+            thread.sendLoad(
+                (double) run.rate / threads.size(), startNs, warmUpSeconds, measuredSeconds);
+            return 0.0;
+          });
     }
+    return runTasks(tasks, tasks.size()).getFirst();
   }
 
-  private Driver createDriver(Api api, IntConsumer listener) throws Exception {
-    String password = Files.readString(directory.resolve("password")).strip();
-    return switch (api) {
-      case LIBRARY ->
-          new LibraryDriver(ClusterAccess.readGateway(directory, LIBRARY_GATEWAY_ID), listener);
-      case FIX -> new FixDriver(GatewayProcess.FIX_PORT, CLIENT_NAME, password, listener);
-      case QUICKFIX -> new QuickFixDriver(GatewayProcess.FIX_PORT, CLIENT_NAME, password, listener);
-      case HTTP -> new HttpDriver(GatewayProcess.API_PORT, CLIENT_NAME, password, listener);
-    };
+  private void printResult(Run run, List<LoadThread> threads, double coreLoad, long residentMib) {
+    Histogram all = new Histogram(LoadThread.MAX_LATENCY_MICROS, 3);
+    long worstP99 = 0;
+    for (int second = 0; second < measuredSeconds; second++) {
+      Histogram latencies = new Histogram(LoadThread.MAX_LATENCY_MICROS, 3);
+      for (LoadThread thread : threads) {
+        latencies.add(thread.latencies.get(second));
+      }
+      worstP99 = Math.max(worstP99, latencies.getValueAtPercentile(99));
+      all.add(latencies);
+    }
+    System.out.printf(
+        "%s:%d:%d:%d accepted/s %d, not accepted %d, p50 %s, p99 %s, p99.9 %s, max %s, worst"
+            + " second's p99 %s, cores %.2f, MiB %d%n",
+        run.api,
+        run.connectionCount,
+        run.rate,
+        run.coreCount,
+        threads.stream().mapToLong(thread -> thread.acceptedCount).sum() / measuredSeconds,
+        threads.stream().mapToLong(thread -> thread.otherResponseCount).sum(),
+        formatMillis(all.getValueAtPercentile(50)),
+        formatMillis(all.getValueAtPercentile(99)),
+        formatMillis(all.getValueAtPercentile(99.9)),
+        formatMillis(all.getMaxValue()),
+        formatMillis(worstP99),
+        coreLoad,
+        residentMib);
+    threads.stream()
+        .filter(thread -> thread.otherResponseCount > 0)
+        .limit(1)
+        .forEach(thread -> System.err.println(thread.otherResponse.replace('\001', '|')));
+  }
+
+  private static String formatMillis(long micros) {
+    return micros >= LoadThread.MAX_LATENCY_MICROS ? "late" : "%.2f".formatted(micros / 1000.0);
+  }
+
+  private static <T> List<T> runTasks(List<Callable<T>> tasks, int threadCount) throws Exception {
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      List<T> results = new ArrayList<>();
+      for (Future<T> result : executor.invokeAll(tasks)) {
+        results.add(result.get());
+      }
+      return results;
+    }
   }
 }

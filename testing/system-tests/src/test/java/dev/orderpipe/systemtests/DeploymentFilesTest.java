@@ -30,7 +30,8 @@ class DeploymentFilesTest {
   private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(30);
 
   @Test
-  void monitorExportsEveryMetricThatAnAlertNames(@TempDir Path directory) throws Exception {
+  void theMonitorOrAGatewayExportsEveryMetricThatAnAlertNames(@TempDir Path directory)
+      throws Exception {
     String rules = Files.readString(DEPLOY_DIRECTORY.resolve("prometheus-alerts.yml"));
     Set<String> missingNames = new TreeSet<>(findMatches("(orderpipe_\\w+)", rules));
     assertThat(missingNames).isNotEmpty();
@@ -41,17 +42,21 @@ class DeploymentFilesTest {
             "orderpipe_sequencer_replacements_total",
             "orderpipe_poller_spinning_suspended"));
     ClusterFixture fixture = new ClusterFixture(directory);
-    fixture.initializeCluster("--accounts=100");
-    int port = PortReservations.reservePorts(1);
+    GatewayFixture gateways = new GatewayFixture(fixture, directory);
+    int port = PortReservations.reservePorts(2);
 
     try {
       fixture.startCommand("monitor", "--interval=1", "--port=" + port);
       fixture.runCommand("up", "--no-restart").assertExitCode(0);
       fixture.runCommand("submit", "deposit", "--account=1", "--amount=1").assertExitCode(0);
+      RawFixClient.logOn(
+              gateways.startGateway(2, "--metrics-port=" + (port + 1)), gateways.getTrader())
+          .close();
       Polling.waitUntil(
           METRICS_TIMEOUT,
           () -> {
-            findMatches("(?m)^(\\w+)", readMetrics(port)).forEach(missingNames::remove);
+            findMatches("(?m)^(\\w+)", readMetrics(port) + readMetrics(port + 1))
+                .forEach(missingNames::remove);
             return missingNames.isEmpty();
           });
     } finally {

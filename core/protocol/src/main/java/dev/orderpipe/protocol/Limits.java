@@ -34,9 +34,6 @@ public final class Limits {
   /** The records in one {@code PrefetchRequests} message. It fits the smallest datagram. */
   public static final int MAX_PREFETCH_RECORD_BYTES = 768;
 
-  /** From this entry count on, the archive takes no orders or cancels. Decisions depend on it. */
-  public static final long MAX_ARCHIVED_ORDERS = 1L << 22;
-
   private Limits() {}
 
   /** Returns the capacity of a packet between nodes, which is sent as one or more datagrams. */

@@ -28,6 +28,12 @@ public final class ForwardedRequest {
   private static final int KEY_OFFSET = 4;
   private static final int KEY_BYTES = 12;
 
+  // The longest bodies.
+  static final int MAX_TRANSFER_BYTES = KEY_OFFSET + 2 * Long.BYTES;
+  static final int MAX_FILL_BYTES = KEY_OFFSET + KEY_BYTES + 3 * Long.BYTES;
+  static final int MAX_CANCEL_BYTES = KEY_OFFSET + KEY_BYTES + Long.BYTES + Limits.MAX_SYMBOL_LENGTH;
+  static final int MAX_ORDER_BYTES = MAX_CANCEL_BYTES + 3 * Long.BYTES;
+
   // The descriptor. A length code is the number of bytes, except that 7 stands for 8.
   private static final int LENGTH_BITS = 3;
   private static final int LENGTH_MASK = 7;
@@ -226,14 +232,6 @@ public final class ForwardedRequest {
       return longSymbolWords[index];
     }
     return index == 0 ? firstSymbolWord : 0;
-  }
-
-  /** Returns the longest body for a request with {@code numberCount} of quantity and price. */
-  static int computeMaxBytes(boolean hasKey, int numberCount, boolean hasSymbol) {
-    return KEY_OFFSET
-        + (hasKey ? KEY_BYTES : 0)
-        + (1 + numberCount) * Long.BYTES
-        + (hasSymbol ? Limits.MAX_SYMBOL_LENGTH : 0);
   }
 
   private void readLongSymbol(Buffer source) {

@@ -6,21 +6,16 @@ import dev.orderpipe.protocol.Limits;
 final class OutputSizes {
   private OutputSizes() {}
 
-  /** A switch would need the constants of {@link RecordType} while they are being created. */
+  /** It switches on the name, because the constants of {@link RecordType} are being created. */
   static int computeMaxOutputBytes(RecordType type) {
-    if (type == RecordType.ORDER) {
-      return ForwardedRequest.computeMaxBytes(true, 2, true) + Long.BYTES;
-    } else if (type == RecordType.CANCEL) {
-      return ForwardedRequest.computeMaxBytes(true, 0, true);
-    } else if (type == RecordType.FILL) {
-      return ForwardedRequest.computeMaxBytes(true, 2, false);
-    } else if (type == RecordType.ACCOUNT_QUERY) {
-      return AccountStateEncoder.BLOCK_LENGTH;
-    } else if (type == RecordType.ORDER_STATUS_QUERY) {
-      return OrderStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_SYMBOL_LENGTH;
-    } else if (type == RecordType.CONTROL_QUERY) {
-      return ControlStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_ID_LENGTH;
-    }
-    return ForwardedRequest.computeMaxBytes(false, 1, false);
+    return switch (type.name()) {
+      case "ORDER" -> ForwardedRequest.MAX_ORDER_BYTES;
+      case "CANCEL" -> ForwardedRequest.MAX_CANCEL_BYTES;
+      case "FILL" -> ForwardedRequest.MAX_FILL_BYTES;
+      case "ACCOUNT_QUERY" -> AccountStateEncoder.BLOCK_LENGTH;
+      case "ORDER_STATUS_QUERY" -> OrderStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_SYMBOL_LENGTH;
+      case "CONTROL_QUERY" -> ControlStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_ID_LENGTH;
+      default -> ForwardedRequest.MAX_TRANSFER_BYTES;
+    };
   }
 }

@@ -27,6 +27,9 @@ public final class RiskStateMachine implements StateMachine {
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
+  /** The first slab of each table, and what small tables allocate ahead of their growth. */
+  public static final long MAX_SPARE_BYTES = 12 << 20;
+
   private final ForwardedRequest request = new ForwardedRequest();
   private final TableSet tableSet;
   private final Accounts accounts;

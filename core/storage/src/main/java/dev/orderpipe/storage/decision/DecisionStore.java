@@ -95,11 +95,6 @@ public final class DecisionStore implements AutoCloseable {
             new DecisionStore(runtime, settings.decisionPageBits(), snapshot, firstKeptSequence));
   }
 
-  /** Returns the most memory that the pages of a store take, which is behind a slow disk. */
-  public static long getMaxMemoryBytes(StorageSettings settings) {
-    return (2L * PageLog.MAX_RESIDENT_PAGES) << settings.decisionPageBits();
-  }
-
   /** Announces that the next batch reads {@code sequence}, which that batch itself may append. */
   public void request(long sequence) {
     beginRound();

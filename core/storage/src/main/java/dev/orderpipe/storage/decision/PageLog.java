@@ -14,7 +14,7 @@ import java.util.List;
 /** An append-only sequence of bytes: the newest pages in memory, and all full pages on disk. */
 final class PageLog {
   private static final int MIN_RESIDENT_PAGES = 2;
-  static final int MAX_RESIDENT_PAGES = 8;
+  private static final int MAX_RESIDENT_PAGES = 8;
 
   private final StoreRuntime runtime;
   private final PageLayout layout;

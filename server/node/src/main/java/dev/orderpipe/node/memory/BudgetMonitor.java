@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BudgetMonitor {
   static final String INDEX_MEMORY_METRIC = "index_locator_resident_bytes";
-  private static final String ARCHIVE_MEMORY_METRIC = "index_archive_locator_resident_bytes";
 
   private static final Logger LOG = LoggerFactory.getLogger(BudgetMonitor.class);
 
@@ -113,14 +112,7 @@ public final class BudgetMonitor {
       return;
     }
 
-    long usedBytes =
-        environment
-            .getMetrics()
-            .getValues(List.of(INDEX_MEMORY_METRIC, ARCHIVE_MEMORY_METRIC))
-            .values()
-            .stream()
-            .mapToLong(Long::longValue)
-            .sum();
+    long usedBytes = environment.getMetrics().register(INDEX_MEMORY_METRIC).get();
     if (usedBytes > indexBytes && hasTwoActivePeers(status.get())) {
       throw new IllegalStateException(
           "%s must restart: its request index has %d bytes, but the slots that this machine has taken leave it %d"

@@ -22,7 +22,7 @@ public final class MemoryBudget {
   /** A JVM, with the buffers that every node has. */
   private static final long PROCESS_BYTES = 128 * MIB;
 
-  /** The part of {@link #PROCESS_BYTES} that is on the heap. */
+  /** The part of {@link #PROCESS_BYTES} that is on the heap, with a risk replica's spare slabs. */
   private static final long BASE_HEAP_BYTES = 48 * MIB;
 
   /** A sequencer's log caches, or a reply replica's pages behind a slow disk. */
@@ -31,22 +31,22 @@ public final class MemoryBudget {
   /** A gateway's queued requests, or its recent replies. */
   private static final long SESSION_HEAP_BYTES = MIB;
 
-  /**
-   * An order replica's recent entries and filters: 340 MiB for two large days, 44 for two small
-   * ones, and 24 for the archive.
-   */
-  private static final long FIXED_INDEX_BYTES = 408 * MIB;
+  /** The recent entries and filters of one table of the request index, once that is large. */
+  private static final long INDEX_TABLE_BYTES = 168 * MIB;
 
-  /**
-   * The part of {@link #FIXED_INDEX_BYTES} by which only the index's share of a surplus shrinks.
-   */
-  private static final long ARCHIVE_BYTES = 36 * MIB;
+  /** The tables of two dates, and the buckets of the next one. */
+  private static final long DATED_INDEX_BYTES = 2 * INDEX_TABLE_BYTES + 16 * MIB;
 
-  /** 112 MiB for the two days of an upgrade, and 18 for the ranges of order IDs. */
-  private static final long EARLIER_DAYS_BYTES = 130 * MIB;
+  /** The permanent index while it has not filled its first run. */
+  private static final long SMALL_PERMANENT_INDEX_BYTES = 56 * MIB;
 
-  /** The least that a request index gets for its locators. */
-  private static final long MIN_INDEX_SHARE_BYTES = 32 * MIB;
+  /** With their reserve, so many undated IDs fit {@link #SMALL_PERMANENT_INDEX_BYTES}. */
+  private static final long SMALL_UNDATED_ID_CAPACITY = 980_000;
+
+  private static final long MIN_LOCATOR_BYTES = 32 * MIB;
+
+  /** The least that a request index gets for its permanent table and all its locators. */
+  private static final long MIN_INDEX_SHARE_BYTES = SMALL_PERMANENT_INDEX_BYTES + MIN_LOCATOR_BYTES;
 
   /** A locator of 2.75 bytes, and a sixteenth more for the reserve of cancels and fills. */
   private static final long BYTES_PER_UNDATED_ID = 3;
@@ -137,28 +137,26 @@ public final class MemoryBudget {
     return Math.clamp(extendedBytes, ringBytes, 3 * ringBytes);
   }
 
-  /** Returns the memory cap of each order replica's index: its share, less the earlier days. */
+  /** Returns the memory cap of the locators of each order replica's index. */
   public long getIndexMemoryBytes() {
-    long shareBytes = getIndexShareBytes();
     return Math.min(
-        Math.max(shareBytes - EARLIER_DAYS_BYTES, MIN_INDEX_SHARE_BYTES),
+        Math.max(getIndexShareBytes() - INDEX_TABLE_BYTES, MIN_LOCATOR_BYTES),
         cluster.limits().indexMemoryMib() * MIB);
   }
 
-  private long getIndexShareBytes() {
-    long totalBytes =
-        current.riskReplicas() == 0
-            ? getFreeBytes()
-            : Math.max(0, getFreeBytes() - current.orderReplicas() * ARCHIVE_BYTES) / 2;
-
+  /** Returns how many undated IDs the permanent index can take, beside their reserve. */
+  public long getUndatedIdCapacity() {
+    boolean fitsLargeTable = getIndexShareBytes() - getIndexMemoryBytes() >= INDEX_TABLE_BYTES;
     return Math.min(
-        MIN_INDEX_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
-        cluster.limits().indexMemoryMib() * MIB + EARLIER_DAYS_BYTES);
+        getIndexMemoryBytes() / BYTES_PER_UNDATED_ID,
+        fitsLargeTable ? Long.MAX_VALUE : SMALL_UNDATED_ID_CAPACITY);
   }
 
-  /** Returns how many undated IDs fit {@link #getIndexMemoryBytes}, beside their reserve. */
-  public long getUndatedIdCapacity() {
-    return getIndexMemoryBytes() / BYTES_PER_UNDATED_ID;
+  private long getIndexShareBytes() {
+    long totalBytes = current.riskReplicas() == 0 ? getFreeBytes() : getFreeBytes() / 2;
+    return Math.min(
+        MIN_INDEX_SHARE_BYTES + totalBytes / Math.max(1, current.orderReplicas()),
+        cluster.limits().indexMemoryMib() * MIB + INDEX_TABLE_BYTES);
   }
 
   /** Returns how many open orders each risk replica can hold if it holds no account. */
@@ -214,7 +212,7 @@ public final class MemoryBudget {
   private static long computeMinBytes(NodeCounts counts, long ringBytes) {
     return counts.nodes() * PROCESS_BYTES
         + countRings(counts) * ringBytes
-        + counts.orderReplicas() * (FIXED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
+        + counts.orderReplicas() * (DATED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
         + counts.riskReplicas() * MIN_SHARE_BYTES;
   }
 

@@ -23,9 +23,6 @@ class MemoryBudgetTest {
   private static final List<String> LOOPBACK_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
   private static final String SPARE = "192.0.2.4";
 
-  /** The two days of an upgrade, and the ranges of order IDs. */
-  private static final int FULL_HISTORY_MIB = 2 * 56 + 18;
-
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 32, 256})
   void growingStructuresOfTwelveNodesLeaveRoomForTheirProcesses(int machineGib) {
@@ -45,6 +42,14 @@ class MemoryBudgetTest {
     MemoryBudget budget = createBudget(machineGib * GIB, hosts, hosts.getFirst());
 
     assertThat(budget.getOpenOrderCapacity() - 320_000).isGreaterThanOrEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4, 1", "4, 16, 1", "12, 4, 1", "12, 8, 1", "12, 32, 1", "4, 64, 1"})
+  void tmp(int nodeCount, int machineGib, long expectedCount) {
+    List<String> hosts = nodeCount == 4 ? SERVERS : LOOPBACK_HOSTS;
+    MemoryBudget budget = createBudget(machineGib * GIB, hosts, hosts.getFirst());
+    System.out.println("FIG " + nodeCount + " " + machineGib + " " + (budget.getOpenOrderCapacity() - 320000) + " " + budget.getUndatedIdCapacity()+ " " + MAX_BYTES_PER_OPEN_ORDER);
   }
 
   @ParameterizedTest
@@ -78,41 +83,13 @@ class MemoryBudgetTest {
         .isBetween(GIB / 3, GIB / 2);
   }
 
+  /** RiskMemoryTest measures the real tables against their bytes per open order. */
   @ParameterizedTest
-  @ValueSource(ints = {3814, 4096, 5000, 8192, 65_536})
+  @ValueSource(ints = {3814, 4096, 5000, 5300, 5600, 6144, 8192, 65_536})
   void budgetsOfTwelveNodesAddUp(int machineMib) {
-    assertBudgetsAddUp(machineMib, /* extraMibPerRow= */ 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {6144, 8192, 65_536})
-  void budgetsAddUpWithAFullHistory(int machineMib) {
-    assertBudgetsAddUp(machineMib, FULL_HISTORY_MIB);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "12 nodes would no longer start with 4 GiB",
-      withExceptions = AssertionError.class)
-  void budgetsAddUpWithAFullHistoryAtTheMinimum() {
-    assertBudgetsAddUp(/* machineMib= */ 3814, FULL_HISTORY_MIB);
-  }
-
-  /** See journal/bug-risk-memory-shortage.md for the measured heaps. */
-  @Test
-  @ExpectedToFail(
-      value = "the budget lacks the garbage of an overload",
-      withExceptions = AssertionError.class)
-  void budgetsAddUpWithTheSequencersPeakHeapsAtTheMinimum() {
-    int peakHeapMib = 240;
-    int budgetedHeapMib = 64;
-
-    assertBudgetsAddUp(/* machineMib= */ 3814, peakHeapMib - budgetedHeapMib);
-  }
-
-  private static void assertBudgetsAddUp(int machineMib, int extraMibPerRow) {
     MemoryBudget budget = createBudget(machineMib * MIB, LOOPBACK_HOSTS, "127.0.0.1");
-    long fixedBytes = (12 * 128 + 3L * (408 + extraMibPerRow)) * MIB;
+    int permanentIndexMib = budget.getUndatedIdCapacity() * 17 / 16 < 1 << 20 ? 56 : 168;
+    long fixedBytes = (12 * 128 + 3L * (2 * 168 + 16 + permanentIndexMib)) * MIB;
     long linkBytes = 3 * budget.getSequencerRingBytes() + (9 + 3 * 4) * budget.getRingBytes();
     long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
 

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Off-heap buffers that are freed together. Thread-safe.
@@ -27,6 +28,12 @@ public final class NativeMemory {
 
   private final Arena arena = Arena.ofShared();
   private final Cleaner.Cleanable cleanable = CLEANER.register(this, arena::close);
+  private final AtomicLong allocatedBytes;
+
+  /** Adds to {@code allocatedBytes}, also the memory that is not resident yet. */
+  public NativeMemory(AtomicLong allocatedBytes) {
+    this.allocatedBytes = allocatedBytes;
+  }
 
   /** Returns an uninitialized little-endian buffer, whose pages become resident on first use. */
   public ByteBuffer allocate(int length) {
@@ -55,7 +62,16 @@ public final class NativeMemory {
     if (pointer.address() == 0) {
       throw new OutOfMemoryError("cannot allocate " + alignedLength + " bytes of native memory");
     }
-    return pointer.reinterpret(alignedLength, arena, segment -> FREE.call(segment.address(), 0));
+    // The cleanup must not refer to this object, which would then never become unreachable.
+    AtomicLong counter = allocatedBytes;
+    counter.addAndGet(alignedLength);
+    return pointer.reinterpret(
+        alignedLength,
+        arena,
+        segment -> {
+          FREE.call(segment.address(), 0);
+          counter.addAndGet(-alignedLength);
+        });
   }
 
   private static ByteBuffer toBuffer(MemorySegment segment, int length) {

@@ -39,7 +39,7 @@ public final class StoreRuntime {
   private final String name;
   private final Environment environment;
   private final FileScope files;
-  private final NativeMemory memory = new NativeMemory();
+  private final NativeMemory memory;
   private final Map<String, Worker> workers = new TreeMap<>();
   private @Nullable IOException failure;
   private boolean closed;
@@ -48,6 +48,7 @@ public final class StoreRuntime {
     this.name = name;
     this.environment = environment;
     files = new FileScope(store);
+    memory = new NativeMemory(registerMetric("allocated_bytes"));
   }
 
   /** Runs {@code loader}, and releases what it acquired if it fails. Blocking. */

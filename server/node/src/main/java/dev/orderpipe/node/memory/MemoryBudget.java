@@ -32,10 +32,10 @@ public final class MemoryBudget {
   private static final long SESSION_HEAP_BYTES = MIB;
 
   /** The recent entries and filters of one table of the request index, once that is large. */
-  private static final long INDEX_TABLE_BYTES = 168 * MIB;
+  static final long INDEX_TABLE_BYTES = 168 * MIB;
 
   /** The tables of two dates, and the buckets of the next one. */
-  private static final long DATED_INDEX_BYTES = 2 * INDEX_TABLE_BYTES + 16 * MIB;
+  static final long DATED_INDEX_BYTES = 2 * INDEX_TABLE_BYTES + 16 * MIB;
 
   /** The permanent index while it has not filled its first run. */
   private static final long SMALL_PERMANENT_INDEX_BYTES = 56 * MIB;

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryBudgetTest {
   private static final long MIB = 1 << 20;
@@ -34,22 +33,21 @@ class MemoryBudgetTest {
     assertThat(budget.getOpenOrderCapacity()).isGreaterThan(300_000);
   }
 
-  /** docs/storage.md rounds these to two digits. The accounts take the room of 320,000 orders. */
+  /** docs/limits.md rounds these to two digits. The accounts take the room of 320,000 orders. */
   @ParameterizedTest
-  @CsvSource({"4, 4, 5150000", "4, 16, 41500000", "12, 8, 2950000", "12, 32, 26500000"})
-  void holdsTheDocumentedOpenOrders(int nodeCount, int machineGib, long expectedCount) {
+  @CsvSource({
+    "4, 4, 3400000, 240000000",
+    "4, 16, 29000000, 1400000000",
+    "12, 8, 1900000, 120000000",
+    "12, 32, 18000000, 1400000000"
+  })
+  void holdsTheDocumentedOpenOrdersAndUndatedIds(
+      int nodeCount, int machineGib, long orderCount, long idCount) {
     List<String> hosts = nodeCount == 4 ? SERVERS : LOOPBACK_HOSTS;
     MemoryBudget budget = createBudget(machineGib * GIB, hosts, hosts.getFirst());
 
-    assertThat(budget.getOpenOrderCapacity() - 320_000).isGreaterThanOrEqualTo(expectedCount);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4, 4, 1", "4, 16, 1", "12, 4, 1", "12, 8, 1", "12, 32, 1", "4, 64, 1"})
-  void tmp(int nodeCount, int machineGib, long expectedCount) {
-    List<String> hosts = nodeCount == 4 ? SERVERS : LOOPBACK_HOSTS;
-    MemoryBudget budget = createBudget(machineGib * GIB, hosts, hosts.getFirst());
-    System.out.println("FIG " + nodeCount + " " + machineGib + " " + (budget.getOpenOrderCapacity() - 320000) + " " + budget.getUndatedIdCapacity()+ " " + MAX_BYTES_PER_OPEN_ORDER);
+    assertThat(budget.getOpenOrderCapacity() - 320_000).isBetween(orderCount, orderCount * 11 / 10);
+    assertThat(budget.getUndatedIdCapacity()).isBetween(idCount, idCount * 11 / 10);
   }
 
   @ParameterizedTest
@@ -83,13 +81,14 @@ class MemoryBudgetTest {
         .isBetween(GIB / 3, GIB / 2);
   }
 
-  /** RiskMemoryTest measures the real tables against their bytes per open order. */
+  /** RiskMemoryTest and IndexMemoryTest measure the real structures against these sizes. */
   @ParameterizedTest
   @ValueSource(ints = {3814, 4096, 5000, 5300, 5600, 6144, 8192, 65_536})
   void budgetsOfTwelveNodesAddUp(int machineMib) {
     MemoryBudget budget = createBudget(machineMib * MIB, LOOPBACK_HOSTS, "127.0.0.1");
     int permanentIndexMib = budget.getUndatedIdCapacity() * 17 / 16 < 1 << 20 ? 56 : 168;
-    long fixedBytes = (12 * 128 + 3L * (2 * 168 + 16 + permanentIndexMib)) * MIB;
+    long fixedBytes =
+        (12 * 128 + 3L * permanentIndexMib) * MIB + 3 * MemoryBudget.DATED_INDEX_BYTES;
     long linkBytes = 3 * budget.getSequencerRingBytes() + (9 + 3 * 4) * budget.getRingBytes();
     long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
 

@@ -352,12 +352,6 @@
       <scope>test</scope>
     </dependency>
     <!-- @ExpectedToFail marks the tests of the README's known issues. -->
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

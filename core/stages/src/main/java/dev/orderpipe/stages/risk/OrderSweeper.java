@@ -6,14 +6,17 @@ import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowPrefetcher;
 
 /**
- * Frees the stale rows of {@link OpenOrders}, a group at a time. Its steps depend on the sequence
- * numbers, and not on the batches. See journal/open-orders.md.
+ * Frees the stale rows of {@link OpenOrders}, a group at a time, and shrinks a table that is mostly
+ * vacant. Its steps depend on the sequence numbers, and not on the batches. See
+ * journal/open-orders.md.
  */
 final class OrderSweeper {
   /** The records between two steps, and the rows in a group. */
   static final int STEP_INTERVAL = 64;
 
-  /** It sweeps while more than one row in so many is stale. At the limit, a step has more groups. */
+  /**
+   * It sweeps while more than one row in so many is stale. At the limit, a step has more groups.
+   */
   private static final int SWEEP_RATIO = 16;
 
   /** More rows than the records between two steps can add. */
@@ -21,6 +24,9 @@ final class OrderSweeper {
 
   /** It always sweeps at this interval, so that the code is compiled before a mass cancel. */
   private static final int IDLE_INTERVAL = 64 * STEP_INTERVAL;
+
+  /** An end of day sweeps a table of up to so many rows at once: it may have no later requests. */
+  private static final int MAX_SMALL_TABLE_ROWS = 8192;
 
   /** The stale rows at the start of a sweep, and the orders that one pass adds. */
   static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
@@ -44,6 +50,7 @@ final class OrderSweeper {
   /** Must follow each record whose {@code sequence} is a multiple of {@link #STEP_INTERVAL}. */
   void runStep(long sequence) {
     boolean hasManyStaleRows = settings.staleOrderCount.get() * SWEEP_RATIO > table.size();
+    shrinkTable(STEP_INTERVAL);
     if (table.size() == 0 || (!hasManyStaleRows && sequence % IDLE_INTERVAL != 0)) {
       return;
     }
@@ -51,6 +58,25 @@ final class OrderSweeper {
     int removalCount = 0;
     for (int i = isUrgent ? SWEEP_RATIO : 1; i > 0 && removalCount < MAX_REMOVALS_PER_STEP; i--) {
       removalCount += sweepGroup(sequence);
+    }
+  }
+
+  void sweepSmallTable(long sequence) {
+    if (table.getRowCount() <= MAX_SMALL_TABLE_ROWS) {
+      settings.sweepOrdinal.set(0);
+      for (int i = 0; i < table.getRowCount(); i += STEP_INTERVAL) {
+        sweepGroup(sequence);
+      }
+      shrinkTable(MAX_SMALL_TABLE_ROWS);
+    }
+  }
+
+  /** Keeps the snapshots, and the memory that a load needs, in proportion to the orders. */
+  private void shrinkTable(int maxRowCount) {
+    for (int i = 0;
+        i < maxRowCount && table.getRowCount() > 2L * table.size() + STEP_INTERVAL;
+        i++) {
+      table.dropLastRow();
     }
   }
 

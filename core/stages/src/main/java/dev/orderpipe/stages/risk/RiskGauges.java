@@ -20,10 +20,12 @@ final class RiskGauges {
     addLimit("open_orders", state.orders::getCount, settings.maxOpenOrders::get);
     addLimit("accounts", state.accounts::getCount, settings.maxAccountRows::get);
     addLimit("controls", state.controls::getCount, settings.maxAccountRows::get);
-    addLimit("client_kill_switches", state.clientSwitches::getCount, () -> ClientSwitches.MAX_COUNT);
+    addLimit(
+        "client_kill_switches", state.clientSwitches::getCount, () -> ClientSwitches.MAX_COUNT);
     addLimit("fill_totals", settings.dayFillTotalCount::get, state.fills::getCapacity);
     addLimit("long_symbols", state.symbols::getLongSymbolCount, state.symbols::getCapacity);
     addGauge("risk_order_rows", orderTable::size);
+    addGauge("risk_order_table_rows", orderTable::getRowCount);
     addGauge("risk_kill_switches", state.controls::getEngagedSwitchCount);
     addGauge("risk_firm_kill_switch", () -> state.controls.isFirmKilled() ? 1 : 0);
   }

@@ -196,7 +196,10 @@ public final class RiskStateMachine implements StateMachine {
       case CONFIGURE -> commands.applyConfigure(input);
       case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
       case DAYS_CHANGED -> commands.applyDaysChanged(input);
-      case END_OF_DAY -> orders.expireOrders(input.getSequence());
+      case END_OF_DAY -> {
+        orders.expireOrders(input.getSequence());
+        sweeper.sweepSmallTable(input.getSequence());
+      }
       case CHECKPOINT -> tableSet.countCheckpoint();
       case ACTIVATE_VERSION -> {}
       default -> {

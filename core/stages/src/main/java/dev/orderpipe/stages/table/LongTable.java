@@ -10,16 +10,21 @@ import java.util.List;
  * one, two or three columns. Column 0 is never 0, and should differ between nearly all keys,
  * because only it is hashed. A {@link RowCursor} reads and changes a row.
  *
- * <p>Rows never move, and a snapshot preserves their locations. So the {@code int} that identifies
- * a row is equal on all replicas, and another table may store it. A new key takes the row that was
- * vacated last, which is still in the processor cache. A vacant row has 0 in every column, except
- * that {@link #NEXT_VACANT} links it to the previous vacant row.
+ * <p>A snapshot preserves the rows' locations, so the {@code int} that identifies a row is equal on
+ * all replicas. Only {@link #dropLastRow} moves a row; a table that never calls it may be referred
+ * to by row. A new key takes the row that was vacated last, which is still in the processor cache.
+ * A vacant row has 0 in every column except {@link #LINKS}.
  */
 public final class LongTable {
   public static final int ABSENT = -1;
 
-  /** In a vacant row: the next one plus 1. */
-  private static final int NEXT_VACANT = 1;
+  /**
+   * In a vacant row: its neighbours in the list of vacant rows, each plus 1. The previous one is in
+   * the upper half, and is arbitrary in the first row of the list.
+   */
+  private static final int LINKS = 1;
+
+  private static final long NEXT_MASK = 0xffff_ffffL;
 
   /** A row's share of the masks, the directory and the writer's values per segment. */
   private static final int OVERHEAD_BYTES_PER_ROW = 1;
@@ -33,6 +38,7 @@ public final class LongTable {
   private final Rows rows;
   private final TableCapture capture;
   private final KeyIndex index;
+  private final long[] movedColumns;
   private int rowCount;
   private int size;
   private int firstVacantRow = ABSENT;
@@ -40,13 +46,14 @@ public final class LongTable {
   LongTable(
       int tableId, int keyColumnCount, int columnCount, SharedTableState shared, long indexSeed) {
     Invariants.check(
-        columnCount > NEXT_VACANT && columnCount <= Rows.MAX_COLUMN_COUNT,
+        columnCount > LINKS && columnCount <= Rows.MAX_COLUMN_COUNT,
         "a table's column count is supported",
         tableId,
         columnCount);
     this.tableId = tableId;
     this.columnCount = columnCount;
     this.shared = shared;
+    movedColumns = new long[columnCount];
     rows = new Rows(keyColumnCount, columnCount);
     capture = new TableCapture(rows, shared);
     index = new KeyIndex(rows, indexSeed);
@@ -70,7 +77,7 @@ public final class LongTable {
     return size;
   }
 
-  /** Returns the number of occupied and vacant rows, which never decreases. */
+  /** Returns the number of occupied and vacant rows. */
   public int getRowCount() {
     return rowCount;
   }
@@ -115,9 +122,9 @@ public final class LongTable {
     long[] slab = rows.getSlab(row);
     int offset = rows.getOffset(row);
     recordChange(slab, offset, row);
-    long link = slab[offset + NEXT_VACANT];
+    long link = slab[offset + LINKS];
     firstVacantRow = (int) link - 1;
-    long sum = -link * RowHasher.computeColumnWeight(NEXT_VACANT);
+    long sum = -link * RowHasher.computeColumnWeight(LINKS);
     for (int column = 0; column < columnCount; column++) {
       slab[offset + column] = columns[column];
       sum += columns[column] * RowHasher.computeColumnWeight(column);
@@ -135,15 +142,32 @@ public final class LongTable {
     recordChange(slab, offset, row);
     index.removeRow(index.hashKey(slab[offset]), row);
     long link = firstVacantRow + 1L;
-    long sum = link * RowHasher.computeColumnWeight(NEXT_VACANT);
+    long sum = link * RowHasher.computeColumnWeight(LINKS);
     for (int column = 0; column < columnCount; column++) {
       sum -= slab[offset + column] * RowHasher.computeColumnWeight(column);
       slab[offset + column] = 0;
     }
-    slab[offset + NEXT_VACANT] = link;
+    slab[offset + LINKS] = link;
     shared.contentHash += sum * RowHasher.computeRowWeight(tableId, row);
+    setPreviousVacant(firstVacantRow, row);
     firstVacantRow = row;
     size--;
+  }
+
+  /** Lowers the row count by 1. There must be a vacant row, to which an occupied last row moves. */
+  public void dropLastRow() {
+    Invariants.check(size < rowCount, "a table that shrinks has a vacant row", size, rowCount);
+    int row = getRowAt(rowCount - 1);
+    boolean isOccupied = getValue(row, 0) != 0;
+    if (isOccupied) {
+      System.arraycopy(rows.getSlab(row), rows.getOffset(row), movedColumns, 0, columnCount);
+      removeRow(row);
+    }
+    unlinkVacantRow(row);
+    rowCount--;
+    if (isOccupied) {
+      insertRow(movedColumns);
+    }
   }
 
   /** Derives the index and the hash from the rows that a load has written to an empty table. */
@@ -178,15 +202,18 @@ public final class LongTable {
     capture.begin(new TableSummary(rowCount, size, firstVacantRow));
   }
 
-  /** Returns the heap of the rows, the index and the undo log, without the spare slabs. */
+  /** Returns the heap of the rows, the index and the undo log, without first and spare slabs. */
   long getUsedBytes() {
-    return computeLoadedBytes(rowCount)
-        + (long) capture.getUndoLog().getRequiredUnitCount() * columnCount * Long.BYTES;
+    return computeLoadedBytes(Math.max(rowCount, rows.getRequiredUnitCount()))
+        + Math.max(0L, capture.getUndoLog().getRequiredUnitCount() - Rows.SMALL_SLAB_ROWS)
+            * columnCount
+            * Long.BYTES;
   }
 
   /** Returns the result of {@link #getUsedBytes} after a load of {@code loadedRowCount} rows. */
   long computeLoadedBytes(int loadedRowCount) {
-    return (long) loadedRowCount * getResidentBytesPerRow(columnCount);
+    return Math.max(0L, loadedRowCount - Rows.SMALL_SLAB_ROWS)
+        * getResidentBytesPerRow(columnCount);
   }
 
   List<SpareSlabs.Consumer> listSlabConsumers() {
@@ -215,10 +242,42 @@ public final class LongTable {
     }
   }
 
+  private void unlinkVacantRow(int row) {
+    long links = getValue(row, LINKS);
+    int next = (int) links - 1;
+    int previous = (int) (links >>> Integer.SIZE) - 1;
+    if (row == firstVacantRow) {
+      firstVacantRow = next;
+    } else {
+      setLinks(previous, NEXT_MASK, next + 1L);
+      setPreviousVacant(next, previous);
+    }
+    setLinks(row, -1, 0);
+  }
+
+  private void setPreviousVacant(int row, int previous) {
+    if (row != ABSENT) {
+      setLinks(row, ~NEXT_MASK, (previous + 1L) << Integer.SIZE);
+    }
+  }
+
+  /** Replaces the bits of {@code mask} in a vacant row. */
+  private void setLinks(int row, long mask, long bits) {
+    long[] slab = rows.getSlab(row);
+    int offset = rows.getOffset(row);
+    recordChange(slab, offset, row);
+    long difference = bits - (slab[offset + LINKS] & mask);
+    slab[offset + LINKS] += difference;
+    shared.contentHash +=
+        difference
+            * RowHasher.computeColumnWeight(LINKS)
+            * RowHasher.computeRowWeight(tableId, row);
+  }
+
   /** The row may hold values of a preloaded snapshot, which the caller overwrites. */
   private int appendVacantRow() {
     int row = rows.requireUnit(rowCount++);
-    rows.getSlab(row)[rows.getOffset(row) + NEXT_VACANT] = 0;
+    rows.getSlab(row)[rows.getOffset(row) + LINKS] = 0;
     return row;
   }
 

@@ -26,6 +26,7 @@ final class TableCapture {
   // The state at the last call of begin.
   private TableSummary summary = TableSummary.EMPTY;
   private int capturedEndRow;
+  private int maxRowCount;
   private int capturedParity;
   private long firstLaterStamp;
 
@@ -66,6 +67,7 @@ final class TableCapture {
   void begin(TableSummary summary) {
     this.summary = summary;
     capturedEndRow = rows.getLocation(summary.rowCount());
+    maxRowCount = rows.getRequiredUnitCount();
     capturedParity = 1 - shared.getEpochParity();
     firstLaterStamp = shared.epochStamp;
     undoEntryCount = 0;
@@ -76,13 +78,18 @@ final class TableCapture {
     return summary;
   }
 
-  /** Adds the rows that changed in the captured epoch to {@code masks}. */
+  /**
+   * Adds the rows that changed in the captured epoch to {@code masks}, of the segments that remain.
+   */
   void moveChangesTo(SegmentValues masks) {
-    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
+    for (int segment = 0; segment < Math.ceilDiv(maxRowCount, SEGMENT_ROWS); segment++) {
       int row = rows.getLocation(segment * SEGMENT_ROWS);
       long[] slab = rows.getPublishedSlab(row);
       int offset = Rows.getMaskOffset(slab, row, capturedParity);
-      if (slab[offset] != 0) {
+      if (segment >= summary.getSegmentCount()) {
+        masks.setValue(segment, 0);
+        slab[offset] = 0;
+      } else if (slab[offset] != 0) {
         masks.setValue(segment, masks.getValue(segment) | slab[offset]);
         slab[offset] = 0;
       }

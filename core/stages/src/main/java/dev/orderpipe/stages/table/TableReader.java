@@ -55,11 +55,7 @@ final class TableReader {
       for (int segment = readSegmentOrdinal(input, -1);
           segment != TableWriter.END_OF_TABLE;
           segment = readSegmentOrdinal(input, segment)) {
-        for (int count = Long.bitCount(input.readLong()) * storedColumnCounts[i];
-            count > 0;
-            count--) {
-          input.readLong();
-        }
+        skipSegment(input, storedColumnCounts[i]);
       }
     }
   }
@@ -109,8 +105,12 @@ final class TableReader {
     for (int i = 0; i < inputs.length; i++) {
       hasRemaining |= nextSegments[i] != TableWriter.END_OF_TABLE;
       if (nextSegments[i] == segment) {
-        inputs[i].checkContent(segment < summary.getSegmentCount());
-        readSegment(segment, inputs[i], storedColumnCounts[i]);
+        // The rows that a table has dropped count as changed when they return.
+        if (segment < summary.getSegmentCount()) {
+          readSegment(segment, inputs[i], storedColumnCounts[i]);
+        } else {
+          skipSegment(inputs[i], storedColumnCounts[i]);
+        }
         nextSegments[i] = readSegmentOrdinal(inputs[i], segment);
       }
     }
@@ -124,6 +124,13 @@ final class TableReader {
         segment == TableWriter.END_OF_TABLE
             || (segment > previous && segment <= previous + Stripes.COUNT));
     return segment;
+  }
+
+  private static void skipSegment(PackedLongReader input, int storedColumnCount)
+      throws IOException {
+    for (int count = Long.bitCount(input.readLong()) * storedColumnCount; count > 0; count--) {
+      input.readLong();
+    }
   }
 
   private void readSegment(int segment, PackedLongReader input, int storedColumnCount)

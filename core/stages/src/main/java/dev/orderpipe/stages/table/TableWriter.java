@@ -61,12 +61,12 @@ final class TableWriter {
     output.writeLong(summary.firstVacantRow());
     long hash = 0;
     for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
-      long savedMask =
-          Stripes.containsSegment(stripes, segment)
-              ? -1L >>> (SEGMENT_ROWS - summary.countRows(segment))
-              : unsavedMasks.getValue(segment);
-      if (savedMask != 0) {
-        writeSegment(segment, savedMask, output);
+      long changedMask =
+          Stripes.containsSegment(stripes, segment) ? -1L : unsavedMasks.getValue(segment);
+      if (changedMask != 0) {
+        // The mask may include rows that the table has dropped.
+        long rowMask = -1L >>> (SEGMENT_ROWS - summary.countRows(segment));
+        writeSegment(segment, changedMask & rowMask, output);
       }
       hash += segmentHashes.getValue(segment);
     }

@@ -347,6 +347,23 @@ class RiskRulesTest {
   }
 
   @Test
+  void largeTableShrinksAfterAnEndOfDayAndKeepsItsOpenOrders() {
+    assertDecision(createOpenOrderLimit(100_000, 1), "ok");
+    assertAmount(RecordType.DEPOSIT, 1, 100_000, "ok");
+    for (int i = 0; i < 9000; i++) {
+      assertOrder(1, 1, 1, "ok");
+    }
+    assertDecision(createOrder(day + 1, 1, "A", 3, 1), "ok");
+    expireOrders();
+    assertThat(getRiskMetric("risk_order_rows")).isEqualTo(9001);
+    for (int i = 0; i < 16_000; i++) {
+      chain.queryAccount(1);
+    }
+    assertThat(getRiskMetric("risk_order_table_rows")).isLessThan(100);
+    assertThat(chain.queryOrder(0, 1, "A")).isEqualTo("open 3 0");
+  }
+
+  @Test
   void rejectionsOfAnUnfundedAccountTakeNoRow() {
     assertDecision(createOpenOrderLimit(8, 1), "ok");
     assertOrder(1, 1, 1, "insufficient_funds");

@@ -81,6 +81,7 @@ final class ModelledTable implements Agent {
   void changeRandomRows(int changeCount, int keyCount, RandomGenerator random) {
     for (int i = 0; i < changeCount; i++) {
       long key = 1L + random.nextInt(keyCount);
+      shrinkTable(random.nextInt(50) == 0 ? 3 : 0);
       if (random.nextInt(3) > 0) {
         setValue(key, random.nextLong());
       } else if (rowsByKey.containsKey(key)) {
@@ -91,6 +92,20 @@ final class ModelledTable implements Agent {
 
   void clear() {
     rowsByKey.keySet().stream().sorted().toList().forEach(this::removeKey);
+    shrinkTable(table.getRowCount());
+  }
+
+  void shrinkTable(int maxRowCount) {
+    for (int i = 0; i < maxRowCount && !vacantRows.isEmpty(); i++) {
+      Integer lastRow = table.getRowAt(table.getRowCount() - 1);
+      long key = table.getValue(lastRow, 0);
+      table.dropLastRow();
+      if (key == 0) {
+        vacantRows.remove(vacantRows.lastIndexOf(lastRow));
+      } else {
+        rowsByKey.compute(key, (_, row) -> new Row(vacantRows.removeLast(), row.value()));
+      }
+    }
   }
 
   private void removeKey(long key) {

@@ -19,7 +19,7 @@ final class DecisionRead implements ReadPool.Read {
   private final PageLayout layout;
   private final Long2LongHashMap results;
   private final Block block = new Block();
-  private final IntToLongFunction blockEntries = i -> block.getBuffer().getLong(i * Long.BYTES);
+  private final IntToLongFunction blockEntries = this::getEntry;
   private @Nullable PageFile page;
   private long sequence;
 
@@ -58,6 +58,10 @@ final class DecisionRead implements ReadPool.Read {
     results.put(endSequence == 0 ? sequence : -sequence, decision);
   }
 
+  private long getEntry(int index) {
+    return block.getBuffer().getLong(index * Long.BYTES);
+  }
+
   private boolean readByte(BlockFile file, ReadMode mode) throws IOException {
     int offset = layout.getOffsetInPage(sequence - 1);
     if (!file.readBlock(offset / layout.getBlockBytes(), block, mode)) {
@@ -81,8 +85,8 @@ final class DecisionRead implements ReadPool.Read {
       if (!file.readBlock(index, block, mode)) {
         return false;
       }
-      long first = PermanentDecisions.getSequence(blockEntries.applyAsLong(0));
-      long last = PermanentDecisions.getSequence(blockEntries.applyAsLong(entryCount - 1));
+      long first = PermanentDecisions.getSequence(getEntry(0));
+      long last = PermanentDecisions.getSequence(getEntry(entryCount - 1));
       if (sequence < first) {
         endBlock = index;
         end = first;

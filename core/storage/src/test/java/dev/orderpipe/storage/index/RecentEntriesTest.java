@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.orderpipe.storage.block.NativeMemory;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,7 +16,7 @@ class RecentEntriesTest {
   private static final int ENTRY_COUNT = 10_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final NativeMemory memory = new NativeMemory();
+  private final NativeMemory memory = new NativeMemory(new AtomicLong());
   private final ByteBuffer table = memory.allocate(Bucket.BYTES << LAYOUT.getBucketBits());
 
   @ParameterizedTest

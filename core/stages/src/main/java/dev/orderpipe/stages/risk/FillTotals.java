@@ -21,19 +21,25 @@ final class FillTotals {
   /** Where the row was created. */
   private static final int SEQUENCE = 4;
 
-  /** The ordinal of an {@link Origin}. */
+  /** The code of an {@link Origin}. */
   private static final int ORIGIN = 5;
 
   static final int COLUMN_COUNT = 6;
 
   private static final int MIN_CAPACITY = 1024;
 
-  /** What has created a row. The ordinals are part of the snapshot format. */
+  /** What has created a row. The codes are part of the snapshot format. */
   enum Origin {
     /** A fill of an order that was not open. An evicted row may have had earlier fills. */
-    LATE_FILL,
-    CANCELLED_OR_EXPIRED_ORDER,
-    FILLED_ORDER
+    LATE_FILL(0),
+    CANCELLED_OR_EXPIRED_ORDER(1),
+    FILLED_ORDER(2);
+
+    private final int code;
+
+    Origin(int code) {
+      this.code = code;
+    }
   }
 
   private final LongTable table;
@@ -73,7 +79,7 @@ final class FillTotals {
     newRow[QUANTITY] = quantity;
     newRow[VALUE] = value;
     newRow[SEQUENCE] = sequence;
-    newRow[ORIGIN] = origin.ordinal();
+    newRow[ORIGIN] = origin.code;
     cursor.moveTo(table.insertRow(newRow));
     settings.dayFillTotalCount.add(1);
   }
@@ -92,12 +98,12 @@ final class FillTotals {
     if (!cursor.isAbsent() && cursor.getValue(SEQUENCE) < orderSequence) {
       return false;
     }
-    return cursor.getValue(ORIGIN) != Origin.LATE_FILL.ordinal()
+    return cursor.getValue(ORIGIN) != Origin.LATE_FILL.code
         || orderSequence > settings.evictedSequence.get();
   }
 
   boolean isFilled() {
-    return cursor.getValue(ORIGIN) == Origin.FILLED_ORDER.ordinal();
+    return cursor.getValue(ORIGIN) == Origin.FILLED_ORDER.code;
   }
 
   long getQuantity() {

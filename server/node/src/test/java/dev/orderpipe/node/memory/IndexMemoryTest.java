@@ -36,8 +36,9 @@ class IndexMemoryTest {
 
       assertThat(secondTableBytes)
           .isBetween(MemoryBudget.INDEX_TABLE_BYTES * 3 / 4, MemoryBudget.INDEX_TABLE_BYTES);
+      // The permanent table has its address space from the start.
       assertThat(firstTableBytes + secondTableBytes)
-          .isLessThanOrEqualTo(MemoryBudget.DATED_INDEX_BYTES);
+          .isLessThanOrEqualTo(MemoryBudget.DATED_INDEX_BYTES + MemoryBudget.INDEX_TABLE_BYTES);
     }
   }
 

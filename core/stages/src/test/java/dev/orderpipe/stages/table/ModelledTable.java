@@ -101,7 +101,7 @@ final class ModelledTable implements Agent {
       long key = table.getValue(lastRow, 0);
       table.dropLastRow();
       if (key == 0) {
-        vacantRows.remove(vacantRows.lastIndexOf(lastRow));
+        vacantRows.remove(/* index */ vacantRows.lastIndexOf(lastRow));
       } else {
         rowsByKey.compute(key, (_, row) -> new Row(vacantRows.removeLast(), row.value()));
       }

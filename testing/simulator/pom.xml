@@ -32,6 +32,10 @@
     </dependency>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-workload</artifactId>
     </dependency>
     <dependency>

@@ -16,7 +16,7 @@ def read_order_state(report: FixFields) -> Fields | None:
     """Adds the claim that quantities are not stored, which the model must confirm."""
     state = fix_messages.decode_order_state(report)
     lacks_quantities = "not stored:" in report.get(Tag.TEXT, "")
-    return state | {"has_quantities": False} if state and lacks_quantities else state
+    return state | {"has_quantities": False} if state is not None and lacks_quantities else state
 
 
 class FixClient(Client):
@@ -66,7 +66,7 @@ class FixClient(Client):
             day = request.order_day
             if is_accepted and not answer.duplicate:
                 day, sequence = state["trading_day"], answer.sequence
-            elif is_accepted and state["status"] == "cancelled":
+            elif is_accepted and state.get("status") == "cancelled":
                 del state["status"]  # An expiry can have followed the cancel.
         elif answer.reason in ("id_in_use", "possible_duplicate"):
             day = 0

@@ -100,7 +100,7 @@ def decode_order_state(report: FixFields) -> Fields | None:
     if report.get(Tag.ORD_STATUS) not in ORDER_STATUSES:
         return None
     if report[Tag.ORDER_ID] == NO_ORDER_ID:
-        return {"reason": "not_found"}
+        return {"reason": "not_found"} if report[Tag.ORD_STATUS] == "8" else {}
     report = remove_placeholders(report)
     state: Fields = {
         name: int(report[tag]) for tag, name in QUANTITY_NAMES.items() if tag in report

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 enum NamedScenario {
   CLOCKS,
   DATE_CHANGES,
+  FIX,
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
   SLOW_MACHINE,
@@ -18,6 +19,7 @@ enum NamedScenario {
     return switch (this) {
       case CLOCKS -> new ClockScenario();
       case DATE_CHANGES -> new DateChangeScenario();
+      case FIX -> new FixScenario();
       case SLOW_MACHINE ->
           new SlowMachineScenario(
               Draws.drawElement(random, List.of(SlowMachineScenario.Kind.values())));

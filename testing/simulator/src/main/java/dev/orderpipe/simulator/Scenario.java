@@ -20,6 +20,9 @@ interface Scenario {
   /** Runs the simulation under load, and returns with every fault ended. */
   void injectFaults(SimulatedCluster cluster);
 
+  /** Throws if a check fails that needs the replies to all committed requests. */
+  default void checkEnd() {}
+
   /** Throws if the load's latencies break a promise that holds under this scenario's faults. */
   default void checkLatency(LatencyReport latency) {}
 
@@ -35,7 +38,8 @@ interface Scenario {
             Draws.drawLogUniform(random, 10, 2000),
             new BackOfficeMix(8, 1, 2, 4));
     Bursts bursts = new Bursts(250, 1, Draws.drawLogUniform(random, 1, 200));
-    Traffic traffic = new Traffic(mix, 0, random.nextInt(100), bursts).withUndatedPercent(random.nextInt(50));
+    Traffic traffic =
+        new Traffic(mix, 0, random.nextInt(100), bursts).withUndatedPercent(random.nextInt(50));
     return LoadPlan.of(random.nextLong(), traffic, 0, new Phase(rate, /* seconds= */ 600));
   }
 }

@@ -48,6 +48,7 @@ final class SeedRun {
     scenario.injectFaults(cluster);
     progress.finishRun();
     progress.awaitCompleteRecords(subscribers);
+    scenario.checkEnd();
     LoadResult result = cluster.getLoad().getResult().orElseThrow();
     scenario.checkLatency(result.latency());
     LOG.info("Answers: {}", result.check().answers().formatReasons());
@@ -63,7 +64,12 @@ final class SeedRun {
     totals.put(
         "simulator_milliseconds_total", TimeUnit.NANOSECONDS.toMillis(simulation.getNowNs()));
     for (PartitionCheckers checkers : cluster.getCheckers()) {
-      checkers.getRequestChecker().getReasonCounts().forEach((reason, count) -> totals.merge("simulator_" + reason + "_replies_total", count, Long::sum));
+      checkers
+          .getRequestChecker()
+          .getReasonCounts()
+          .forEach(
+              (reason, count) ->
+                  totals.merge("simulator_" + reason + "_replies_total", count, Long::sum));
     }
     totals.put(formatDelayCounterName(result.latency()), 1L);
     return totals;

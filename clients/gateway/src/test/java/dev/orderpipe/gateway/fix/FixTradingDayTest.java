@@ -102,7 +102,7 @@ class FixTradingDayTest {
     pipeline.answerCall(TODAY, Reason.OK, true);
     pipeline.answerStatusQuery(createOpenOrder(8, TODAY));
 
-    connection.expectMessage("150=4", "39=4", "58=not stored: CumQty(14) AvgPx(6)");
+    connection.expectMessage("150=4", "39=4", "37=NONE", "58=not stored: CumQty(14) AvgPx(6)");
   }
 
   @Test

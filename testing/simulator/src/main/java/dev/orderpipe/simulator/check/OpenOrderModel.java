@@ -37,7 +37,9 @@ final class OpenOrderModel {
   void changeDay(int newDay) {
     if (newDay != currentDay) {
       currentDay = newDay;
-      ordersByAccount.values().forEach(orders -> orders.values().forEach(order -> order.isEarly = false));
+      ordersByAccount
+          .values()
+          .forEach(orders -> orders.values().forEach(order -> order.isEarly = false));
     }
   }
 
@@ -48,6 +50,11 @@ final class OpenOrderModel {
   /** Returns whether an order of any date with the order ID of {@code request} is open. */
   boolean hasOrder(LoggedRequest request) {
     return getOrders(request).containsKey(request.orderId());
+  }
+
+  boolean isOpen(long account, String id, int day) {
+    OpenOrder order = ordersByAccount.getOrDefault(account, Map.of()).get(id);
+    return order != null && order.request.day() == day;
   }
 
   /** Applies a request with a new key. */
@@ -61,14 +68,16 @@ final class OpenOrderModel {
         switch (request.type()) {
           case ORDER -> orders.containsKey(request.id()) == (reason == Reason.ID_IN_USE);
           case CANCEL -> reason == decideCancel(request, namedOrder);
-          case FILL -> reason == decideFill(request, namedOrder) || ACCOUNT_REJECTIONS.contains(reason);
+          case FILL ->
+              reason == decideFill(request, namedOrder) || ACCOUNT_REJECTIONS.contains(reason);
           default -> true;
         };
     if (!isValid) {
       OpenOrder order = namedOrder == null ? orders.get(request.id()) : namedOrder;
       throw new CheckFailure(
           OpenOrderModel.class,
-          "%s got %s, but the open order is %s".formatted(request, reason, order == null ? "none" : order.request));
+          "%s got %s, but the open order is %s"
+              .formatted(request, reason, order == null ? "none" : order.request));
     }
     if (reason == Reason.OK) {
       applyRequest(request, orders);

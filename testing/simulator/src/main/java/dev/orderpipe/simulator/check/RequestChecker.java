@@ -40,6 +40,7 @@ public final class RequestChecker {
   private final DateModel dates = new DateModel();
   private final OpenOrderModel openOrders = new OpenOrderModel();
   private final IdentityModel identities = new IdentityModel(dates, openOrders);
+  private @Nullable FixChecker fixChecker;
   private int endOfDayCount;
 
   /** Returns the entries that the load's checker needs. */
@@ -56,7 +57,8 @@ public final class RequestChecker {
   public @Nullable Answer findDecision(GeneratedRequest request, int tradingDay) {
     IdentityModel.Decision decision =
         identities.findDatedDecision(
-            new IdentityModel.Id(request.getAccount(), request.formatId(), request.getType() == RequestType.FILL),
+            new IdentityModel.Id(
+                request.getAccount(), request.formatId(), request.getType() == RequestType.FILL),
             TradingDays.toEpochDay(tradingDay));
     // The attempts of a generated ID differ at most in their side and client.
     Side side = request.isBuy() ? Side.BUY : Side.SELL;
@@ -66,7 +68,15 @@ public final class RequestChecker {
       return null;
     }
     return new Answer()
-        .setResult(decision.reason(), decision.request().sequence(), /* duplicate= */ true, /* resubmitted= */ true);
+        .setResult(
+            decision.reason(),
+            decision.request().sequence(),
+            /* duplicate= */ true,
+            /* resubmitted= */ true);
+  }
+
+  void setFixChecker(FixChecker checker) {
+    fixChecker = checker;
   }
 
   /** Takes the next committed record. */
@@ -92,17 +102,26 @@ public final class RequestChecker {
     if (type.hasRequestId() && reader.wrap(record).isValid()) {
       LoggedRequest request = LoggedRequest.copyOf(sequence, reader);
       return reply -> checkRequest(request, reply);
-    } else if (type == RecordType.END_OF_DAY && record.getBodyLength() >= EndOfDayDecoder.BLOCK_LENGTH) {
-      int number = new EndOfDayDecoder().wrap(buffer, offset, EndOfDayDecoder.BLOCK_LENGTH, VERSION).number();
+    } else if (type == RecordType.END_OF_DAY
+        && record.getBodyLength() >= EndOfDayDecoder.BLOCK_LENGTH) {
+      int number =
+          new EndOfDayDecoder()
+              .wrap(buffer, offset, EndOfDayDecoder.BLOCK_LENGTH, VERSION)
+              .number();
       return _ -> applyEndOfDay(sequence, number);
-    } else if (type == RecordType.TRADING_DAY_CHANGED && record.getSessionId() == Sessions.SEQUENCER) {
+    } else if (type == RecordType.TRADING_DAY_CHANGED
+        && record.getSessionId() == Sessions.SEQUENCER) {
       TradingDayChangedDecoder days =
-          new TradingDayChangedDecoder().wrap(buffer, offset, TradingDayChangedDecoder.BLOCK_LENGTH, VERSION);
+          new TradingDayChangedDecoder()
+              .wrap(buffer, offset, TradingDayChangedDecoder.BLOCK_LENGTH, VERSION);
       int currentDay = days.currentDay();
       int latestDay = days.latestDay();
       return _ -> changeDays(sequence, currentDay, latestDay);
     } else if (type == RecordType.UNDATED_ID_LIMIT && record.getSessionId() == Sessions.SEQUENCER) {
-      long limit = new UndatedIdLimitDecoder().wrap(buffer, offset, UndatedIdLimitDecoder.BLOCK_LENGTH, VERSION).maxUndatedIds();
+      long limit =
+          new UndatedIdLimitDecoder()
+              .wrap(buffer, offset, UndatedIdLimitDecoder.BLOCK_LENGTH, VERSION)
+              .maxUndatedIds();
       return _ -> identities.setUndatedIdLimit(limit);
     }
     return _ -> {};
@@ -112,8 +131,12 @@ public final class RequestChecker {
     reasonCounts.merge(reply.reason(), 1L, Long::sum);
     if (request.type() == RecordType.DECISION_QUERY) {
       identities.checkDecisionQuery(request, reply);
-    } else if (request.type() != RecordType.ORDER_STATUS_QUERY && identities.checkRequest(request, reply)) {
+    } else if (request.type() != RecordType.ORDER_STATUS_QUERY
+        && identities.checkRequest(request, reply)) {
       openOrders.checkDecision(request, reply.reason());
+    }
+    if (fixChecker != null) {
+      fixChecker.addReply(request, reply, openOrders);
     }
   }
 

@@ -126,6 +126,11 @@ public final class SimulatedCluster {
     return checkers;
   }
 
+  /** Returns whether the last accounts are free of the checked load. */
+  public boolean hasIdReuseAccounts() {
+    return spec.undatedIdCapacity() != 0;
+  }
+
   public Prober getProber() {
     return prober;
   }

@@ -74,10 +74,15 @@ final class ReportBuilder {
     scratchText.setLength(0);
     addText(
         FIX44Tags.OrderID,
-        orderExists
+        orderExists && !isOrderDayUnknown(request, answer)
             ? OrderIds.appendOrderId(
                 scratchText, answer.orderDay, request.account, request.getOrderClOrdId())
             : FixRequest.NO_ORDER_ID);
+  }
+
+  /** A cancel's own date may be that of a later order with the same ClOrdID. */
+  private static boolean isOrderDayUnknown(FixRequest request, FixAnswer answer) {
+    return answer.isOrderExpired && request.type == RequestType.CANCEL && request.orderDay == 0;
   }
 
   void addExecId(FixAnswer answer) {

@@ -5,19 +5,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
-import dev.orderpipe.gateway.net.ByteStream;
-import dev.orderpipe.gateway.net.OutputBuffer;
+import dev.orderpipe.gateway.fix.store.SessionStore;
+import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.Protocol;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.simulator.check.FixMessage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -30,11 +30,12 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** The production FIX front end in a simulated process, with one connection in memory. */
-final class SimulatedFixGateway implements Protocol.Peer, ByteStream {
+final class SimulatedFixGateway implements Protocol.Peer {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
 
-  private final OutputBuffer output = new OutputBuffer();
+  private static final int STORE_BYTES = 1 << 20;
+
   private final StringBuilder receivedText = new StringBuilder();
   private final SimulatedProcess process;
   private final Protocol connection;
@@ -54,8 +55,15 @@ final class SimulatedFixGateway implements Protocol.Peer, ByteStream {
     connection =
         new SessionContext(
                 process.getClock(),
-                clients,
+                new ClientReloader(clients, process.getClock()),
+                _ ->
+                    new SessionStore(
+                        ByteBuffer.allocate(STORE_BYTES),
+                        (_, _) -> true,
+                        /* crashCount= */ 0,
+                        /* nameHash= */ 0),
                 new RequestQuota(dispatcher),
+                new GatewayMetrics(),
                 Runnable::run,
                 application)
             .createConnection(this);
@@ -95,11 +103,7 @@ final class SimulatedFixGateway implements Protocol.Peer, ByteStream {
 
   /** Returns the fields of the messages since the last call. */
   List<Map<Integer, String>> pollMessages() {
-    try {
-      output.writeTo(this);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    connection.writeOutput();
     List<Map<Integer, String>> messages = new ArrayList<>();
     for (String field : receivedText.toString().split("\001", -1)) {
       String[] parts = field.split("=", 2);
@@ -119,23 +123,17 @@ final class SimulatedFixGateway implements Protocol.Peer, ByteStream {
   }
 
   @Override
-  public OutputBuffer getOutput() {
-    return output;
-  }
-
-  @Override
-  public void resumeInput() {}
-
-  @Override
-  public boolean readBytes(ByteBuffer target) {
-    return false;
-  }
-
-  @Override
-  public boolean writeBytes(ByteBuffer source) {
-    receivedText.append(ISO_8859_1.decode(source));
+  public boolean isWritable() {
     return true;
   }
+
+  @Override
+  public void sendBytes(ByteBuffer bytes) {
+    receivedText.append(ISO_8859_1.decode(bytes));
+  }
+
+  @Override
+  public void resumeProtocol() {}
 
   private void sendFields(char type, String fields) {
     Instant now = Instant.EPOCH.plus(process.getClock().getEpochMicros(), ChronoUnit.MICROS);

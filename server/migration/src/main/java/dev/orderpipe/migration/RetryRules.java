@@ -89,7 +89,8 @@ final class RetryRules implements MigratedRequests {
     if (mayBeRetry() && (hasEqualValues || search.hasExpiredRequest())) {
       return Reason.DAY_EXPIRED;
     }
-    if (entry != null && isIdTaken(entry)) {
+    boolean isUndated = request.getEpochDay() == TradingDays.NONE;
+    if (isUndated ? entry != null || search.hasEarlierId() : entry != null && isIdTaken(entry)) {
       return Reason.ID_CONFLICT;
     }
     return isUndatedFill() && findOpenDayOrder() != 0 && search.isOrderAmbiguous()
@@ -214,10 +215,8 @@ final class RetryRules implements MigratedRequests {
 
   /** While orders have sequence keys, a second one with the ID could not be named. */
   private boolean isIdTaken(Entry entry) {
-    int day = request.getEpochDay();
-    return day == TradingDays.NONE
-        || (entry.dayNumber() == upgrade.dayNumber()
-            && (day == upgrade.lastDay() || search.keysOrdersBySequence()));
+    return entry.dayNumber() == upgrade.dayNumber()
+        && (request.getEpochDay() == upgrade.lastDay() || search.keysOrdersBySequence());
   }
 
   private @Nullable Entry findQueriedEntry() {

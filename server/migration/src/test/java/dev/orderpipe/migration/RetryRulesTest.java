@@ -1,20 +1,20 @@
 package dev.orderpipe.migration;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.orderpipe.protocol.record.RecordType;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.TextField;
-import java.util.List;
-import dev.orderpipe.protocol.record.RequestEncoder;
-import dev.orderpipe.protocol.record.Side;
-
 import static dev.orderpipe.migration.LoggedPipeline.EPOCH_DAY;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestEncoder;
+import dev.orderpipe.protocol.record.Side;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each day of the release had a deposit, and an order with the ID {@code daily}. */
 class RetryRulesTest {
@@ -53,21 +53,27 @@ class RetryRulesTest {
     "5,   , false,    5, id_conflict",
     "5,  0, false,    5, ok",
     "4,   , false, 1000, day_expired",
+    "4,   , false,    5, id_conflict",
     "1,   , false, 1000, day_expired",
     "1,  1, true,  1000, day_expired",
     "7, -1, false, 1000, day_expired",
     "7,  0, true,  1000, ok"
   })
   void answersADepositWithTheIdOfAnOldDay(
-      int dayNumber, @Nullable Integer dateOffset, boolean isResend, long amount, String expected) throws IOException {
+      int dayNumber, @Nullable Integer dateOffset, boolean isResend, long amount, String expected)
+      throws IOException {
     pipeline.setDate(EPOCH_DAY + 1);
     pipeline.reloadFromSnapshots();
     RequestEncoder deposit = createDeposit(dayNumber, amount).setPossibleResend(isResend);
 
-    LoggedPipeline.Reply reply = pipeline.submitRequest(deposit.setEpochDay(dateOffset == null ? 0 : EPOCH_DAY + dateOffset));
+    LoggedPipeline.Reply reply =
+        pipeline.submitRequest(
+            deposit.setEpochDay(dateOffset == null ? 0 : EPOCH_DAY + dateOffset));
 
-    assertThat(reply.originalSequence() == 0 ? reply.reason().toString() : "duplicate").isEqualTo(expected);
-    assertThat(pipeline.queryAccount(ACCOUNT).getFirst()).isEqualTo(6000 + (expected.equals("ok") ? amount : 0));
+    assertThat(reply.originalSequence() == 0 ? reply.reason().toString() : "duplicate")
+        .isEqualTo(expected);
+    assertThat(pipeline.queryAccount(ACCOUNT).getFirst())
+        .isEqualTo(6000 + (expected.equals("ok") ? amount : 0));
   }
 
   @ParameterizedTest
@@ -80,10 +86,14 @@ class RetryRulesTest {
     "daily,  0, ok",
     "daily, -1, late_fill"
   })
-  void releasesAnOldOrderOnlyIfTheFillCanNameNoOther(String orderId, @Nullable Integer dateOffset, String expected) throws IOException {
-    RequestEncoder fill = new RequestEncoder().encodeFill(ACCOUNT, TextField.of("fill"), TextField.of(orderId), 1, 1);
+  void releasesAnOldOrderOnlyIfTheFillCanNameNoOther(
+      String orderId, @Nullable Integer dateOffset, String expected) throws IOException {
+    RequestEncoder fill =
+        new RequestEncoder().encodeFill(ACCOUNT, TextField.of("fill"), TextField.of(orderId), 1, 1);
 
-    LoggedPipeline.Reply reply = pipeline.submitRequest(fill.setOrderEpochDay(dateOffset == null ? 0 : EPOCH_DAY + dateOffset));
+    LoggedPipeline.Reply reply =
+        pipeline.submitRequest(
+            fill.setOrderEpochDay(dateOffset == null ? 0 : EPOCH_DAY + dateOffset));
 
     assertThat(reply.reason()).hasToString(expected);
   }
@@ -91,11 +101,13 @@ class RetryRulesTest {
   @Test
   void rejectsTheIdOfAnOldOpenOrderUntilThatExpires() throws IOException {
     pipeline.setDate(EPOCH_DAY + 1);
-    assertThat(pipeline.submitRequest(createOrder("once", 1).setEpochDay(EPOCH_DAY + 1)).reason()).isEqualTo(Reason.ID_IN_USE);
+    assertThat(pipeline.submitRequest(createOrder("once", 1).setEpochDay(EPOCH_DAY + 1)).reason())
+        .isEqualTo(Reason.ID_IN_USE);
 
     pipeline.closeDay();
 
-    assertThat(pipeline.submitRequest(createOrder("daily", 6).setEpochDay(EPOCH_DAY + 1)).reason()).isEqualTo(Reason.OK);
+    assertThat(pipeline.submitRequest(createOrder("daily", 6).setEpochDay(EPOCH_DAY + 1)).reason())
+        .isEqualTo(Reason.OK);
   }
 
   @Test
@@ -105,15 +117,20 @@ class RetryRulesTest {
       pipeline.reloadFromSnapshots();
     }
 
-    assertThat(pipeline.submitRequests(List.of(createDeposit(OPEN_DAY, 1000), createOrder("once", 10))))
+    assertThat(
+            pipeline.submitRequests(
+                List.of(createDeposit(OPEN_DAY, 1000), createOrder("once", 10))))
         .allMatch(reply -> reply.reason() == Reason.DAY_EXPIRED);
   }
 
   private static RequestEncoder createDeposit(int dayNumber, long amount) {
-    return new RequestEncoder().encodeTransfer(RecordType.DEPOSIT, ACCOUNT, TextField.of("deposit-" + dayNumber), amount);
+    return new RequestEncoder()
+        .encodeTransfer(RecordType.DEPOSIT, ACCOUNT, TextField.of("deposit-" + dayNumber), amount);
   }
 
   private static RequestEncoder createOrder(String id, long quantity) {
-    return new RequestEncoder().encodeOrder(ACCOUNT, TextField.of(id), TextField.of("IBM"), Side.BUY, quantity, /* price= */ 1);
+    return new RequestEncoder()
+        .encodeOrder(
+            ACCOUNT, TextField.of(id), TextField.of("IBM"), Side.BUY, quantity, /* price= */ 1);
   }
 }

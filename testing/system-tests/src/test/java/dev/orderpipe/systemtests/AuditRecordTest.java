@@ -2,11 +2,8 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
-import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
 import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeReport;
@@ -102,8 +99,9 @@ class AuditRecordTest {
           "the record of " + sequencer + " exceeds ENTRY_RING_BYTES",
           () -> sumRecordBytes(sequencer) > ENTRY_RING_BYTES);
     }
-    runCommand("end-of-day --trading-day 1", 0);
-    long firstRequiredSequence = closeDayUnderLoad(2) + 1;
+    fixture.advanceDate();
+    assertLoadPasses(startLoad());
+    long firstRequiredSequence = fixture.advanceDate().tradingDaySequence() + 1;
     for (String sequencer : SEQUENCERS) {
       runLoadWhileExists("data/" + sequencer + "/" + FIRST_FILE);
       runLoadUntil(
@@ -113,7 +111,7 @@ class AuditRecordTest {
                   .equals(Collections.max(listRecordFiles(sequencer))));
     }
     assertThat(runCommand("follow --from 1", 1).errorOutput()).contains("no longer retained");
-    runCommand("end-of-day --trading-day 3", 0);
+    int lastDate = fixture.advanceDate().tradingDay();
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
     runCommand("down", 0);
     List<Path> dataFiles = FileTrees.listTree(clusterPath.resolve("data"));
@@ -126,7 +124,9 @@ class AuditRecordTest {
     Path movedArchive =
         Files.move(clusterPath.resolve("archive"), clusterPath.resolve("moved-archive"));
     assertThat(runCommand("audit --id LAST", 0).output()).contains(",LAST,");
-    assertThat(runCommand("audit --trading-day 4", 0).output()).hasLineCount(2).contains(",LAST,");
+    assertThat(runCommand("audit --trading-day " + lastDate, 0).output())
+        .hasLineCount(2)
+        .contains(",LAST,");
     Files.move(movedArchive, clusterPath.resolve("archive"));
 
     for (Path file : dataFiles) {
@@ -195,7 +195,8 @@ class AuditRecordTest {
     assertThat(runCommand("submit deposit --account 7 --amount 1 --id REFUSED", 1).output())
         .contains("low_disk");
     runCommand("submit cancel --account 7 --id CANCEL --order-id NONE", 0);
-    closeTwoDays();
+    fixture.advanceDate();
+    fixture.advanceDate();
     fixture.awaitStatus(status -> hasWarning(status, "cannot archive its audit files"));
     assertThat(runCommand("status", 1).output()).contains("the audit record is full");
     assertThat(runCommand("audit --from 1 --account 7", 0).output())
@@ -219,11 +220,11 @@ class AuditRecordTest {
     runCommand("up --no-restart --warm-up 0", 0);
     runCommand("submit deposit --account 7 --amount 1 --id FIRST", 0);
     runCommand("audit --sequencer sequencer-3", 0);
+    int date = fixture.awaitDate().tradingDay();
     fixture.killNodes(List.of(fixture.openCluster().selectNode("sequencer-3")));
     runCommand("submit deposit --account 7 --amount 1 --id SECOND", 0);
-    runCommand("end-of-day --trading-day 1", 0);
 
-    for (String range : List.of("", " --trading-day 1")) {
+    for (String range : List.of("", " --trading-day " + date)) {
       CommandProcess.Result stale = runCommand("audit --sequencer sequencer-3" + range, 1);
       assertThat(stale.output()).contains(",FIRST,");
       assertThat(stale.errorOutput()).contains("lacks sequence numbers");
@@ -231,11 +232,7 @@ class AuditRecordTest {
 
     long lastSequence;
     try (GatewayClient client = GatewayClient.connect(clusterPath, 1)) {
-      lastSequence =
-          client
-              .submit(new Request().setDeposit(7, "LAST", 1).setTradingDay(2))
-              .join()
-              .getSequence();
+      lastSequence = client.submit(new Request().setDeposit(7, "LAST", 1)).join().getSequence();
       fixture.killNodes(
           fixture.openCluster().config().getNodes().stream()
               .filter(node -> !node.name().equals("sequencer-3"))
@@ -280,39 +277,6 @@ class AuditRecordTest {
                 ServiceState::isDeciding)
             .orElseThrow();
     return state == ServiceState.LOW_DISK;
-  }
-
-  /**
-   * Returns the sequence number of the close. It uses a connected client, because the load could
-   * end while {@code end-of-day} starts.
-   */
-  private long closeDayUnderLoad(int tradingDay) throws Exception {
-    Request close =
-        new Request().setEndOfDay(1, "test", "test").setTradingDay(tradingDay).setPartition(0);
-    try (GatewayClient operator =
-        GatewayClient.connect(ClusterAccess.readOperator(clusterPath), GatewaySettings.DEFAULT)) {
-      // The deposits that precede the load take far less than 128 KiB.
-      long thresholdBytes = sumRecordBytes("sequencer-1") + (128 << 10);
-      CommandProcess load = startLoad();
-      assertThat(
-              Polling.waitUntil(
-                  CommandProcess.TIMEOUT, () -> sumRecordBytes("sequencer-1") > thresholdBytes))
-          .as("the load has started")
-          .isTrue();
-      Result result =
-          Polling.waitForValue(
-                  CommandProcess.TIMEOUT,
-                  () -> operator.submit(close).join(),
-                  attempt -> attempt.getReason().hasSequence())
-              .orElseThrow();
-      assertLoadPasses(load);
-      return result.getSequence();
-    }
-  }
-
-  private void closeTwoDays() throws Exception {
-    runCommand("end-of-day --trading-day 1", 0);
-    runCommand("end-of-day --trading-day 2", 0);
   }
 
   private static boolean hasWarning(ClusterStatus status, String text) {

@@ -114,8 +114,9 @@ class BackupTest {
     submitDeposit("D-1");
     // Each backup starts a new record file.
     updateBackup(0);
-    for (int day = 1; day <= 3; day++) {
-      fixture.runCommand("end-of-day", "--trading-day=" + day).assertExitCode(0);
+    int firstDate = fixture.awaitDate().tradingDay();
+    for (int count = 0; count < 3; count++) {
+      fixture.advanceDate();
     }
     updateBackup(0);
     fixture.stopProcesses();
@@ -130,9 +131,9 @@ class BackupTest {
             fixture
                 .runCommand("submit", "deposit", "--account=5", "--amount=100", "--id=D-1")
                 .output())
-        .contains("reason=day_expired");
+        .contains("reason=ok", "duplicate=true");
     assertBalance("100.0000");
-    assertThat(fixture.runCommand("audit", "--trading-day=1").assertExitCode(0).output())
+    assertThat(fixture.runCommand("audit", "--trading-day=" + firstDate).assertExitCode(0).output())
         .contains("D-1");
   }
 

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.BackgroundStopper;
@@ -17,6 +20,7 @@ import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +36,7 @@ final class ClusterFixture {
   private final List<CommandProcess> processes = new ArrayList<>();
   private final Path workDirectory;
   private final ClusterDirectory directory;
+  private Duration clockOffset = Duration.ZERO;
 
   ClusterFixture(Path workDirectory) {
     this(workDirectory, new ClusterDirectory(workDirectory.resolve("test cluster (100%)")));
@@ -59,6 +64,40 @@ final class ClusterFixture {
     Path config = directory.getConfigFile();
     Files.writeString(
         config, Files.readString(config).replaceFirst(key + " = .*", key + " = " + value));
+  }
+
+  /** Returns the first partition's view of its date, once a leader has one. */
+  NodeStatus.Assessment awaitDate() throws IOException {
+    return awaitDateAfter(TradingDays.NONE);
+  }
+
+  /** Restarts the cluster with clocks that are a day later, and waits for that date. */
+  NodeStatus.Assessment advanceDate() throws Exception {
+    int date = awaitDate().tradingDay();
+    clockOffset = clockOffset.plusDays(1);
+    runCommand("down").assertExitCode(0);
+    String setting =
+        "jvm_options = [\"-Dorderpipe.clockOffsetSeconds=" + clockOffset.toSeconds() + "\"]";
+    Path config = directory.getConfigFile();
+    Files.writeString(
+        config, Files.readString(config).replaceFirst("(?m)^jvm_options = .*", setting));
+    runCommand("up", "--no-restart", "--host=127.0.0.1").assertExitCode(0);
+    awaitStatus(status -> status.getState().isDeciding());
+    return awaitDateAfter(date);
+  }
+
+  private NodeStatus.Assessment awaitDateAfter(int date) throws IOException {
+    Cluster cluster = openCluster();
+    return Polling.waitForValue(
+            CommandProcess.TIMEOUT,
+            () ->
+                cluster.queryStatus().nodes().stream()
+                    .filter(NodeSummary::leader)
+                    .map(leader -> leader.findStatus().orElseThrow().assessment())
+                    .findFirst()
+                    .orElse(NodeStatus.Assessment.NONE),
+            assessment -> assessment.tradingDay() > date)
+        .orElseThrow();
   }
 
   Cluster openCluster() throws IOException {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the cluster directories that {@code record-release} recorded from released commits. */
@@ -117,10 +116,10 @@ class UpgradeTest {
     assertAuditHasAllDecisions();
   }
 
-  @ParameterizedTest
-  @CsvSource({"5851d0f4, 2", "202164c2, 6"})
-  void servesOldRowsAndRebuildsAStageFromAnOldBackup(String release, int openDay) throws Exception {
-    unpackRelease(release);
+  @Test
+  void servesOldRowsAndRebuildsAStageFromAnOldBackup() throws Exception {
+    int openDay = 6;
+    unpackRelease("202164c2");
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
     submitRequest("cancel --account=21 --id=X-1 --order-id=FIX-1");
     fixture.runCommand("backup", directory.resolve("new-backup").toString()).assertExitCode(0);

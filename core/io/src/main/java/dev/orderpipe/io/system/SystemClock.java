@@ -8,6 +8,9 @@ import java.time.Instant;
 public final class SystemClock implements Clock {
   private static final long ORIGIN_NS = System.nanoTime();
 
+  /** Shifts the wall clock, so that a test of real processes can reach a later date. */
+  private static final long OFFSET_SECONDS = Long.getLong("orderpipe.clockOffsetSeconds", 0);
+
   @Override
   public long getMonotonicNs() {
     return System.nanoTime() - ORIGIN_NS;
@@ -20,12 +23,12 @@ public final class SystemClock implements Clock {
 
   @Override
   public long getEpochMillis() {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() + OFFSET_SECONDS * 1000;
   }
 
   @Override
   public long getEpochMicros() {
     Instant now = Instant.now();
-    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    return (now.getEpochSecond() + OFFSET_SECONDS) * 1_000_000 + now.getNano() / 1000;
   }
 }

@@ -83,16 +83,24 @@ public final class RetrySearch {
   public boolean hasExpiredRequest() {
     LookupBatch lookups = plan.getLookups();
     for (int i = 0; i < request.earlierLookupIndexes.size(); i++) {
-      Entry entry = findEntry(request.earlierLookupIndexes.getInt(i));
-      if (entry != null
-          && entry.hasEqualValues()
-          && !request.closedDays.get(i + 1).isAfterClose(entry.sequence())) {
+      Entry entry = findEarlierEntry(i);
+      if (entry != null && entry.hasEqualValues()) {
         return true;
       }
     }
     return earlierRequests.hasConflict(request, lookups, 0)
         || earlierRequests.findExecutionDay(request, lookups, state.get().retainedDays())
             != EarlierRequests.NO_DAY;
+  }
+
+  /** Returns whether a kept day before the previous one has executed a request with the ID. */
+  public boolean hasEarlierId() {
+    for (int i = 0; i < request.earlierLookupIndexes.size(); i++) {
+      if (findEarlierEntry(i) != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the sequence number of the current day's request with the order's ID, or 0. */
@@ -113,6 +121,13 @@ public final class RetrySearch {
 
   public int getOrderKeyLow() {
     return request.orderKeyLow;
+  }
+
+  private @Nullable Entry findEarlierEntry(int dayIndex) {
+    Entry entry = findEntry(request.earlierLookupIndexes.getInt(dayIndex));
+    return entry == null || request.closedDays.get(dayIndex + 1).isAfterClose(entry.sequence())
+        ? null
+        : entry;
   }
 
   private @Nullable Entry findEntry(int lookupIndex) {

@@ -60,4 +60,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>${argLine} -Xmx2g</argLine>
+          <forkCount>0.2C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

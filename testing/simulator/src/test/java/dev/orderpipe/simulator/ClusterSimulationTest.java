@@ -2,9 +2,13 @@ package dev.orderpipe.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.simulator.fault.FaultSchedules;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +60,26 @@ class ClusterSimulationTest {
     Map<String, Long> counts = new SeedRun(seed).execute(new ClockScenario());
 
     assertThat(counts.get("sequencer_closed_days_total")).isPositive();
+  }
+
+  @Test
+  void dateChangesReachEveryReasonOfTheIdentityRule() throws IOException {
+    Set<String> counterNames = new HashSet<>();
+    for (long seed = 1; seed <= 4; seed++) {
+      counterNames.addAll(new SeedRun(seed).execute(new DateChangeScenario()).keySet());
+    }
+
+    assertThat(
+            List.of(
+                Reason.ID_CONFLICT,
+                Reason.ID_IN_USE,
+                Reason.DAY_CLOSED,
+                Reason.DAY_EXPIRED,
+                Reason.DAY_NOT_STARTED,
+                Reason.DAY_REQUIRED,
+                Reason.ORDER_DAY_REQUIRED,
+                Reason.POSSIBLE_DUPLICATE))
+        .allMatch(reason -> counterNames.contains("simulator_" + reason + "_replies_total"));
   }
 
   @ParameterizedTest

@@ -12,7 +12,7 @@ IDs that read a file, and the whole stream waited.
 - By key after a miss. The index finds a recent order's sequence number, which selects its row in a
   ring. Orders that outlive the ring move to a table by key.
 
-The second exists only in `benchmarks/run-storage cancel-lookup`, which favours it: its ring has no
+The second exists only in `benchmarks/run-storage cancel-lookup` at `202164c2`, which favours it: its ring has no
 state hash and no snapshot, and a miss is free. Median ns per request, with half orders and half
 cancels, in three runs on a 32-core virtual machine:
 

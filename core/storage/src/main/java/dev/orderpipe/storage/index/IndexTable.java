@@ -207,7 +207,7 @@ final class IndexTable {
     locators.add(locator);
     flushingRuns.removeFirst();
     context.recentPool().prepareFreeBuckets();
-    context.maintenance().recordFlush(locators);
+    context.maintenance().decaySearchCounts();
     context.maintenance().startNextStep();
   }
 }

@@ -68,11 +68,11 @@ final class Locator {
     return Arrays.stream(segments).filter(Objects::nonNull).toList();
   }
 
-  /** Returns the index of a segment that is in memory, or -1. */
-  int findResidentSegment() {
+  /** Returns the index of a segment that is in memory, or that is evicted, or -1. */
+  int findSegmentIndex(boolean isResident) {
     for (int i = 0; i < segments.length; i++) {
       Segment segment = segments[i];
-      if (segment != null && segment.getMemory() != null) {
+      if (segment != null && (segment.getMemory() != null) == isResident) {
         return i;
       }
     }

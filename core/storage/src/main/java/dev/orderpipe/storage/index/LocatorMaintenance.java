@@ -2,19 +2,24 @@ package dev.orderpipe.storage.index;
 
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.StoreRuntime;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Evicts segments, updates the filter and merges locators, one background step at a time. It
- * releases a segment's memory only between steps, so a step never reads a reused buffer.
+ * Evicts and reloads segments, updates the filter and merges locators, one background step at a
+ * time. It releases a segment's memory only between steps, so a step never reads a reused buffer.
  */
 final class LocatorMaintenance {
   private static final String WORKER_NAME = "merger";
+  private static final Comparator<LocatorSet> BY_DESCENDING_USE =
+      Comparator.comparingDouble(LocatorSet::getSearchesPerSegment).reversed();
 
   private final StoreRuntime runtime;
   private final IndexLayout layout;
@@ -23,7 +28,9 @@ final class LocatorMaintenance {
 
   private final ArrayDeque<RunFilter> freeFilters = new ArrayDeque<>();
 
-  /** From the table that has flushed most recently. The last is evicted first, and merged last. */
+  /**
+   * Each step sorts them: the first gets memory and merges first, and the last is evicted first.
+   */
   private final List<LocatorSet> sets = new ArrayList<>();
 
   private final List<LocatorSet> droppedSets = new ArrayList<>();
@@ -50,9 +57,10 @@ final class LocatorMaintenance {
     return locators;
   }
 
-  void recordFlush(LocatorSet locators) {
-    sets.remove(locators);
-    sets.addFirst(locators);
+  void decaySearchCounts() {
+    for (LocatorSet locators : sets) {
+      locators.decaySearchCount();
+    }
   }
 
   void dropTable(LocatorSet locators) {
@@ -66,12 +74,16 @@ final class LocatorMaintenance {
     if (isStepRunning) {
       return;
     }
-    releaseDroppedSets();
+    if (!droppedSets.isEmpty()) {
+      releaseSet(droppedSets.removeLast());
+      return;
+    }
+    sets.sort(BY_DESCENDING_USE);
     if (pool.getAvailableCount() < 0) {
       startEviction();
       return;
     }
-    if (!tryStartFilterStep()) {
+    if (!tryStartFilterStep() && (pool.getAvailableCount() == 0 || !tryStartReload())) {
       startMergeStep();
     }
   }
@@ -88,20 +100,41 @@ final class LocatorMaintenance {
     return false;
   }
 
-  private void releaseDroppedSets() {
-    for (LocatorSet locators : droppedSets) {
-      locators.getLocators().forEach(locator -> pool.releaseSegments(locator.listSegments()));
-      runtime.closeLater(locators.listSnapshotFiles());
-      freeFilters.push(locators.getFilterCoverage().getFilter());
+  private void releaseSet(LocatorSet locators) {
+    locators.getLocators().forEach(locator -> pool.releaseSegments(locator.listSegments()));
+    runtime.closeLater(locators.listSnapshotFiles());
+    RunFilter filter = locators.getFilterCoverage().getFilter();
+    startStep(
+        () -> {
+          filter.discardPages();
+          return filter;
+        },
+        freeFilters::push);
+  }
+
+  /** Uses the memory of a dropped table for an evicted segment, whose keys each read a file. */
+  private boolean tryStartReload() {
+    for (LocatorSet locators : sets) {
+      for (Locator locator : locators.getLocators()) {
+        int segmentIndex = locator.findSegmentIndex(/* isResident= */ false);
+        if (segmentIndex >= 0) {
+          BlockFile file = locator.getSegment(segmentIndex).getFile();
+          ByteBuffer memory = pool.takeBuffer();
+          startStep(
+              () -> Segment.load(layout, file, memory),
+              segment -> locator.setSegment(segmentIndex, segment));
+          return true;
+        }
+      }
     }
-    droppedSets.clear();
+    return false;
   }
 
   /** Evicts a segment that the fewest lookups read: one of the last table's highest level. */
   private void startEviction() {
     for (LocatorSet locators : sets.reversed()) {
       for (Locator locator : locators.getLocators().reversed()) {
-        int segmentIndex = locator.findResidentSegment();
+        int segmentIndex = locator.findSegmentIndex(/* isResident= */ true);
         if (segmentIndex >= 0) {
           evictSegment(locator, segmentIndex);
           return;

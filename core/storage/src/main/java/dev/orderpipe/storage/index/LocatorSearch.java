@@ -48,6 +48,7 @@ final class LocatorSearch {
    */
   void search(LocatorSet set, int endRun, long[] keys, int keyCount) {
     matchedKeys.clear();
+    set.countSearches(keyCount);
     FilterCoverage coverage = set.getFilterCoverage();
     int passedCount = -1;
     for (int i = 0; i < set.getLocators().size(); i++) {

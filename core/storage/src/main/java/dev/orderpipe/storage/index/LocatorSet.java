@@ -25,6 +25,9 @@ final class LocatorSet {
   private final List<LocatorMerge> merges = new ArrayList<>();
   private int runCount;
 
+  /** The keys searched in this table. It is halved at each flush of any table. */
+  private long searchCount;
+
   LocatorSet(IndexLayout layout, FilterCoverage filterCoverage) {
     this.layout = layout;
     this.filterCoverage = filterCoverage;
@@ -41,6 +44,19 @@ final class LocatorSet {
 
   int getRunCount() {
     return runCount;
+  }
+
+  void countSearches(int keyCount) {
+    searchCount += keyCount;
+  }
+
+  void decaySearchCount() {
+    searchCount /= 2;
+  }
+
+  /** Returns how many file reads the memory of one segment has recently saved. */
+  double getSearchesPerSegment() {
+    return (double) searchCount / Math.max(1, runCount);
   }
 
   Locator getSmallestLocatorFrom(int firstRun) {

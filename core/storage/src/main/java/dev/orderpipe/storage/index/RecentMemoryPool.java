@@ -1,9 +1,9 @@
 package dev.orderpipe.storage.index;
 
-import dev.orderpipe.storage.index.RecentEntries.Buckets;
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.StoreRuntime;
+import dev.orderpipe.storage.index.RecentEntries.Buckets;
 import java.io.Closeable;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -16,6 +16,8 @@ final class RecentMemoryPool {
 
   private static final int POPULATION_LEAD_ENTRIES = 2 * POPULATION_STEP_ENTRIES;
 
+  /** For the permanent table, two kept dates and the next date. */
+  private static final int MAX_PREPARED_BUCKETS = 4;
 
   private final StoreRuntime runtime;
   private final IndexLayout layout;
@@ -49,8 +51,6 @@ final class RecentMemoryPool {
     runtime.closeLater(List.<Closeable>of(ring::discardPages), () -> freeRings.push(ring));
   }
 
-
-
   /** Like {@link #prepareFreeBuckets}, only once: a node without load spends no further memory. */
   void prepareSecondBuckets() {
     if (allocationCount == 1) {
@@ -60,7 +60,7 @@ final class RecentMemoryPool {
 
   /** Ensures resident buckets for the next table, whose first inserts would take page faults. */
   void prepareFreeBuckets() {
-    if (freeBuckets.isEmpty()) {
+    if (freeBuckets.isEmpty() && allocationCount < MAX_PREPARED_BUCKETS) {
       ByteBuffer memory = addBuckets();
       runInBackground(() -> MemoryPages.populatePages(memory));
     }
@@ -89,7 +89,6 @@ final class RecentMemoryPool {
     freeBuckets.push(new Buckets(memory, /* lastReference= */ 0));
     return memory;
   }
-
 
   private void runInBackground(Runnable action) {
     runtime.submit(

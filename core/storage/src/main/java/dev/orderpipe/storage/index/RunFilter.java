@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.Block;
 import dev.orderpipe.storage.block.NativeMemory;
 import java.io.IOException;
@@ -46,6 +47,11 @@ final class RunFilter {
 
   long getWordAddress(long prefix) {
     return address + (prefix >>> PATTERN_BITS) * Long.BYTES;
+  }
+
+  /** Returns the memory to the operating system until the next {@link #clear}. Blocking. */
+  void discardPages() {
+    MemoryPages.discardPages(words);
   }
 
   /** Blocking. Unlike one large fill, the loop lets the JVM reach a safepoint. */

@@ -25,6 +25,9 @@ class RequestIndexTest {
   private static final int RUN_ENTRIES = 1 << RUN_BITS;
   private static final StorageSettings SETTINGS = new StorageSettings(RUN_BITS, 4, Long.MAX_VALUE);
 
+  /** No filter covers a locator of this size, so a new key reads an evicted segment. */
+  private static final int UNFILTERED_RUN_COUNT = 1 << RunFilter.LEVEL;
+
   private final SplittableRandom random = new SplittableRandom(1);
   private SimulatedHost host;
   private CheckedIndex checked;
@@ -104,6 +107,30 @@ class RequestIndexTest {
   }
 
   @Test
+  void evictionSparesTheTableThatIsSearchedMost() throws IOException {
+    checked = new CheckedIndex(host, new StorageSettings(10, 4, 330_000));
+    insertRuns(/* tableId= */ 1, 16);
+    insertRuns(/* tableId= */ 0, UNFILTERED_RUN_COUNT);
+
+    assertThat(host.getMetric("index_evictions_total")).isPositive();
+    assertThat(countReadsOfNewKeys(/* tableId= */ 0)).isLessThan(3);
+  }
+
+  @Test
+  void evictedSegmentsReturnWhenATableIsDropped() throws IOException {
+    checked = new CheckedIndex(host, new StorageSettings(10, 4, 330_000));
+    insertRuns(/* tableId= */ 0, UNFILTERED_RUN_COUNT);
+    insertRuns(/* tableId= */ 1, 60);
+    assertThat(countReadsOfNewKeys(/* tableId= */ 0)).isGreaterThan(20);
+
+    checked.dropDaysBefore(2);
+    host.finishBackgroundWork();
+
+    assertThat(countReadsOfNewKeys(/* tableId= */ 0)).isLessThan(3);
+    checked.applyBatch(checked.listKeys().subList(0, 1000));
+  }
+
+  @Test
   void newKeysRarelyReadTheDisk() throws IOException {
     checked.applyBatch(createKeys(100 * RUN_ENTRIES));
     host.finishBackgroundWork();
@@ -111,10 +138,7 @@ class RequestIndexTest {
 
     assertThat(host.getMetric("index_merge_steps_total")).isPositive();
     // The expected number of false positives is 5,000 * 100 / 2^19.
-    assertThat(
-            host.getMetric("index_cached_reads_total")
-                + host.getMetric("index_blocking_reads_total"))
-        .isLessThan(5);
+    assertThat(countReads()).isLessThan(5);
   }
 
   @Test
@@ -240,6 +264,25 @@ class RequestIndexTest {
           .isInstanceOf(CorruptFileException.class);
     }
     host.assertNothingIsPinned();
+  }
+
+  /** A run must have 1,024 entries. */
+  private void insertRuns(int tableId, int runCount) throws IOException {
+    for (int i = 0; i < runCount; i++) {
+      checked.applyBatch(CheckedIndex.createKeys(random, tableId, 1024));
+      host.finishBackgroundWork();
+    }
+  }
+
+  private long countReadsOfNewKeys(int tableId) throws IOException {
+    long initialCount = countReads();
+    checked.applyBatch(CheckedIndex.createKeys(random, tableId, 100));
+    return countReads() - initialCount;
+  }
+
+  private long countReads() {
+    return host.getMetric("index_cached_reads_total")
+        + host.getMetric("index_blocking_reads_total");
   }
 
   private List<DayKey> createKeys(int count) {

@@ -46,7 +46,7 @@ class StatusTableTest {
             node ->
                 Map.of(
                     "order_undated_ids",
-                    1000L + node.partition() * 500,
+                    1000L + node.partition() * 500L,
                     "order_undated_id_capacity",
                     5000L,
                     "order_undated_ids_full_seconds",

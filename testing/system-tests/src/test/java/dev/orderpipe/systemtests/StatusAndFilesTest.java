@@ -43,7 +43,8 @@ class StatusAndFilesTest {
     fixture.awaitStatus(status -> status.getState() == ServiceState.LOW_DISK);
 
     assertThat(fixture.runCommand("status").assertExitCode(1).output())
-        .contains("refuses new orders and transfers", "has the fullest disk", "Trading day 1")
+        .contains("refuses new orders and transfers", "has the fullest disk")
+        .containsPattern("Trading day \\d{8}\\.")
         .doesNotContain("accepts requests");
   }
 

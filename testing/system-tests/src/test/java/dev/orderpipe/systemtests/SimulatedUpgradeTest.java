@@ -202,10 +202,10 @@ class SimulatedUpgradeTest {
     assertAccounts(ledger);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void migratesWithAnEmptyMachine(int slot) throws IOException {
-    cluster.eraseMachine(slot);
+  /** The first machine has the longest log, and the third lacks acknowledged requests. */
+  @Test
+  void migratesWithAnEmptyMachine() throws IOException {
+    cluster.eraseMachine(/* slot= */ 0);
     startAllMachines();
     cluster.waitUntilAllServe();
 

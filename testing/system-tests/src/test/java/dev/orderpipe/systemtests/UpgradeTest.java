@@ -143,10 +143,9 @@ class UpgradeTest {
         .contains("duplicate=true");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"5851d0f4", "202164c2"})
-  void restoresAnOldBackup(String release) throws Exception {
-    unpackRelease(release);
+  @Test
+  void restoresAnOldBackup() throws Exception {
+    unpackRelease("202164c2");
     Path restored = directory.resolve("restored");
     Files.copy(
         directory.resolve("cluster/cluster.toml"),

@@ -43,7 +43,7 @@ days and step, gateways pause and crash, and the cluster's clocks cross boundari
 |---|--:|
 | The date is the current one instead of TransactTime's | 3 |
 | A repeated acceptance is reported without a status query | 3 |
-| A cancel's OrderID has the cancel's date | 0 at first. With a check that every OrderID names an accepted order: MUTANT3 |
+| A cancel's OrderID has the cancel's date | 0 at first. With a check that every OrderID names an accepted order: 4 of 6 |
 
 Writing that checker showed one more wrong OrderID: a repeated cancel of a forgotten order used the cancel's own date, which
 can name a later, open order. It now has `NONE`.

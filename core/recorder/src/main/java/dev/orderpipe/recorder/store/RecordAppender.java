@@ -18,7 +18,7 @@ public final class RecordAppender {
   public static final int BLOCK_BYTES = 64 << 10;
 
   /** The log's synchronous writes wait behind these, so they are small, and one is in flight. */
-  private static final int WRITE_BACK_BYTES = 128 << 10;
+  private static final int WRITE_BACK_BYTES = 64 << 10;
 
   /** A day's record would otherwise displace the request index from the page cache. */
   private static final int EVICTION_INTERVAL_BYTES = 512 << 10;

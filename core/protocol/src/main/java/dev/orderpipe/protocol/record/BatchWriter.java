@@ -2,6 +2,7 @@ package dev.orderpipe.protocol.record;
 
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 
@@ -106,8 +107,13 @@ public final class BatchWriter {
 
   /** Appends a record whose body is the lowest byte of {@code value}. */
   public void appendByteRecord(int type, int value) {
-    buffer.putByte(getBodyOffset(), (byte) value);
-    endRecord(type, 1);
+    byte[] bytes = buffer.byteArray();
+    int offset = length;
+    bytes[offset] = 1;
+    bytes[offset + 1] = (byte) type;
+    bytes[offset + BatchLayout.RECORD_HEADER_BYTES] = (byte) value;
+    length = offset + BatchLayout.RECORD_HEADER_BYTES + 1;
+    ByteArrays.putShort(bytes, runCountOffset, (short) ++runRecordCount);
   }
 
   public Buffer getBuffer() {

@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.record;
 
+import static dev.orderpipe.protocol.ByteArrays.getLongBefore;
+
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
@@ -31,7 +33,8 @@ public final class ForwardedRequest {
   // The longest bodies.
   static final int MAX_TRANSFER_BYTES = KEY_OFFSET + 2 * Long.BYTES;
   static final int MAX_FILL_BYTES = KEY_OFFSET + KEY_BYTES + 3 * Long.BYTES;
-  static final int MAX_CANCEL_BYTES = KEY_OFFSET + KEY_BYTES + Long.BYTES + Limits.MAX_SYMBOL_LENGTH;
+  static final int MAX_CANCEL_BYTES =
+      KEY_OFFSET + KEY_BYTES + Long.BYTES + Limits.MAX_SYMBOL_LENGTH;
   static final int MAX_ORDER_BYTES = MAX_CANCEL_BYTES + 3 * Long.BYTES;
 
   // The descriptor. A length code is the number of bytes, except that 7 stands for 8.
@@ -53,15 +56,15 @@ public final class ForwardedRequest {
   static final int MASS_CANCEL_CODE = 73;
   private static final int END_CODE = 80;
 
+  /** With the epoch day in its upper half. */
   private int descriptor;
-  private int epochDay;
+
   private long keyHigh;
   private int keyLow;
   private long account;
   private long quantity;
   private long priceOrAmount;
   private long clientHash;
-  private int symbolOffset;
   private int symbolLength;
   private long firstSymbolWord;
   private final long[] longSymbolWords = new long[SYMBOL_WORD_COUNT];
@@ -127,19 +130,15 @@ public final class ForwardedRequest {
     return typeCode >= ORDER_CODE && typeCode < END_CODE;
   }
 
-  /** Returns the account of the forwarded request that {@code input} is on. */
-  public static long readAccount(BatchReader input) {
-    Buffer source = input.getBuffer();
-    int bodyOffset = input.getBodyOffset();
-    return readNumber(
-        source,
-        getAccountOffset(input.getType(), bodyOffset),
-        decodeLength(source.getByte(bodyOffset)));
+  /** Returns the account of the forwarded request whose body is at {@code bodyOffset}. */
+  public static long readAccount(byte[] source, int bodyOffset, int typeCode) {
+    int length = decodeLength(source[bodyOffset]);
+    return getLongBefore(source, getAccountOffset(typeCode, bodyOffset) + length, length);
   }
 
   /** Like {@link #readAccount}. The result is arbitrary for a type without an order key. */
-  public static long readKeyHigh(BatchReader input) {
-    return input.getBuffer().getLong(getKeyOffset(input.getType(), input.getBodyOffset()));
+  public static long readKeyHigh(byte[] source, int bodyOffset, int typeCode) {
+    return ByteArrays.getLong(source, getKeyOffset(typeCode, bodyOffset));
   }
 
   /** For fault tests: makes the request that {@code input} is on name an unknown account. */
@@ -151,32 +150,33 @@ public final class ForwardedRequest {
 
   /** Decodes the forwarded request that {@code input} is on. */
   public ForwardedRequest read(BatchReader input) {
-    Buffer source = input.getBuffer();
+    byte[] source = input.getBuffer().byteArray();
     int bodyOffset = input.getBodyOffset();
-    int header = source.getInt(bodyOffset);
+    int endOffset = bodyOffset + input.getBodyLength();
+    int header = ByteArrays.getInt(source, bodyOffset);
     descriptor = header;
-    epochDay = header >>> (DAY_OFFSET * Byte.SIZE);
     int keyOffset = getKeyOffset(input.getType(), bodyOffset);
-    keyHigh = source.getLong(keyOffset);
-    keyLow = source.getInt(keyOffset + Long.BYTES);
-    int offset = keyOffset + KEY_BYTES;
+    keyHigh = ByteArrays.getLong(source, keyOffset);
+    keyLow = ByteArrays.getInt(source, keyOffset + Long.BYTES);
     int length = decodeLength(header);
-    account = readNumber(source, offset, length);
-    offset += length;
+    int offset = keyOffset + KEY_BYTES + length;
+    account = getLongBefore(source, offset, length);
     length = decodeLength(header >>> LENGTH_BITS);
-    quantity = readNumber(source, offset, length);
     offset += length;
+    quantity = getLongBefore(source, offset, length);
     length = decodeLength(header >>> (2 * LENGTH_BITS));
-    priceOrAmount = readNumber(source, offset, length);
     offset += length;
-    length = (header & HAS_CLIENT) / (HAS_CLIENT / Long.BYTES);
-    clientHash = readNumber(source, offset, length);
-    symbolOffset = offset + length;
-    symbolLength = bodyOffset + input.getBodyLength() - symbolOffset;
+    priceOrAmount = getLongBefore(source, offset, length);
+    clientHash = 0;
+    if ((header & HAS_CLIENT) != 0) {
+      clientHash = ByteArrays.getLong(source, offset);
+      offset += Long.BYTES;
+    }
+    symbolLength = endOffset - offset;
     if (symbolLength <= Long.BYTES) {
-      firstSymbolWord = readNumber(source, symbolOffset, symbolLength);
+      firstSymbolWord = getLongBefore(source, endOffset, symbolLength);
     } else {
-      readLongSymbol(source);
+      readLongSymbol(source, offset);
     }
     return this;
   }
@@ -194,7 +194,7 @@ public final class ForwardedRequest {
   }
 
   public int getEpochDay() {
-    return epochDay;
+    return descriptor >>> (DAY_OFFSET * Byte.SIZE);
   }
 
   public boolean isOrderDay() {
@@ -234,11 +234,10 @@ public final class ForwardedRequest {
     return index == 0 ? firstSymbolWord : 0;
   }
 
-  private void readLongSymbol(Buffer source) {
+  private void readLongSymbol(byte[] source, int offset) {
     for (int i = 0; i < SYMBOL_WORD_COUNT; i++) {
-      int start = Math.min(i * Long.BYTES, symbolLength);
-      longSymbolWords[i] =
-          readNumber(source, symbolOffset + start, Math.min(Long.BYTES, symbolLength - start));
+      int end = Math.min((i + 1) * Long.BYTES, symbolLength);
+      longSymbolWords[i] = getLongBefore(source, offset + end, Math.max(0, end - i * Long.BYTES));
     }
   }
 
@@ -272,12 +271,5 @@ public final class ForwardedRequest {
   private static int decodeLength(int bits) {
     int code = bits & LENGTH_MASK;
     return code + ((code + 1) >>> LENGTH_BITS);
-  }
-
-  /** Reads the 8 bytes that end with the number, because the buffer may end there. */
-  private static long readNumber(Buffer source, int offset, int length) {
-    // One shift by 64 bits would have no effect.
-    int halfShift = (Long.BYTES - length) * (Byte.SIZE / 2);
-    return source.getLong(offset + length - Long.BYTES) >>> halfShift >>> halfShift;
   }
 }

@@ -13,7 +13,7 @@ import dev.orderpipe.stages.table.RowCursor;
  * <p>Invariants: no amount is negative, the exposure fits a long, and the open value is 0 if the
  * count of open orders is.
  */
-final class Accounts {
+final class Accounts extends RowCursor {
   private static final int ACCOUNT = 0;
   private static final int BALANCE = 1;
   private static final int FILLED_EXPOSURE = 2;
@@ -32,17 +32,23 @@ final class Accounts {
   private static final int EARLY_COUNT = EARLY_VALUE + 1;
   static final int COLUMN_COUNT = 9;
 
-  private final LongTable table;
-  private final RowCursor cursor;
+  /** Keeps the array within 256 KB, beyond which ZGC relocates it slowly. */
+  private static final int CACHED_ACCOUNT_COUNT = 65_000;
+
+  /** By account, if that is a small number: its row plus 1. It spares the index's cache miss. */
+  private final int[] cachedRows = new int[CACHED_ACCOUNT_COUNT];
+
   private final RiskSettings settings;
   private final OrderExpiry expiry;
   private final long[] newRow = new long[COLUMN_COUNT];
 
   Accounts(LongTable table, RiskSettings settings, OrderExpiry expiry) {
-    this.table = table;
-    cursor = table.createCursor();
+    super(table);
     this.settings = settings;
     this.expiry = expiry;
+    for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
+      cacheRow(table.getValue(table.getRowAt(ordinal), ACCOUNT), table.getRowAt(ordinal));
+    }
   }
 
   int getCount() {
@@ -55,21 +61,18 @@ final class Accounts {
    * @param candidateRow is probably the account's row, or is {@link LongTable#ABSENT}
    */
   boolean selectAccount(long account, int candidateRow) {
-    if (cursor.moveTo(candidateRow).getValue(ACCOUNT) != account) {
-      cursor.moveTo(table.findRow(account));
-    }
-    if (cursor.isAbsent()) {
-      return settings.hasAccount(account);
-    }
-    if (cursor.getValue(UPDATE_SEQUENCE) != expiry.getLatestEventSequence()) {
-      updateSums();
-    }
-    return true;
+    moveTo(candidateRow);
+    return (candidateRow != ABSENT
+            && getValue(ACCOUNT) == account
+            && getValue(UPDATE_SEQUENCE) == expiry.getLatestEventSequence())
+        || findAndUpdateAccount(account);
   }
 
-  /** Returns the selected account's row, or {@link LongTable#ABSENT}. */
-  int getRow() {
-    return cursor.getRow();
+  /** Returns the row of {@code account} if it is cached, and else {@link LongTable#ABSENT}. */
+  int getCachedRow(long account) {
+    // Account 0 never has a row. A branch would be mispredicted if only some accounts are cached.
+    long isCachedMask = ~account & (account - CACHED_ACCOUNT_COUNT);
+    return cachedRows[(int) (account & (isCachedMask >> (Long.SIZE - 1)))] - 1;
   }
 
   boolean hasRow(long account) {
@@ -78,47 +81,49 @@ final class Accounts {
 
   /** Returns false if the selected {@code account} has no row and the table is full. */
   boolean ensureRow(long account) {
-    if (cursor.isAbsent() && !settings.isAtAccountRowLimit(table)) {
+    if (isAbsent() && !settings.isAtAccountRowLimit(table)) {
       insertRow(account);
     }
-    return !cursor.isAbsent();
+    return !isAbsent();
   }
 
   /** Adds and selects {@code account}, regardless of the limit. */
   void insertRow(long account) {
     newRow[ACCOUNT] = account;
     newRow[UPDATE_SEQUENCE] = expiry.getLatestEventSequence();
-    cursor.moveTo(table.insertRow(newRow));
+    moveTo(table.insertRow(newRow));
+    cacheRow(account, getRow());
   }
 
   long getBalance() {
-    return cursor.getValue(BALANCE);
+    return getValue(BALANCE);
   }
 
   long getExposure() {
-    return getFilledExposure() + cursor.getValue(OPEN_VALUE);
+    return getFilledExposure() + getValue(OPEN_VALUE);
   }
 
   long getFilledExposure() {
-    return cursor.getValue(FILLED_EXPOSURE);
+    return getValue(FILLED_EXPOSURE);
   }
 
   /** The result is negative after fills above the balance. */
   long getAvailableFunds() {
-    return getBalance() - getExposure();
+    long[] row = slab;
+    return row[offset + BALANCE] - row[offset + FILLED_EXPOSURE] - row[offset + OPEN_VALUE];
   }
 
   long getOpenOrderCount() {
-    return cursor.getValue(OPEN_COUNT);
+    return getValue(OPEN_COUNT);
   }
 
   long getEarlyOrderCount() {
-    return cursor.getValue(EARLY_COUNT);
+    return getValue(EARLY_COUNT);
   }
 
   /** Returns where the latest mass cancel closed the selected account's orders, or 0. */
   long getMassCancelSequence() {
-    return cursor.getValue(MASS_CANCEL_SEQUENCE);
+    return getValue(MASS_CANCEL_SEQUENCE);
   }
 
   long getMassCancelSequence(int row) {
@@ -126,12 +131,12 @@ final class Accounts {
   }
 
   void addToBalance(long difference) {
-    cursor.addToValue(BALANCE, difference);
+    addToValue(BALANCE, difference);
     Invariants.check(getBalance() >= 0, "a balance is not negative", getBalance(), difference);
   }
 
   void addToFilledExposure(long difference) {
-    cursor.addToValue(FILLED_EXPOSURE, difference);
+    addToValue(FILLED_EXPOSURE, difference);
     Invariants.check(
         (getFilledExposure() | getExposure()) >= 0,
         "an exposure is not negative",
@@ -141,24 +146,29 @@ final class Accounts {
 
   /** {@code isEarly} tells whether the next end of day keeps the order. */
   void addToOpenOrders(int countDifference, long valueDifference, boolean isEarly) {
-    addToSums(OPEN_VALUE, countDifference, valueDifference);
+    long[] row = slab;
+    int start = offset;
+    recordChange(weighValue(OPEN_VALUE, valueDifference) + weighValue(OPEN_COUNT, countDifference));
+    row[start + OPEN_VALUE] += valueDifference;
+    row[start + OPEN_COUNT] += countDifference;
+    checkSums(row[start + OPEN_COUNT], row[start + OPEN_VALUE]);
     if (isEarly) {
-      addToSums(EARLY_VALUE, countDifference, valueDifference);
+      addToEarlySums(countDifference, valueDifference);
     }
   }
 
   void recordMassCancel(long sequence) {
     setSums(OPEN_VALUE, 0, 0);
     setSums(EARLY_VALUE, 0, 0);
-    cursor.setValue(MASS_CANCEL_SEQUENCE, sequence);
+    setValue(MASS_CANCEL_SEQUENCE, sequence);
   }
 
   /** Changes no state. */
   void forEachAccount(AccountVisitor visitor) {
     for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
-      cursor.moveTo(table.getRowAt(ordinal));
+      moveTo(table.getRowAt(ordinal));
       visitor.visitAccount(
-          cursor.getValue(ACCOUNT),
+          getValue(ACCOUNT),
           getBalance(),
           getFilledExposure() + computeUnexpiredSum(OPEN_VALUE, EARLY_VALUE),
           getFilledExposure(),
@@ -166,10 +176,32 @@ final class Accounts {
     }
   }
 
-  private void addToSums(int valueColumn, int countDifference, long valueDifference) {
-    cursor.addToValues(valueColumn, valueDifference, countDifference);
-    long value = cursor.getValue(valueColumn);
-    long count = cursor.getValue(valueColumn + 1);
+  private boolean findAndUpdateAccount(long account) {
+    if (getValue(ACCOUNT) != account) {
+      moveTo(table.findRow(account));
+    }
+    if (isAbsent()) {
+      return settings.hasAccount(account);
+    }
+    if (getValue(UPDATE_SEQUENCE) != expiry.getLatestEventSequence()) {
+      updateSums();
+    }
+    return true;
+  }
+
+  private void cacheRow(long account, int row) {
+    if (account > 0 && account < CACHED_ACCOUNT_COUNT) {
+      cachedRows[(int) account] = row + 1;
+    }
+  }
+
+  private void addToEarlySums(int countDifference, long valueDifference) {
+    addToValue(EARLY_VALUE, valueDifference);
+    addToValue(EARLY_COUNT, countDifference);
+    checkSums(getValue(EARLY_COUNT), getValue(EARLY_VALUE));
+  }
+
+  private static void checkSums(long count, long value) {
     // The sign bit of the last term is set if count is 0 and value is positive.
     Invariants.check(
         (value | count | ((count - 1) & -value)) >= 0,
@@ -179,8 +211,8 @@ final class Accounts {
   }
 
   private void setSums(int valueColumn, long count, long value) {
-    cursor.setValue(valueColumn, value);
-    cursor.setValue(valueColumn + 1, count);
+    setValue(valueColumn, value);
+    setValue(valueColumn + 1, count);
   }
 
   /** Applies the ends of day and changes of the date since the account was last selected. */
@@ -189,18 +221,17 @@ final class Accounts {
         OPEN_VALUE,
         computeUnexpiredSum(OPEN_COUNT, EARLY_COUNT),
         computeUnexpiredSum(OPEN_VALUE, EARLY_VALUE));
-    if (expiry.hasDayChangedAfter(cursor.getValue(UPDATE_SEQUENCE))) {
+    if (expiry.hasDayChangedAfter(getValue(UPDATE_SEQUENCE))) {
       setSums(EARLY_VALUE, 0, 0);
     }
-    cursor.setValue(UPDATE_SEQUENCE, expiry.getLatestEventSequence());
+    setValue(UPDATE_SEQUENCE, expiry.getLatestEventSequence());
   }
 
   private long computeUnexpiredSum(int column, int earlyColumn) {
-    long sequence = cursor.getValue(UPDATE_SEQUENCE);
+    long sequence = getValue(UPDATE_SEQUENCE);
     if (expiry.hasExpiredAfter(sequence, /* isEarly= */ true)) {
       return 0;
     }
-    return cursor.getValue(
-        expiry.hasExpiredAfter(sequence, /* isEarly= */ false) ? earlyColumn : column);
+    return getValue(expiry.hasExpiredAfter(sequence, /* isEarly= */ false) ? earlyColumn : column);
   }
 }

@@ -7,7 +7,8 @@ import dev.orderpipe.protocol.record.ForwardedRequest;
 
 /**
  * The rules of the requests of an account, which exists and is selected in {@link Accounts}. A
- * rejection changes nothing, and only a fill raises an exposure above the balance.
+ * rejection changes nothing, and only a fill raises an exposure above the balance. {@link
+ * OpenOrders#selectOrder} describes {@code keyHash} and {@code candidateRow}.
  */
 final class Ledger {
   private static final long OVERFLOW = -1;
@@ -28,8 +29,8 @@ final class Ledger {
     controls = state.controls;
   }
 
-  Reason decideOrder(ForwardedRequest order, int sessionId, long sequence) {
-    if (selectOrder(order, ABSENT, sequence)) {
+  Reason decideOrder(ForwardedRequest order, int keyHash, int sessionId, long sequence) {
+    if (selectOrder(order, keyHash, ABSENT, sequence)) {
       return Reason.ID_IN_USE;
     }
     long value = computeValue(order);
@@ -61,15 +62,13 @@ final class Ledger {
   }
 
   /** After {@code OK}, the order is selected and {@link OpenOrders#cancelOrder} must follow. */
-  Reason checkCancel(ForwardedRequest cancel, int candidateRow, long sequence) {
-    if (!selectOrder(cancel, candidateRow, sequence)
+  Reason checkCancel(ForwardedRequest cancel, int keyHash, int candidateRow, long sequence) {
+    if (!selectOrder(cancel, keyHash, candidateRow, sequence)
         || (cancel.getEpochDay() != 0 && cancel.getEpochDay() < orders.getEpochDay())) {
       return Reason.UNKNOWN_ORDER;
     }
-    return isEqualOrAbsent(cancel.getSideCode(), orders.getSideCode())
-            && isEqualOrAbsent(symbols.findCode(cancel), orders.getSymbolCode())
-        ? Reason.OK
-        : Reason.ORDER_MISMATCH;
+    boolean isUnconditional = (cancel.getSideCode() | cancel.getSymbolLength()) == 0;
+    return isUnconditional || matchesSelectedOrder(cancel) ? Reason.OK : Reason.ORDER_MISMATCH;
   }
 
   Reason decideMassCancel(long sequence) {
@@ -77,13 +76,14 @@ final class Ledger {
     return Reason.OK;
   }
 
-  Reason decideFill(ForwardedRequest fill, int candidateRow, long sequence) {
+  Reason decideFill(ForwardedRequest fill, int keyHash, int candidateRow, long sequence) {
     long value = computeValue(fill);
     if (value == OVERFLOW) {
       return Reason.OVERFLOW;
     }
     boolean isOpen =
-        selectOrder(fill, candidateRow, sequence) && fill.getEpochDay() == orders.getEpochDay();
+        selectOrder(fill, keyHash, candidateRow, sequence)
+            && fill.getEpochDay() == orders.getEpochDay();
     long releasedValue = isOpen ? orders.computeReleasedValue(fill.getQuantity(), value) : 0;
     if (value - releasedValue > Long.MAX_VALUE - accounts.getExposure()) {
       return Reason.OVERFLOW;
@@ -129,8 +129,15 @@ final class Ledger {
     return Reason.OK;
   }
 
-  private boolean selectOrder(ForwardedRequest request, int candidateRow, long sequence) {
-    return orders.selectOrder(request.getKeyHigh(), request.getKeyLow(), candidateRow, sequence);
+  private boolean selectOrder(
+      ForwardedRequest request, int keyHash, int candidateRow, long sequence) {
+    return orders.selectOrder(
+        request.getKeyHigh(), request.getKeyLow(), keyHash, candidateRow, sequence);
+  }
+
+  private boolean matchesSelectedOrder(ForwardedRequest cancel) {
+    return isEqualOrAbsent(cancel.getSideCode(), orders.getSideCode())
+        && isEqualOrAbsent(symbols.findCode(cancel), orders.getSymbolCode());
   }
 
   private static boolean isEqualOrAbsent(long expected, long actual) {

@@ -17,7 +17,7 @@ import dev.orderpipe.stages.table.RowCursor;
  * <p>A <i>notional</i> order has the price 1, and its open quantity is an amount of money: a fill
  * consumes its own value. It has neither a symbol nor a side.
  */
-final class OpenOrders {
+final class OpenOrders extends RowCursor {
   private static final int KEY_HIGH = 0;
   private static final int KEY_LOW = 1;
   static final int KEY_COLUMN_COUNT = 2;
@@ -39,8 +39,6 @@ final class OpenOrders {
   private static final long IS_EARLY = 1L << 50;
   private static final long IS_NOTIONAL = 1L << 51;
 
-  private final LongTable table;
-  private final RowCursor cursor;
   private final Accounts accounts;
   private final FillTotals fills;
   private final Symbols symbols;
@@ -50,7 +48,8 @@ final class OpenOrders {
   /** The open orders that the next end of day keeps. */
   private final Setting earlyCount;
 
-  private final long[] newRow = new long[COLUMN_COUNT];
+  /** The hash of the key that was selected last. */
+  private int keyHash;
 
   OpenOrders(
       LongTable table,
@@ -59,8 +58,7 @@ final class OpenOrders {
       Symbols symbols,
       OrderExpiry expiry,
       RiskSettings settings) {
-    this.table = table;
-    cursor = table.createCursor();
+    super(table);
     this.accounts = accounts;
     this.fills = fills;
     this.symbols = symbols;
@@ -78,38 +76,40 @@ final class OpenOrders {
     return table.size() - staleCount.get();
   }
 
-  /**
-   * Returns whether the selected account has an open order with this key.
-   *
-   * @param candidateRow is probably the order's row, or is {@link LongTable#ABSENT}
-   * @param sequence that of the record that is being applied
-   */
-  boolean selectOrder(long keyHigh, int keyLow, int candidateRow, long sequence) {
-    long rowKey = toRowKey(keyHigh);
-    long secondKey = Integer.toUnsignedLong(keyLow);
-    cursor.moveTo(candidateRow);
-    if (cursor.getValue(KEY_HIGH) != rowKey || cursor.getValue(KEY_LOW) != secondKey) {
-      if (cursor.moveTo(table.findRow(rowKey, secondKey)).isAbsent()) {
-        return false;
-      }
-    }
-    Invariants.check(
-        getAccountRow() == accounts.getRow(), "an order's key implies its account", rowKey, keyLow);
-    if (isStale(accounts.getMassCancelSequence())) {
-      removeStaleOrder(sequence);
-      return false;
-    }
-    return true;
+  /** Like the other overload, without a prefetch. */
+  boolean selectOrder(long keyHigh, int keyLow, long sequence) {
+    return selectOrder(keyHigh, keyLow, table.hashKey(toRowKey(keyHigh)), ABSENT, sequence);
   }
 
   /**
-   * Adds an order of the selected account, which has a row and no open order with this key.
+   * Returns whether the selected account has an open order with this key.
+   *
+   * @param hash the table's hash of the row key
+   * @param candidateRow is probably the order's row, or is {@link LongTable#ABSENT}
+   * @param sequence that of the record that is being applied
+   */
+  boolean selectOrder(long keyHigh, int keyLow, int hash, int candidateRow, long sequence) {
+    keyHash = hash;
+    long rowKey = toRowKey(keyHigh);
+    long secondKey = Integer.toUnsignedLong(keyLow);
+    if (candidateRow == ABSENT || !tryMoveToKey(candidateRow, rowKey, secondKey)) {
+      int row = table.findHashedRow(hash, rowKey, secondKey);
+      if (row == ABSENT) {
+        return false;
+      }
+      moveTo(row);
+    }
+    return keepIfOpen(sequence);
+  }
+
+  /**
+   * Adds and selects an order of the selected account, which has a row. {@link #selectOrder} has
+   * just returned false for its key.
    *
    * @param symbolCode is from {@link Symbols#acquireCode}
    * @param price is 0 for a notional order, whose {@code quantity} is its value
-   * @return its row
    */
-  int addOrder(
+  void addOrder(
       long keyHigh,
       int keyLow,
       int epochDay,
@@ -120,59 +120,75 @@ final class OpenOrders {
       long quantity) {
     boolean isEarly = expiry.isEarlyDay(epochDay);
     long unitValue = Math.max(1, price);
-    long[] row = newRow;
-    row[KEY_HIGH] = toRowKey(keyHigh);
-    row[KEY_LOW] = Integer.toUnsignedLong(keyLow);
-    row[ATTRIBUTES] =
+    long rowKey = toRowKey(keyHigh);
+    long secondKey = Integer.toUnsignedLong(keyLow);
+    long attributes =
         accounts.getRow()
             | ((long) epochDay << DAY_SHIFT)
             | ((long) sideCode << SIDE_SHIFT)
             | (isEarly ? IS_EARLY : 0)
             | (price == 0 ? IS_NOTIONAL : 0);
-    row[SEQUENCE] = sequence;
-    row[SYMBOL] = symbolCode;
-    row[PRICE] = unitValue;
-    row[OPEN_QUANTITY] = quantity;
     addToSums(1, quantity * unitValue, isEarly);
-    return table.insertRow(row);
+    // A loop over the columns, as in LongTable, takes three times the instructions.
+    allocateRow(
+        keyHash,
+        weighValue(KEY_HIGH, rowKey)
+            + weighValue(KEY_LOW, secondKey)
+            + weighValue(ATTRIBUTES, attributes)
+            + weighValue(SEQUENCE, sequence)
+            + weighValue(SYMBOL, symbolCode)
+            + weighValue(PRICE, unitValue)
+            + weighValue(OPEN_QUANTITY, quantity));
+    long[] row = slab;
+    int start = offset;
+    row[start + KEY_HIGH] = rowKey;
+    row[start + KEY_LOW] = secondKey;
+    row[start + ATTRIBUTES] = attributes;
+    row[start + SEQUENCE] = sequence;
+    row[start + SYMBOL] = symbolCode;
+    row[start + PRICE] = unitValue;
+    row[start + OPEN_QUANTITY] = quantity;
   }
 
   /** Returns the date of the selected order as it was sent, or 0. */
   int getEpochDay() {
-    return (char) (cursor.getValue(ATTRIBUTES) >>> DAY_SHIFT);
+    return (char) (getValue(ATTRIBUTES) >>> DAY_SHIFT);
   }
 
   int getSideCode() {
-    return (int) (cursor.getValue(ATTRIBUTES) >>> SIDE_SHIFT) & SIDE_MASK;
+    return (int) (getValue(ATTRIBUTES) >>> SIDE_SHIFT) & SIDE_MASK;
   }
 
   boolean isNotional() {
-    return (cursor.getValue(ATTRIBUTES) & IS_NOTIONAL) != 0;
+    return (getValue(ATTRIBUTES) & IS_NOTIONAL) != 0;
   }
 
   long getSequence() {
-    return cursor.getValue(SEQUENCE);
+    return getValue(SEQUENCE);
   }
 
   long getSymbolCode() {
-    return cursor.getValue(SYMBOL);
+    return getValue(SYMBOL);
   }
 
   long getPrice() {
-    return cursor.getValue(PRICE);
+    return getValue(PRICE);
   }
 
   long getOpenQuantity() {
-    return cursor.getValue(OPEN_QUANTITY);
+    return getValue(OPEN_QUANTITY);
   }
 
-  /** The result may be {@link FillTotals#UNKNOWN}, as may that of {@link #getFilledValue}. */
+  /**
+   * The filled value is 0 if this is. The result may be {@link FillTotals#UNKNOWN}, as may that of
+   * {@link #getFilledValue}.
+   */
   long getFilledQuantity() {
-    return cursor.getValue(FILLED_QUANTITY);
+    return getValue(FILLED_QUANTITY);
   }
 
   long getFilledValue() {
-    return cursor.getValue(FILLED_VALUE);
+    return getValue(FILLED_VALUE);
   }
 
   /** Returns the part of the selected order's open value that a fill releases. */
@@ -185,18 +201,16 @@ final class OpenOrders {
     boolean closesOrder = isNotional() ? value == getOpenQuantity() : quantity >= getOpenQuantity();
     long consumedQuantity = computeConsumedQuantity(quantity, value);
     addToSums(closesOrder ? -1 : 0, -consumedQuantity * getPrice(), isStillEarly());
-    cursor.addToValue(OPEN_QUANTITY, -consumedQuantity);
-    addToFillTotals(cursor.getRow(), quantity, value);
+    addToValue(OPEN_QUANTITY, -consumedQuantity);
+    addToFillTotals(quantity, value);
     if (closesOrder) {
       removeRow(Origin.FILLED_ORDER, sequence);
     }
   }
 
-  /** Selects the order in {@code row}, and adds to its totals. */
-  void addToFillTotals(int row, long quantity, long value) {
-    cursor.moveTo(row);
-    cursor.setValue(FILLED_QUANTITY, FillTotals.addToTotal(getFilledQuantity(), quantity));
-    cursor.setValue(FILLED_VALUE, FillTotals.addToTotal(getFilledValue(), value));
+  void addToFillTotals(long quantity, long value) {
+    setValue(FILLED_QUANTITY, FillTotals.addToTotal(getFilledQuantity(), quantity));
+    setValue(FILLED_VALUE, FillTotals.addToTotal(getFilledValue(), value));
   }
 
   void cancelOrder(long sequence) {
@@ -232,22 +246,39 @@ final class OpenOrders {
 
   /** Returns the row of the account of the order in {@code row}, or ABSENT if that is vacant. */
   int findAccountRow(int row) {
-    return cursor.moveTo(row).getValue(KEY_HIGH) == 0 ? ABSENT : getAccountRow();
+    return moveTo(row).getValue(KEY_HIGH) == 0 ? ABSENT : getAccountRow();
   }
 
   /** Selects the order in the occupied {@code row}, and returns whether it is no longer open. */
   boolean isStaleRow(int row) {
-    cursor.moveTo(row);
+    moveTo(row);
     return isStale(accounts.getMassCancelSequence(getAccountRow()));
   }
 
-  void removeStaleRow(int row, long sequence) {
-    cursor.moveTo(row);
+  void removeStaleRow(int row, int hash, long sequence) {
+    keyHash = hash;
+    moveTo(row);
     removeStaleOrder(sequence);
   }
 
+  private boolean tryMoveToKey(int row, long rowKey, long secondKey) {
+    moveTo(row);
+    return getValue(KEY_HIGH) == rowKey && getValue(KEY_LOW) == secondKey;
+  }
+
+  /** Returns false, and removes the selected account's row under the cursor, if that is stale. */
+  private boolean keepIfOpen(long sequence) {
+    Accounts account = accounts;
+    Invariants.check(getAccountRow() == account.getRow(), "an order's key implies its account");
+    if (isStale(account.getMassCancelSequence())) {
+      removeStaleOrder(sequence);
+      return false;
+    }
+    return true;
+  }
+
   private int getAccountRow() {
-    return (int) cursor.getValue(ATTRIBUTES);
+    return (int) getValue(ATTRIBUTES);
   }
 
   private long computeConsumedQuantity(long quantity, long value) {
@@ -255,7 +286,7 @@ final class OpenOrders {
   }
 
   private boolean wasEarly() {
-    return (cursor.getValue(ATTRIBUTES) & IS_EARLY) != 0;
+    return (getValue(ATTRIBUTES) & IS_EARLY) != 0;
   }
 
   private boolean isStillEarly() {
@@ -281,12 +312,35 @@ final class OpenOrders {
   }
 
   private void removeRow(Origin origin, long sequence) {
-    if (getFilledQuantity() != 0) {
-      fills.selectOrder(cursor.getValue(KEY_HIGH), (int) cursor.getValue(KEY_LOW), getEpochDay());
-      fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+    long[] row = slab;
+    int start = offset;
+    if (row[start + FILLED_QUANTITY] != 0) {
+      moveFillTotals(origin, sequence);
     }
-    symbols.releaseCode(getSymbolCode());
-    table.removeRow(cursor.getRow());
+    symbols.releaseCode(row[start + SYMBOL]);
+    recordChange(
+        -(weighValue(KEY_HIGH, row[start + KEY_HIGH])
+            + weighValue(KEY_LOW, row[start + KEY_LOW])
+            + weighValue(ATTRIBUTES, row[start + ATTRIBUTES])
+            + weighValue(SEQUENCE, row[start + SEQUENCE])
+            + weighValue(SYMBOL, row[start + SYMBOL])
+            + weighValue(PRICE, row[start + PRICE])
+            + weighValue(OPEN_QUANTITY, row[start + OPEN_QUANTITY])));
+    row[start + KEY_HIGH] = 0;
+    row[start + KEY_LOW] = 0;
+    row[start + ATTRIBUTES] = 0;
+    row[start + SEQUENCE] = 0;
+    row[start + SYMBOL] = 0;
+    row[start + PRICE] = 0;
+    row[start + OPEN_QUANTITY] = 0;
+    releaseRow(keyHash);
+  }
+
+  private void moveFillTotals(Origin origin, long sequence) {
+    fills.selectOrder(getValue(KEY_HIGH), (int) getValue(KEY_LOW), getEpochDay());
+    fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+    setValue(FILLED_QUANTITY, 0);
+    setValue(FILLED_VALUE, 0);
   }
 
   private void checkCounts() {

@@ -37,6 +37,7 @@ final class OrderSweeper {
   private final RowPrefetcher accountPrefetcher;
   private final RowPrefetcher orderPrefetcher;
   private final int[] rows = new int[STEP_INTERVAL];
+  private final long[] staleKeys = new long[STEP_INTERVAL];
   private final int[] accountRows = new int[STEP_INTERVAL];
 
   OrderSweeper(LongTable table, LongTable accountTable, OpenOrders orders, RiskSettings settings) {
@@ -92,17 +93,16 @@ final class OrderSweeper {
       occupiedCount += accountRows[occupiedCount] == ABSENT ? 0 : 1;
     }
     accountPrefetcher.loadRows(accountRows, occupiedCount);
-    orderPrefetcher.clear();
     int staleCount = 0;
     for (int i = 0; i < occupiedCount; i++) {
       if (orders.isStaleRow(rows[i])) {
-        orderPrefetcher.addKey(table.getValue(rows[i], 0));
+        staleKeys[staleCount] = table.getValue(rows[i], 0);
         rows[staleCount++] = rows[i];
       }
     }
-    orderPrefetcher.loadIndexEntries();
+    orderPrefetcher.loadIndexEntries(staleKeys, staleCount);
     for (int i = 0; i < staleCount; i++) {
-      orders.removeStaleRow(rows[i], sequence);
+      orders.removeStaleRow(rows[i], orderPrefetcher.getHashes()[i], sequence);
     }
     return staleCount;
   }

@@ -73,7 +73,7 @@ final class RiskQueries {
         OrderQueryDecoder.SCHEMA_VERSION);
     boolean isOpen =
         state.accounts.selectAccount(query.account(), ABSENT)
-            && state.orders.selectOrder(query.keyHigh(), query.keyLow(), ABSENT, input.getSequence())
+            && state.orders.selectOrder(query.keyHigh(), query.keyLow(), input.getSequence())
             && (query.queryDay() == 0 || query.queryDay() == state.orders.getEpochDay());
     if (!isOpen && query.entrySequence() == 0) {
       output.appendDecisionByte(query.absentReason());

@@ -70,10 +70,9 @@ public final class RiskSnapshotBuilder {
     Invariants.check(price > 0 && symbol.length() <= Long.BYTES, "an order's values are supported");
     selectAccount(account, keyHigh, keyLow);
     long symbolCode = TextField.of(symbol).getWord(0);
-    int row =
-        state.orders.addOrder(
-            keyHigh, keyLow, 0, sequence, side.value(), symbolCode, price, openQuantity);
-    state.orders.addToFillTotals(row, toTotal(filledQuantity), filledValue);
+    state.orders.addOrder(
+        keyHigh, keyLow, 0, sequence, side.value(), symbolCode, price, openQuantity);
+    addFillTotals(filledQuantity, filledValue);
   }
 
   /**
@@ -89,13 +88,18 @@ public final class RiskSnapshotBuilder {
       long filledQuantity,
       long filledValue) {
     selectAccount(account, keyHigh, keyLow);
-    int row = state.orders.addOrder(keyHigh, keyLow, 0, sequence, 0, Symbols.NONE, 0, openValue);
-    state.orders.addToFillTotals(row, toTotal(filledQuantity), filledValue);
+    state.orders.addOrder(keyHigh, keyLow, 0, sequence, 0, Symbols.NONE, 0, openValue);
+    addFillTotals(filledQuantity, filledValue);
   }
 
   /** Adds the fills of an order that is not open. {@code isFilled} means that a fill closed it. */
   public void addClosedOrderTotals(
-      long keyHigh, int keyLow, long firstFillSequence, long quantity, long value, boolean isFilled) {
+      long keyHigh,
+      int keyLow,
+      long firstFillSequence,
+      long quantity,
+      long value,
+      boolean isFilled) {
     state.fills.selectOrder(OpenOrders.toRowKey(keyHigh), keyLow, 0);
     state.fills.storeTotals(
         isFilled ? Origin.FILLED_ORDER : Origin.CANCELLED_OR_EXPIRED_ORDER,
@@ -134,14 +138,17 @@ public final class RiskSnapshotBuilder {
   private void selectAccount(long account, long keyHigh, int keyLow) {
     state.accounts.selectAccount(account, ABSENT);
     Invariants.check(
-        state.accounts.getRow() != ABSENT && !state.orders.selectOrder(keyHigh, keyLow, ABSENT, 0),
+        state.accounts.getRow() != ABSENT && !state.orders.selectOrder(keyHigh, keyLow, 0),
         "an order follows its account, and is added once",
         account,
         keyHigh);
   }
 
-  private static long toTotal(long filledQuantity) {
-    return filledQuantity == CancelDecisions.NOT_STORED ? FillTotals.UNKNOWN : filledQuantity;
+  private void addFillTotals(long quantity, long value) {
+    if (quantity != 0) {
+      state.orders.addToFillTotals(
+          quantity == CancelDecisions.NOT_STORED ? FillTotals.UNKNOWN : quantity, value);
+    }
   }
 
   private static void checkAccepted(Reason reason) {

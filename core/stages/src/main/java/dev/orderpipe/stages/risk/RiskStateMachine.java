@@ -47,7 +47,7 @@ public final class RiskStateMachine implements StateMachine {
     RiskState state = new RiskState(tables);
     accounts = state.accounts;
     orders = state.orders;
-    prefetcher = new BatchPrefetcher(tables, state.controls);
+    prefetcher = new BatchPrefetcher(tables, state);
     ledger = new Ledger(state);
     sweeper = new OrderSweeper(tables.orders(), tables.accounts(), orders, state.settings);
     commands = new RiskCommands(state);
@@ -124,23 +124,29 @@ public final class RiskStateMachine implements StateMachine {
   }
 
   private void applyRequest(BatchReader input, BatchWriter output) {
-    request.read(input);
-    boolean hasAccount = accounts.selectAccount(request.getAccount(), prefetcher.takeAccountRow());
+    ForwardedRequest request = this.request.read(input);
+    BatchPrefetcher hints = prefetcher;
+    boolean hasAccount = accounts.selectAccount(request.getAccount(), hints.takeAccountRow());
     int type = input.getType();
     long sequence = input.getSequence();
     Reason reason = Reason.UNKNOWN_ACCOUNT;
     if (type == ForwardedRequest.ORDER_CODE) {
-      reason = hasAccount ? ledger.decideOrder(request, input.getSessionId(), sequence) : reason;
-    } else if (type == ForwardedRequest.CANCEL_CODE) {
-      int orderRow = prefetcher.takeOrderRow();
-      reason = hasAccount ? ledger.checkCancel(request, orderRow, sequence) : reason;
-      if (reason == Reason.OK) {
-        acceptCancel(sequence, output);
-        return;
+      int keyHash = hints.takeNewOrderHash();
+      if (hasAccount) {
+        reason = ledger.decideOrder(request, keyHash, input.getSessionId(), sequence);
       }
-    } else if (type == ForwardedRequest.FILL_CODE) {
-      int orderRow = prefetcher.takeOrderRow();
-      reason = hasAccount ? ledger.decideFill(request, orderRow, sequence) : reason;
+    } else if (type == ForwardedRequest.CANCEL_CODE || type == ForwardedRequest.FILL_CODE) {
+      int orderRow = hints.peekNamedOrderRow();
+      int keyHash = hints.takeNamedOrderHash();
+      if (hasAccount && type == ForwardedRequest.FILL_CODE) {
+        reason = ledger.decideFill(request, keyHash, orderRow, sequence);
+      } else if (hasAccount) {
+        reason = ledger.checkCancel(request, keyHash, orderRow, sequence);
+        if (reason == Reason.OK) {
+          acceptCancel(sequence, output);
+          return;
+        }
+      }
     } else if (hasAccount) {
       reason = decideAccountRequest(input);
     }

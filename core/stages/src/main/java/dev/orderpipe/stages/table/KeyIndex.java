@@ -10,7 +10,7 @@ import java.util.Arrays;
  * <p>It is not replicated state. Each process has its own seed, so no client can choose keys that
  * collide, and the replicas split their buckets at different requests.
  */
-final class KeyIndex {
+final class KeyIndex extends Slabs {
   /** On average the buckets are at least half as full as one that splits. */
   static final int MAX_BYTES_PER_KEY = 26;
 
@@ -20,12 +20,10 @@ final class KeyIndex {
   private static final int LARGE_SLAB_BUCKETS = 64;
 
   /** Few searches go further. */
-  private static final int PREFETCH_DISTANCE = 4;
+  private static final int PREFETCH_DISTANCE = 3;
 
   private static final long ONE_THIRD = (1L << 31) / 3;
 
-  private final Slabs buckets =
-      new Slabs(1, LARGE_SLAB_BUCKETS, count -> (count << ENTRY_BITS) + PREFETCH_DISTANCE);
   private final Rows rows;
   private final long seed;
 
@@ -35,11 +33,17 @@ final class KeyIndex {
   private int directoryDepth;
   private int bucketCount;
 
+  // So many entries from that of the hash on are occupied, which an insertion need not scan again.
+  private int searchedHash;
+  private int searchedDistance;
+
   // By the bucket's ordinal.
   private int[] bucketSizes = {};
   private byte[] bucketDepths = {};
 
   KeyIndex(Rows rows, long seed) {
+    // The padding stays 0, and so ends a scan that does not wrap around.
+    super(1, LARGE_SLAB_BUCKETS, count -> (count << ENTRY_BITS) + PREFETCH_DISTANCE);
     this.rows = rows;
     this.seed = seed;
     reset(0);
@@ -55,77 +59,92 @@ final class KeyIndex {
     return (skewFraction(product >>> 33) & ~ENTRY_MASK) | ((int) (product >>> 20) & ENTRY_MASK);
   }
 
-  Slabs getSlabs() {
-    return buckets;
-  }
-
   /** Removes all keys, and creates enough buckets that few split below {@code expectedSize}. */
   void reset(int expectedSize) {
     for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
-      int location = buckets.getLocation(ordinal);
+      int location = getLocation(ordinal);
       int base = getBase(location);
-      Arrays.fill(buckets.getSlab(location), base, base + ENTRY_MASK + 1, 0);
+      Arrays.fill(getSlab(location), base, base + ENTRY_MASK + 1, 0);
     }
     bucketCount = 0;
+    searchedDistance = 0;
     directoryDepth = Integer.SIZE - Integer.numberOfLeadingZeros(expectedSize / MAX_BUCKET_SIZE);
     directory = new long[1 << directoryDepth];
     Arrays.setAll(directory, _ -> addBucket(directoryDepth));
   }
 
-  int findRow(long key, long secondKey, long thirdKey) {
-    int hash = hashKey(key);
+  /** {@code hash} is that of {@code key}. */
+  int findRow(int hash, long key, long secondKey, long thirdKey) {
     int location = (int) getBucket(hash);
-    long[] slab = buckets.getSlab(location);
+    long[] slab = getSlab(location);
     int base = getBase(location);
     long entry;
-    for (int i = hash; (entry = slab[base + (i & ENTRY_MASK)]) != 0; i++) {
+    int i = hash;
+    for (; (entry = slab[base + (i & ENTRY_MASK)]) != 0; i++) {
       if (getHash(entry) == hash && rows.hasKey(getRow(entry), key, secondKey, thirdKey)) {
-        break;
+        return getRow(entry);
       }
     }
-    return getRow(entry);
+    searchedHash = hash;
+    searchedDistance = i - hash;
+    return LongTable.ABSENT;
   }
 
-  /** Returns the first row that a search for {@code hash} reads, or {@link LongTable#ABSENT}. */
-  int findCandidateRow(int hash) {
-    int location = (int) getBucket(hash);
-    long[] slab = buckets.getSlab(location);
-    int base = getBase(location);
-    int i = hash;
-    long entry;
-    while ((entry = slab[base + (i & ENTRY_MASK)]) != 0 && getHash(entry) != hash) {
-      i++;
+  /** Stores each key's hash, and the slab index above the offset of the first entry to search. */
+  void locateKeys(long[] keys, int count, int[] hashes, long[] entryLocations) {
+    for (int i = 0; i < count; i++) {
+      int hash = hashKey(keys[i]);
+      int location = (int) getBucket(hash);
+      hashes[i] = hash;
+      entryLocations[i] =
+          ((long) (location >>> UNIT_INDEX_BITS) << Integer.SIZE)
+              | (getBase(location) + (hash & ENTRY_MASK));
     }
-    return getRow(entry);
   }
 
-  /** Like {@link Rows#loadRows}, for the first entries that the searches for the hashes read. */
-  long loadEntries(int[] hashes, int count) {
+  /** Like {@link Rows#loadRows}, for the results of {@link #locateKeys}. */
+  long loadEntries(long[] entryLocations, int count) {
+    long[][] slabs = getAllSlabs();
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      int location = (int) getBucket(hashes[i]);
-      long[] slab = buckets.getSlab(location);
-      int offset = getBase(location) + (hashes[i] & ENTRY_MASK);
+      long[] slab = slabs[(int) (entryLocations[i] >>> Integer.SIZE)];
+      int offset = (int) entryLocations[i];
       sum += slab[offset] + slab[offset + PREFETCH_DISTANCE];
     }
     return sum;
   }
 
+  /** Stores the first row with each hash, or ABSENT. It misses one after the end of its bucket. */
+  void findCandidateRows(int[] hashes, long[] entryLocations, int count, int[] candidateRows) {
+    long[][] slabs = getAllSlabs();
+    for (int i = 0; i < count; i++) {
+      long[] slab = slabs[(int) (entryLocations[i] >>> Integer.SIZE)];
+      int offset = (int) entryLocations[i];
+      long entry = slab[offset];
+      while ((int) (entry >>> Integer.SIZE) != hashes[i] && entry != 0) {
+        entry = slab[++offset];
+      }
+      candidateRows[i] = (int) entry - 1;
+    }
+  }
+
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
     long bucket = getBucket(hash);
-    while (bucketSizes[getOrdinal(bucket)] == MAX_BUCKET_SIZE) {
+    while (bucketSizes[getBucketOrdinal(bucket)] == MAX_BUCKET_SIZE) {
       splitBucket(hash);
       bucket = getBucket(hash);
     }
-    addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L));
+    int start = hash == searchedHash ? hash + searchedDistance : hash;
+    addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L), start);
   }
 
   /** Removes {@code row}, and shifts later entries back, so that no probe sequence has a gap. */
   void removeRow(int hash, int row) {
     long bucket = getBucket(hash);
-    long[] slab = buckets.getSlab((int) bucket);
+    long[] slab = getSlab((int) bucket);
     int base = getBase((int) bucket);
+    searchedDistance = 0;
     int gap = hash;
     while (getRow(slab[base + (gap & ENTRY_MASK)]) != row) {
       gap++;
@@ -138,14 +157,14 @@ final class KeyIndex {
       gap += (i - gap) & ~stayMask;
     }
     slab[base + (gap & ENTRY_MASK)] = 0;
-    bucketSizes[getOrdinal(bucket)]--;
+    bucketSizes[getBucketOrdinal(bucket)]--;
   }
 
-  private void addEntry(long bucket, long entry) {
-    long[] slab = buckets.getSlab((int) bucket);
+  private void addEntry(long bucket, long entry, int start) {
+    long[] slab = getSlab((int) bucket);
     int base = getBase((int) bucket);
-    slab[base + findVacancy(slab, base, getHash(entry))] = entry;
-    bucketSizes[getOrdinal(bucket)]++;
+    slab[base + findVacancy(slab, base, start)] = entry;
+    bucketSizes[getBucketOrdinal(bucket)]++;
   }
 
   /** Returns the index in its bucket of the first vacant entry from {@code start} on. */
@@ -160,7 +179,8 @@ final class KeyIndex {
   /** Moves the upper half of the prefixes of the bucket that holds {@code hash} to a new one. */
   private void splitBucket(int hash) {
     long bucket = getBucket(hash);
-    int depth = ++bucketDepths[getOrdinal(bucket)];
+    searchedDistance = 0;
+    int depth = ++bucketDepths[getBucketOrdinal(bucket)];
     if (depth > directoryDepth) {
       doubleDirectory();
     }
@@ -168,16 +188,16 @@ final class KeyIndex {
     int spanBits = directoryDepth - depth;
     Arrays.fill(
         directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, addBucket(depth));
-    long[] slab = buckets.getSlab((int) bucket);
+    long[] slab = getSlab((int) bucket);
     int base = getBase((int) bucket);
     // From a vacant entry on, no entry is reinserted after its former index.
     int start = findVacancy(slab, base, 0);
-    bucketSizes[getOrdinal(bucket)] = 0;
+    bucketSizes[getBucketOrdinal(bucket)] = 0;
     for (int i = start; i <= start + ENTRY_MASK; i++) {
       long entry = slab[base + (i & ENTRY_MASK)];
       if (entry != 0) {
         slab[base + (i & ENTRY_MASK)] = 0;
-        addEntry(getBucket(getHash(entry)), entry);
+        addEntry(getBucket(getHash(entry)), entry, getHash(entry));
       }
     }
   }
@@ -199,7 +219,7 @@ final class KeyIndex {
     }
     bucketSizes[ordinal] = 0;
     bucketDepths[ordinal] = (byte) depth;
-    return ((long) ordinal << Integer.SIZE) | buckets.requireUnit(ordinal);
+    return ((long) ordinal << Integer.SIZE) | requireUnit(ordinal);
   }
 
   private long getBucket(int hash) {
@@ -215,7 +235,7 @@ final class KeyIndex {
     return (int) ((Integer.toUnsignedLong(hash) << depth) >>> Integer.SIZE);
   }
 
-  private static int getOrdinal(long bucket) {
+  private static int getBucketOrdinal(long bucket) {
     return (int) (bucket >>> Integer.SIZE);
   }
 

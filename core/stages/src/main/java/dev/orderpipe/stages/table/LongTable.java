@@ -1,8 +1,7 @@
 package dev.orderpipe.stages.table;
 
-import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
-
 import dev.orderpipe.io.Invariants;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,7 +14,7 @@ import java.util.List;
  * to by row. A new key takes the row that was vacated last, which is still in the processor cache.
  * A vacant row has 0 in every column except {@link #LINKS}.
  */
-public final class LongTable {
+public final class LongTable extends Rows {
   public static final int ABSENT = -1;
 
   /**
@@ -24,6 +23,7 @@ public final class LongTable {
    */
   private static final int LINKS = 1;
 
+  private static final long LINKS_WEIGHT = RowHasher.computeColumnWeight(LINKS);
   private static final long NEXT_MASK = 0xffff_ffffL;
 
   /** A row's share of the masks, the directory and the writer's values per segment. */
@@ -35,7 +35,6 @@ public final class LongTable {
   private final int tableId;
   private final int columnCount;
   private final SharedTableState shared;
-  private final Rows rows;
   private final TableCapture capture;
   private final KeyIndex index;
   private final long[] movedColumns;
@@ -45,8 +44,9 @@ public final class LongTable {
 
   LongTable(
       int tableId, int keyColumnCount, int columnCount, SharedTableState shared, long indexSeed) {
+    super(keyColumnCount, columnCount);
     Invariants.check(
-        columnCount > LINKS && columnCount <= Rows.MAX_COLUMN_COUNT,
+        columnCount > LINKS && columnCount <= MAX_COLUMN_COUNT,
         "a table's column count is supported",
         tableId,
         columnCount);
@@ -54,9 +54,8 @@ public final class LongTable {
     this.columnCount = columnCount;
     this.shared = shared;
     movedColumns = new long[columnCount];
-    rows = new Rows(keyColumnCount, columnCount);
-    capture = new TableCapture(rows, shared);
-    index = new KeyIndex(rows, indexSeed);
+    capture = new TableCapture(this, shared);
+    index = new KeyIndex(this, indexSeed);
   }
 
   /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
@@ -69,7 +68,7 @@ public final class LongTable {
   }
 
   public RowCursor createCursor() {
-    return new RowCursor(tableId, rows, capture, shared);
+    return new RowCursor(this);
   }
 
   /** Returns the number of occupied rows. */
@@ -84,20 +83,30 @@ public final class LongTable {
 
   /** Returns the occupied or vacant row at {@code ordinal}, which is below the row count. */
   public int getRowAt(int ordinal) {
-    return rows.getLocation(ordinal);
+    return getLocation(ordinal);
   }
 
   /** Returns the row of a key of one column, or {@link #ABSENT}. */
   public int findRow(long key) {
-    return index.findRow(key, 0, 0);
+    return findRow(key, 0, 0);
   }
 
   public int findRow(long key, long secondKey) {
-    return index.findRow(key, secondKey, 0);
+    return findRow(key, secondKey, 0);
   }
 
   public int findRow(long key, long secondKey, long thirdKey) {
-    return index.findRow(key, secondKey, thirdKey);
+    return index.findRow(hashKey(key), key, secondKey, thirdKey);
+  }
+
+  /** Like {@link #findRow(long, long)}, for a key whose hash is known. */
+  public int findHashedRow(int hash, long key, long secondKey) {
+    return index.findRow(hash, key, secondKey, 0);
+  }
+
+  /** Hashes a value of column 0. The result differs between processes. */
+  public int hashKey(long key) {
+    return index.hashKey(key);
   }
 
   /** Returns the ordinal of the first occupied row from {@code ordinal} on, or {@link #ABSENT}. */
@@ -112,46 +121,25 @@ public final class LongTable {
 
   /** Returns a value of {@code row}, or 0 if the row is {@link #ABSENT}. */
   public long getValue(int row, int column) {
-    return row == ABSENT ? 0 : rows.getSlab(row)[rows.getOffset(row) + column];
+    return row == ABSENT ? 0 : getSlab(row)[getOffset(row) + column];
   }
 
   /** Adds a row with all its {@code columns}, and returns it. Its key must be absent. */
   public int insertRow(long[] columns) {
     Invariants.check(columns[0] != 0, "column 0 of a key is not 0");
-    int row = firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
-    long[] slab = rows.getSlab(row);
-    int offset = rows.getOffset(row);
-    recordChange(slab, offset, row);
-    long link = slab[offset + LINKS];
-    firstVacantRow = (int) link - 1;
-    long sum = -link * RowHasher.computeColumnWeight(LINKS);
-    for (int column = 0; column < columnCount; column++) {
-      slab[offset + column] = columns[column];
-      sum += columns[column] * RowHasher.computeColumnWeight(column);
-    }
-    shared.contentHash += sum * RowHasher.computeRowWeight(tableId, row);
-    index.addRow(index.hashKey(columns[0]), row);
-    size++;
+    int row = allocateRow(hashKey(columns[0]), RowHasher.sumColumns(columns, 0, columnCount));
+    System.arraycopy(columns, 0, getSlab(row), getOffset(row), columnCount);
     return row;
   }
 
   public void removeRow(int row) {
-    long[] slab = rows.getSlab(row);
-    int offset = rows.getOffset(row);
-    Invariants.check(slab[offset] != 0, "a removed row is occupied", tableId, row);
-    recordChange(slab, offset, row);
-    index.removeRow(index.hashKey(slab[offset]), row);
-    long link = firstVacantRow + 1L;
-    long sum = link * RowHasher.computeColumnWeight(LINKS);
-    for (int column = 0; column < columnCount; column++) {
-      sum -= slab[offset + column] * RowHasher.computeColumnWeight(column);
-      slab[offset + column] = 0;
-    }
-    slab[offset + LINKS] = link;
-    shared.contentHash += sum * RowHasher.computeRowWeight(tableId, row);
-    setPreviousVacant(firstVacantRow, row);
-    firstVacantRow = row;
-    size--;
+    long[] slab = getSlab(row);
+    int offset = getOffset(row);
+    long key = slab[offset];
+    Invariants.check(key != 0, "a removed row is occupied", tableId, row);
+    recordChange(slab, offset, row, -RowHasher.sumColumns(slab, offset, columnCount));
+    Arrays.fill(slab, offset, offset + columnCount, 0);
+    releaseRow(slab, offset, row, hashKey(key));
   }
 
   /** Lowers the row count by 1. There must be a vacant row, to which an occupied last row moves. */
@@ -160,7 +148,7 @@ public final class LongTable {
     int row = getRowAt(rowCount - 1);
     boolean isOccupied = getValue(row, 0) != 0;
     if (isOccupied) {
-      System.arraycopy(rows.getSlab(row), rows.getOffset(row), movedColumns, 0, columnCount);
+      System.arraycopy(getSlab(row), getOffset(row), movedColumns, 0, columnCount);
       removeRow(row);
     }
     unlinkVacantRow(row);
@@ -177,13 +165,14 @@ public final class LongTable {
     firstVacantRow = summary.firstVacantRow();
     index.reset(size);
     RowPrefetcher prefetcher = new RowPrefetcher(this);
+    long[] keys = new long[SEGMENT_ROWS];
     for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
       int firstRow = getRowAt(segment * SEGMENT_ROWS);
       int count = summary.countRows(segment);
-      long hash = hashRows(firstRow, count, rows.getSlab(firstRow), rows.getOffset(firstRow));
+      long hash = hashRows(firstRow, count, getSlab(firstRow), getOffset(firstRow));
       segmentHashes.setValue(segment, hash);
       shared.contentHash += hash;
-      indexRows(firstRow, firstRow + count, prefetcher);
+      indexRows(firstRow, count, keys, prefetcher);
     }
   }
 
@@ -204,28 +193,23 @@ public final class LongTable {
 
   /** Returns the heap of the rows, the index and the undo log, without first and spare slabs. */
   long getUsedBytes() {
-    return computeLoadedBytes(Math.max(rowCount, rows.getRequiredUnitCount()))
-        + Math.max(0L, capture.getUndoLog().getRequiredUnitCount() - Rows.SMALL_SLAB_ROWS)
+    return computeLoadedBytes(Math.max(rowCount, getRequiredUnitCount()))
+        + Math.max(0L, capture.getUndoLog().getRequiredUnitCount() - SMALL_SLAB_ROWS)
             * columnCount
             * Long.BYTES;
   }
 
   /** Returns the result of {@link #getUsedBytes} after a load of {@code loadedRowCount} rows. */
   long computeLoadedBytes(int loadedRowCount) {
-    return Math.max(0L, loadedRowCount - Rows.SMALL_SLAB_ROWS)
-        * getResidentBytesPerRow(columnCount);
+    return Math.max(0L, loadedRowCount - SMALL_SLAB_ROWS) * getResidentBytesPerRow(columnCount);
   }
 
   List<SpareSlabs.Consumer> listSlabConsumers() {
     return List.of(
-        new SpareSlabs.Consumer(rows, () -> 0),
-        new SpareSlabs.Consumer(index.getSlabs(), () -> 0),
+        new SpareSlabs.Consumer(this, () -> 0),
+        new SpareSlabs.Consumer(index, () -> 0),
         new SpareSlabs.Consumer(
             capture.getUndoLog(), () -> Math.min(rowCount / 2, MAX_PREALLOCATED_UNDO_ENTRIES)));
-  }
-
-  Rows getRows() {
-    return rows;
   }
 
   KeyIndex getIndex() {
@@ -236,10 +220,38 @@ public final class LongTable {
     return capture;
   }
 
-  private void recordChange(long[] slab, int offset, int row) {
-    if (slab[offset + Rows.STAMP] < shared.epochStamp) {
+  /** Must precede a change of {@code row}; see {@link RowCursor#recordChange}. */
+  void recordChange(long[] slab, int offset, int row, long weightedDifference) {
+    SharedTableState state = shared;
+    if (slab[offset + STAMP] < state.epochStamp) {
       capture.recordFirstChange(slab, offset, row);
     }
+    state.contentHash += weightedDifference * RowHasher.computeRowWeight(tableId, row);
+  }
+
+  /** See {@link RowCursor#allocateRow}. */
+  int allocateRow(int hash, long weightedSum) {
+    int row = firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
+    long[] slab = getSlab(row);
+    int offset = getOffset(row);
+    long links = slab[offset + LINKS];
+    recordChange(slab, offset, row, weightedSum - links * LINKS_WEIGHT);
+    slab[offset + LINKS] = 0;
+    firstVacantRow = (int) links - 1;
+    index.addRow(hash, row);
+    size++;
+    return row;
+  }
+
+  /** See {@link RowCursor#releaseRow}. */
+  void releaseRow(long[] slab, int offset, int row, int hash) {
+    index.removeRow(hash, row);
+    int next = firstVacantRow;
+    recordChange(slab, offset, row, (next + 1L) * LINKS_WEIGHT);
+    slab[offset + LINKS] = next + 1L;
+    setPreviousVacant(next, row);
+    firstVacantRow = row;
+    size--;
   }
 
   private void unlinkVacantRow(int row) {
@@ -263,33 +275,28 @@ public final class LongTable {
 
   /** Replaces the bits of {@code mask} in a vacant row. */
   private void setLinks(int row, long mask, long bits) {
-    long[] slab = rows.getSlab(row);
-    int offset = rows.getOffset(row);
-    recordChange(slab, offset, row);
+    long[] slab = getSlab(row);
+    int offset = getOffset(row);
     long difference = bits - (slab[offset + LINKS] & mask);
+    recordChange(slab, offset, row, difference * LINKS_WEIGHT);
     slab[offset + LINKS] += difference;
-    shared.contentHash +=
-        difference
-            * RowHasher.computeColumnWeight(LINKS)
-            * RowHasher.computeRowWeight(tableId, row);
   }
 
-  /** The row may hold values of a preloaded snapshot, which the caller overwrites. */
+  /** The row may hold values of a preloaded snapshot. */
   private int appendVacantRow() {
-    int row = rows.requireUnit(rowCount++);
-    rows.getSlab(row)[rows.getOffset(row) + LINKS] = 0;
+    int row = requireUnit(rowCount++);
+    Arrays.fill(getSlab(row), getOffset(row), getOffset(row) + columnCount, 0);
     return row;
   }
 
-  private void indexRows(int firstRow, int endRow, RowPrefetcher prefetcher) {
-    prefetcher.clear();
-    for (int row = firstRow; row < endRow; row++) {
-      prefetcher.addKey(getValue(row, 0));
+  private void indexRows(int firstRow, int count, long[] keys, RowPrefetcher prefetcher) {
+    for (int i = 0; i < count; i++) {
+      keys[i] = getValue(firstRow + i, 0);
     }
-    prefetcher.loadIndexEntries();
-    for (int row = firstRow; row < endRow; row++) {
-      if (getValue(row, 0) != 0) {
-        index.addRow(index.hashKey(getValue(row, 0)), row);
+    prefetcher.loadIndexEntries(keys, count);
+    for (int i = 0; i < count; i++) {
+      if (keys[i] != 0) {
+        index.addRow(prefetcher.getHashes()[i], firstRow + i);
       }
     }
   }

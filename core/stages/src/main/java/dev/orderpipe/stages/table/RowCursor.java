@@ -5,73 +5,81 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 /**
  * Reads and changes one row of a {@link LongTable}, whose memory it locates only once. On the row
  * {@link LongTable#ABSENT} every value is 0, and a change throws. No key column may be changed.
+ *
+ * <p>The views that every request uses extend it, because each further reference costs a collector
+ * barrier and a null check.
  */
-public final class RowCursor {
+public class RowCursor {
   /** Has no stamp before its columns, so a change is out of bounds. */
   private static final long[] ABSENT_ROW = new long[Rows.MAX_COLUMN_COUNT];
 
-  private final int tableId;
-  private final Rows rows;
-  private final TableCapture capture;
-  private final SharedTableState shared;
+  protected final LongTable table;
   private int row = ABSENT;
-  private long[] slab = ABSENT_ROW;
-  private int offset;
+  protected long[] slab = ABSENT_ROW;
 
-  RowCursor(int tableId, Rows rows, TableCapture capture, SharedTableState shared) {
-    this.tableId = tableId;
-    this.rows = rows;
-    this.capture = capture;
-    this.shared = shared;
+  /** That of column 0 in {@link #slab}. */
+  protected int offset;
+
+  public RowCursor(LongTable table) {
+    this.table = table;
   }
 
-  public RowCursor moveTo(int row) {
+  public final RowCursor moveTo(int row) {
     this.row = row;
     if (row == ABSENT) {
       slab = ABSENT_ROW;
       offset = 0;
     } else {
+      LongTable rows = table;
       slab = rows.getSlab(row);
       offset = rows.getOffset(row);
     }
     return this;
   }
 
-  public int getRow() {
+  public final int getRow() {
     return row;
   }
 
-  public boolean isAbsent() {
+  public final boolean isAbsent() {
     return row == ABSENT;
   }
 
-  public long getValue(int column) {
+  public final long getValue(int column) {
     return slab[offset + column];
   }
 
-  public void setValue(int column, long value) {
+  public final void setValue(int column, long value) {
     addToValue(column, value - getValue(column));
   }
 
-  public void addToValue(int column, long difference) {
-    recordChange(difference * RowHasher.computeColumnWeight(column));
+  public final void addToValue(int column, long difference) {
+    recordChange(weighValue(column, difference));
     slab[offset + column] += difference;
   }
 
-  /** Adds to {@code column} and to the one after it. */
-  public void addToValues(int column, long difference, long nextDifference) {
-    recordChange(
-        difference * RowHasher.computeColumnWeight(column)
-            + nextDifference * RowHasher.computeColumnWeight(column + 1));
-    slab[offset + column] += difference;
-    slab[offset + column + 1] += nextDifference;
+  /**
+   * Must precede writes to {@link #slab}, whose differences have the sum of {@link #weighValue}.
+   */
+  protected final void recordChange(long weightedDifference) {
+    table.recordChange(slab, offset, row, weightedDifference);
   }
 
-  private void recordChange(long weightedDifference) {
-    SharedTableState state = shared;
-    if (slab[offset + Rows.STAMP] < state.epochStamp) {
-      capture.recordFirstChange(slab, offset, row);
-    }
-    state.contentHash += weightedDifference * RowHasher.computeRowWeight(tableId, row);
+  /**
+   * Moves to a new row, whose columns are 0. The caller must write a key with {@code hash} to it.
+   *
+   * @param weightedSum the sum of {@link #weighValue} over the values that the caller will write
+   */
+  protected final void allocateRow(int hash, long weightedSum) {
+    moveTo(table.allocateRow(hash, weightedSum));
+  }
+
+  /** Removes the row, whose key had {@code hash}, once the caller has set all its columns to 0. */
+  protected final void releaseRow(int hash) {
+    table.releaseRow(slab, offset, row, hash);
+  }
+
+  protected static long weighValue(int column, long value) {
+    return value * RowHasher.computeColumnWeight(column);
   }
 }

@@ -15,6 +15,7 @@ final class RowHasher {
     return toWeight((((long) (tableId + 1) << Integer.SIZE) + row) * MULTIPLIER);
   }
 
+  /** Is short enough that both compilers reduce it to a constant. */
   static long computeColumnWeight(int column) {
     return toWeight((column + 1) * MULTIPLIER);
   }

@@ -7,7 +7,7 @@ package dev.orderpipe.stages.table;
  *
  * <p>The sizes of the slabs determine the locations, so they are part of the snapshot format.
  */
-final class Rows extends Slabs {
+class Rows extends Slabs {
   /** One long has a bit for each row of a segment, and a shift by a row selects that bit. */
   static final int SEGMENT_ROWS = Long.SIZE;
 
@@ -38,12 +38,12 @@ final class Rows extends Slabs {
     thirdKeyMask = keyColumnCount > 2 ? -1 : 0;
   }
 
-  int getColumnCount() {
+  final int getColumnCount() {
     return width - 1;
   }
 
   /** Returns the offset of column 0 of {@code row} in its slab. */
-  int getOffset(int row) {
+  final int getOffset(int row) {
     return getUnitIndex(row) * width + 1;
   }
 
@@ -52,7 +52,7 @@ final class Rows extends Slabs {
     return slab.length - 1 - parity - 2 * (getUnitIndex(row) >>> SEGMENT_SHIFT);
   }
 
-  boolean hasKey(int row, long key, long secondKey, long thirdKey) {
+  final boolean hasKey(int row, long key, long secondKey, long thirdKey) {
     long[] slab = getSlab(row);
     int offset = getOffset(row);
     return ((slab[offset] ^ key)
@@ -65,12 +65,14 @@ final class Rows extends Slabs {
    * Reads both ends of the first {@code count} of {@code rows}, or of row 0 for a negative one, so
    * that their cache misses overlap. The caller must store the result.
    */
-  long loadRows(int[] rows, int count) {
+  final long loadRows(int[] rows, int count) {
+    long[][] slabs = getAllSlabs();
+    int width = this.width;
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i] & ~(rows[i] >> (Integer.SIZE - 1));
-      long[] slab = getSlab(row);
-      int offset = getUnitIndex(row) * width;
+      long[] slab = slabs[row >>> UNIT_INDEX_BITS];
+      int offset = (row & (LARGE_SLAB_ROWS - 1)) * width;
       sum += slab[offset] + slab[offset + width - 1];
     }
     return sum;

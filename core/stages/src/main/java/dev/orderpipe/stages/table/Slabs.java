@@ -46,6 +46,11 @@ class Slabs {
     return slabs[location >>> UNIT_INDEX_BITS];
   }
 
+  /** For a loop, which then need not load the array again. */
+  final long[][] getAllSlabs() {
+    return slabs;
+  }
+
   /** Like {@link #getSlab}, for a worker. */
   final long[] getPublishedSlab(int location) {
     return publishedSlabs[location >>> UNIT_INDEX_BITS];

@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 final class TableReader {
   private final Environment environment;
   private final LongTable table;
-  private final Rows rows;
 
   /** By slab index. Another thread takes the page faults of the slabs that the load fills. */
   private final Map<Integer, long[]> allocatedSlabs = new ConcurrentHashMap<>();
@@ -29,7 +28,6 @@ final class TableReader {
   TableReader(Environment environment, LongTable table) {
     this.environment = environment;
     this.table = table;
-    rows = table.getRows();
   }
 
   /**
@@ -42,7 +40,7 @@ final class TableReader {
       PackedLongReader input = inputs.get(i);
       storedColumnCounts[i] = (int) input.readLong();
       input.checkContent(
-          storedColumnCounts[i] > 0 && storedColumnCounts[i] <= rows.getColumnCount());
+          storedColumnCounts[i] > 0 && storedColumnCounts[i] <= table.getColumnCount());
       summary =
           new TableSummary((int) input.readLong(), (int) input.readLong(), (int) input.readLong());
     }
@@ -67,13 +65,13 @@ final class TableReader {
   void readRows(List<PackedLongReader> inputs, long totalBytes) throws IOException {
     // The counts are not verified yet, but nearly every row takes more than four bytes.
     int maxRowCount = Math.clamp(totalBytes / Integer.BYTES, 0, Integer.MAX_VALUE);
-    int firstSlabIndex = rows.getSlabCount();
-    int endSlabIndex = rows.countSlabs(Math.clamp(summary.rowCount(), 0, maxRowCount));
+    int firstSlabIndex = table.getSlabCount();
+    int endSlabIndex = table.countSlabs(Math.clamp(summary.rowCount(), 0, maxRowCount));
     environment.runConcurrently(
         () -> readSegments(inputs.toArray(PackedLongReader[]::new)),
         () -> {
           for (int slabIndex = firstSlabIndex; slabIndex < endSlabIndex; slabIndex++) {
-            allocatedSlabs.computeIfAbsent(slabIndex, rows::allocateSlab);
+            allocatedSlabs.computeIfAbsent(slabIndex, table::allocateSlab);
           }
           table.getIndex().reset(Math.clamp(summary.size(), 0, maxRowCount));
         });
@@ -136,14 +134,14 @@ final class TableReader {
   private void readSegment(int segment, PackedLongReader input, int storedColumnCount)
       throws IOException {
     int firstOrdinal = segment * SEGMENT_ROWS;
-    for (int index = rows.getSlabCount(); index < rows.countSlabs(firstOrdinal + 1); index++) {
-      rows.addSlab(index, allocatedSlabs.computeIfAbsent(index, rows::allocateSlab));
+    for (int index = table.getSlabCount(); index < table.countSlabs(firstOrdinal + 1); index++) {
+      table.addSlab(index, allocatedSlabs.computeIfAbsent(index, table::allocateSlab));
     }
-    int firstRow = rows.requireUnit(firstOrdinal);
-    long[] slab = rows.getSlab(firstRow);
+    int firstRow = table.requireUnit(firstOrdinal);
+    long[] slab = table.getSlab(firstRow);
     for (long mask = input.readLong(); mask != 0; mask &= mask - 1) {
-      int offset = rows.getOffset(firstRow + Long.numberOfTrailingZeros(mask));
-      for (int column = 0; column < rows.getColumnCount(); column++) {
+      int offset = table.getOffset(firstRow + Long.numberOfTrailingZeros(mask));
+      for (int column = 0; column < table.getColumnCount(); column++) {
         slab[offset + column] = column < storedColumnCount ? input.readLong() : 0;
       }
     }

@@ -28,7 +28,7 @@ final class TableWriter {
   TableWriter(LongTable table) {
     this.table = table;
     capture = table.getCapture();
-    columnCount = table.getRows().getColumnCount();
+    columnCount = table.getColumnCount();
     segmentRows = new long[SEGMENT_ROWS * (1 + columnCount)];
   }
 

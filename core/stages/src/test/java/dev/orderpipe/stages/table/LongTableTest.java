@@ -17,7 +17,7 @@ class LongTableTest {
   void largeTableFindsEveryKeyAndReusesTheRowVacatedLast() {
     LongTable table = new LongTable(0, 1, 2, shared, 1);
     IntStream.range(0, ROW_COUNT).forEach(ordinal -> table.insertRow(new long[] {ordinal + 1, 0}));
-    assertThat(table.getIndex().getSlabs().getSlabCount()).isGreaterThan(Slabs.SMALL_SLAB_COUNT);
+    assertThat(table.getIndex().getSlabCount()).isGreaterThan(Slabs.SMALL_SLAB_COUNT);
     List<Integer> vacated = List.of(7, 1_048_575, 1_048_576, ROW_COUNT - 1);
     vacated.forEach(ordinal -> table.removeRow(table.getRowAt(ordinal)));
     assertThat(vacated).allMatch(ordinal -> table.findRow(ordinal + 1L) == LongTable.ABSENT);

@@ -43,7 +43,7 @@ class TableCaptureTest {
     if (row == LongTable.ABSENT) {
       table.insertRow(new long[] {key, 0, 0, 0, random.nextLong()});
     } else if (random.nextBoolean()) {
-      table.createCursor().moveTo(row).addToValues(2, random.nextLong(), 1);
+      table.createCursor().moveTo(row).addToValue(2, random.nextLong());
     } else {
       table.removeRow(row);
     }

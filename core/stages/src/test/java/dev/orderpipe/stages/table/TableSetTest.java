@@ -223,7 +223,7 @@ class TableSetTest {
   @Test
   void snapshotDetectsARowThatDiffersFromTheHash() {
     table.setValue(1, 1);
-    Rows rows = table.getTable().getRows();
+    Rows rows = table.getTable();
     rows.getSlab(0)[rows.getOffset(0) + 1]++;
 
     assertThatThrownBy(() -> writeSnapshot(table, () -> {}))

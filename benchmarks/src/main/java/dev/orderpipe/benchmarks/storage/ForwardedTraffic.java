@@ -17,9 +17,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 
 /**
- * Generates the order stage's output, all of which the risk stage must accept. It funds every
- * account and opens the orders. From then on, 2% of the requests are deposits, and the others are
- * equally often orders, and cancels of an open order that is chosen uniformly.
+ * Generates the order stage's output, all of which the risk stage must accept. While it funds every
+ * account and opens the orders, it also cancels some, so that the compiler sees every path. From
+ * then on, 2% of the requests are deposits, and the others are equally often orders, and cancels of
+ * an open order that is chosen uniformly.
  */
 final class ForwardedTraffic {
   static final int BATCH_SIZE = 200;
@@ -100,14 +101,15 @@ final class ForwardedTraffic {
   }
 
   private void appendNextRequest() {
-    isFilled |= fundedAccountCount == accountCount && openOrderCount == targetOrderCount;
+    isFilled |= fundedAccountCount == accountCount && openOrderCount >= targetOrderCount;
     int percentile = random.nextInt(100);
-    if (fundedAccountCount < accountCount) {
+    int cancelPercent = isFilled || openOrderCount >= targetOrderCount ? 49 : 10;
+    if (fundedAccountCount == 0 || (fundedAccountCount < accountCount && random.nextBoolean())) {
       appendRequest(RecordType.NEW_DEPOSIT, ++fundedAccountCount, 0, Long.MAX_VALUE / 2);
-    } else if (isFilled && percentile < 2) {
+    } else if (percentile >= 98) {
       appendRequest(RecordType.NEW_DEPOSIT, selectAccount(), 0, 1_000_000);
     } else if (openOrderCount == openOrders.length
-        || (isFilled && openOrderCount > 0 && percentile % 2 == 0)) {
+        || (openOrderCount > 0 && percentile < cancelPercent)) {
       int index = random.nextInt(openOrderCount);
       appendRequest(RecordType.NEW_CANCEL, openOrders[index], 0, 0);
       openOrders[index] = openOrders[--openOrderCount];
@@ -121,7 +123,8 @@ final class ForwardedTraffic {
 
   private int selectAccount() {
     boolean isHot = random.nextInt(100) < hotPercent;
-    return 1 + random.nextInt(Math.min(accountCount, isHot ? HOT_ACCOUNT_COUNT : accountCount));
+    return 1
+        + random.nextInt(Math.min(fundedAccountCount, isHot ? HOT_ACCOUNT_COUNT : accountCount));
   }
 
   private void appendRequest(RecordType type, long key, long quantity, long priceOrAmount) {

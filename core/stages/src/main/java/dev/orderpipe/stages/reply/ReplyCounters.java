@@ -29,7 +29,10 @@ final class ReplyCounters {
     unpublishedCodes |= 1L << code;
   }
 
+  /** {@code NOT_FOUND} answers a query, and so is no decision. */
   void publishCounts() {
+    unpublishedCounts[Reason.NOT_FOUND.code()] = 0;
+    unpublishedCodes &= ~(1L << Reason.NOT_FOUND.code());
     for (; unpublishedCodes != 0; unpublishedCodes &= unpublishedCodes - 1) {
       int code = Long.numberOfTrailingZeros(unpublishedCodes);
       AtomicLong metric = metricsByCode[code];

@@ -121,36 +121,38 @@ public final class ReplyStateMachine implements StateMachine {
   /** {@code input} is on the run's first record. Returns the index after its last one. */
   private int applyRun(BatchReader input, BatchWriter output, long[] stateHashes, int startIndex) {
     output.beginRun(input);
+    DecisionStore store = decisions;
+    ReplyRunWriter replies = run;
+    ReplyCounters counts = counters;
+    byte[] bytes = input.getBuffer().byteArray();
+    long sessionsHash = sessions.getContentHash();
     for (int index = startIndex; ; input.next()) {
       if (input.getType() == DecisionDecoder.TEMPLATE_ID) {
-        applyDecision(input, output);
+        int decision = bytes[input.getBodyOffset()];
+        byte reason = (byte) (decision & REASON_MASK);
+        store.append(
+            input.getSequence(),
+            (byte) (decision & ~PERMANENT_FLAG),
+            (decision & PERMANENT_FLAG) != 0);
+        StageOutputs.appendReply(output, reason);
+        counts.countReply(reason);
+        if (input.getBodyLength() == DecisionDecoder.BLOCK_LENGTH) {
+          replies.addDecision(reason);
+        } else {
+          addDetail(reason, input);
+        }
       } else {
         applyOtherRecord(input, output);
+        sessionsHash = sessions.getContentHash();
       }
-      boolean isLast = input.isLastInRun();
-      if (isLast || run.isFull()) {
+      if (input.isLastInRun() || replies.isFull()) {
         finishReplyRun(input);
+        sessionsHash = sessions.getContentHash();
       }
-      stateHashes[index++] = getStateHash();
-      if (isLast) {
+      stateHashes[index++] = store.getStateHash() + sessionsHash;
+      if (input.isLastInRun()) {
         return index;
       }
-    }
-  }
-
-  private void applyDecision(BatchReader input, BatchWriter output) {
-    int decision = input.getBuffer().getByte(input.getBodyOffset());
-    byte reason = (byte) (decision & REASON_MASK);
-    decisions.append(
-        input.getSequence(), (byte) (decision & ~PERMANENT_FLAG), (decision & PERMANENT_FLAG) != 0);
-    StageOutputs.appendReply(output, reason);
-    if (reason != NOT_FOUND) {
-      counters.countReply(reason);
-    }
-    if (input.getBodyLength() == DecisionDecoder.BLOCK_LENGTH) {
-      run.addDecision(reason);
-    } else {
-      addDetail(reason, input);
     }
   }
 

@@ -66,16 +66,21 @@ final class DecisionPage {
     return length == capacity;
   }
 
-  void appendByte(byte value) {
-    hashSum += hashByte(length, value);
+  /** Returns what it has added to the hash. */
+  long appendByte(byte value) {
+    long term = hashByte(length, value);
     bytes.put(length++, value);
+    hashSum += term;
+    return term;
   }
 
-  /** Requires that the length is a multiple of 8. */
-  void appendLong(long value) {
-    hashSum += hashWord(length, value);
+  /** Like {@link #appendByte}. Requires that the length is a multiple of 8. */
+  long appendLong(long value) {
+    long term = hashWord(length, value);
     bytes.putLong(length, value);
     length += Long.BYTES;
+    hashSum += term;
+    return term;
   }
 
   /** Fills the empty page from a snapshot. Blocking. */

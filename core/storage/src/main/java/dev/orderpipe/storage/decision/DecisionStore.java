@@ -27,6 +27,9 @@ public final class DecisionStore implements AutoCloseable {
   /** Stands for a decision that has been dropped. No stored decision has this value. */
   public static final byte NOT_KEPT = 0;
 
+  /** An arbitrary odd number, so that differences in the two logs do not cancel in the hash. */
+  private static final long PERMANENT_WEIGHT = 0xd6e8feb86659fd93L;
+
   private static final long NOT_REQUESTED = Long.MIN_VALUE;
   private static final long PENDING = Long.MAX_VALUE;
 
@@ -166,11 +169,10 @@ public final class DecisionStore implements AutoCloseable {
     Invariants.check(sequence == nextSequence, "decisions are consecutive", sequence, nextSequence);
     hasAppended = true;
     nextSequence++;
-    recentLog.appendByte(decision);
+    stateHash += 1 + recentLog.appendByte(decision);
     if (isPermanent) {
-      permanent.appendDecision(sequence, decision);
+      stateHash += PERMANENT_WEIGHT * permanent.appendDecision(sequence, decision);
     }
-    stateHash = computeStateHash();
   }
 
   /** Keeps only the permanent decisions before {@code sequence}. */
@@ -210,7 +212,7 @@ public final class DecisionStore implements AutoCloseable {
 
   private long computeStateHash() {
     return recentLog.getHashSum()
-        + Long.rotateLeft(permanentLog.getHashSum() + firstKeptSequence, Integer.SIZE)
+        + PERMANENT_WEIGHT * (permanentLog.getHashSum() + firstKeptSequence)
         + nextSequence;
   }
 

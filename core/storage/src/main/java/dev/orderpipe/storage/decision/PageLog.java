@@ -69,18 +69,23 @@ final class PageLog {
     return residentPages.size() >= MAX_RESIDENT_PAGES;
   }
 
-  void appendByte(byte value) {
-    activePage.appendByte(value);
-    if (activePage.isFull()) {
+  /** Returns what it has added to the hash, as does {@link #appendLong}. */
+  long appendByte(byte value) {
+    DecisionPage page = activePage;
+    long term = page.appendByte(value);
+    if (page.isFull()) {
       startNextPage();
     }
+    return term;
   }
 
-  void appendLong(long value) {
-    activePage.appendLong(value);
-    if (activePage.isFull()) {
+  long appendLong(long value) {
+    DecisionPage page = activePage;
+    long term = page.appendLong(value);
+    if (page.isFull()) {
       startNextPage();
     }
+    return term;
   }
 
   /** Frees the memory of old pages that have a file. */

@@ -61,11 +61,12 @@ final class PermanentDecisions {
     return DecisionStore.NOT_KEPT;
   }
 
-  void appendDecision(long sequence, byte decision) {
+  /** Returns what it has added to the hash of the log. */
+  long appendDecision(long sequence, byte decision) {
     if (log.getLayout().getOffsetInPage(log.getEndPosition()) == 0) {
       firstSequences.addLong(sequence);
     }
-    log.appendLong(createEntry(sequence, decision));
+    return log.appendLong(createEntry(sequence, decision));
   }
 
   /** Returns the number of the only page that can hold {@code sequence}, or -1. */

@@ -35,6 +35,7 @@ class Original:
 
     request: Request
     answer: Answer
+    follows_fill: bool
     filled_quantity: int = 0
     filled_value: int = 0
     is_filled: bool = False
@@ -89,6 +90,7 @@ class PartitionModel:
         self._dropped_dates: set[int] = set()
         # The dates of the orders that reached the risk stage, and cannot be known to have expired.
         self._order_dates: set[int] = set()
+        self._fill_targets: set[Key] = set()
         self._accounts: dict[int, AccountModel] = {}
         self._sequence = 0
 
@@ -156,7 +158,7 @@ class PartitionModel:
         if answer is None:
             raise Violation(f"decision: the audit has {row}, but the model expects {answers}")
         if is_recorded(row):
-            self.originals[key] = Original(request, answer)
+            self.originals[key] = Original(request, answer, key in self._fill_targets)
             self._open_date(key.day)
         return Entry(row, request, answer, flags)
 
@@ -227,7 +229,9 @@ class PartitionModel:
         if request.type == "order":
             self._order_dates.add(request.trading_day)
         elif request.type == "fill" and OUTCOMES.get(reason) == "accepted":
-            order = self.originals.get(Key(request.order_day, request.account, request.order_id))
+            target = Key(request.order_day, request.account, request.order_id)
+            self._fill_targets.add(target)
+            order = self.originals.get(target)
             if order and order.request.trading_day == request.order_day:
                 order.filled_quantity += request.quantity
                 order.filled_value += request.quantity * request.price

@@ -55,11 +55,14 @@ def describe_order(model: PartitionModel, order: Original) -> Fields:
         status = "filled"
     else:
         status = "closed" if model.expiry_sequence > (answer.sequence or 0) else "cancelled"
+    # The stored totals would include a fill that named the order before it existed.
+    may_be_closed = order.follows_fill and status in ("cancelled", "closed")
     return {
-        "has_quantities": {True, False} if status == "rejected" else True,
+        "has_quantities": {True, False} if may_be_closed or status == "rejected" else True,
+        "is_forgotten": may_be_closed,
         **format_fields(request),
         **answer._asdict(),
-        "status": status,
+        "status": {status, "closed"} if may_be_closed else status,
         "open_quantity": open_quantity,
         "filled_quantity": order.filled_quantity,
         "filled_value": format_money(order.filled_value),
@@ -79,7 +82,9 @@ def list_answers(model: PartitionModel, query: Query) -> list[Fields]:
     if query.subject == "decision":
         originals = originals or model.find_originals(key._replace(is_venue_event=True))
     if not originals:
-        return [EXPIRED if model.is_expired(query.day) else NOT_FOUND]
+        # The rejection of a FIX cancel states only that an order of that date is not open.
+        expired = EXPIRED | {"status": "closed", "trading_day": query.day}
+        return [expired if model.is_expired(query.day) else NOT_FOUND]
     original = originals[0]
     if query.subject == "decision":
         answer = original.answer._replace(duplicate=True, trading_day=query.day)._asdict()

@@ -77,7 +77,9 @@ class FixClient(Client):
         query = Query("order", request.account, request.order_id or request.id, day)
         if is_accepted and answer.duplicate:
             query = query._replace(max_sequence=answer.sequence or 0)
-        if state.get("has_quantities") is False and state.get("status") != "rejected":
+        if not state or (
+            state.get("has_quantities") is False and state.get("status") != "rejected"
+        ):
             state = {"is_forgotten": True}
         self.record_reading(start_time, query, state, sequence)
 

@@ -108,12 +108,17 @@ public final class SequencerState {
         activeVersion);
     ControlRecord applied = null;
     while (batch.next()) {
-      long expectedNumber = sessions.takeRequestNumber(batch.getSessionId());
+      long expectedNumber = sessions.getNextRequestNumber(batch.getSessionId());
       Invariants.check(
-          !batch.isFirstInRun() || batch.getRequestNumber() == expectedNumber,
+          batch.getRequestNumber() == expectedNumber,
           "a session's request numbers are consecutive",
           batch.getSessionId(),
           expectedNumber);
+      // A gateway sends no control records, so its whole run only advances its request number.
+      if (!isLegacy && Sessions.isGateway(batch.getSessionId())) {
+        batch.skipToLastInRun();
+      }
+      sessions.setNextRequestNumber(batch.getSessionId(), batch.getRequestNumber() + 1);
       ControlRecord record = isLegacy ? legacyDecoder.decodeRecord(batch) : decodeRecord();
       if (record != null) {
         applyRecord(record, index, digest);

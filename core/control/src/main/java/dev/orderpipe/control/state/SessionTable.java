@@ -85,9 +85,8 @@ public final class SessionTable {
         new Session(sequence, sessions[sessionId].nonce(), null, Session.UNKNOWN_TIME);
   }
 
-  /** Counts one logged request, and returns the number that it must have. */
-  long takeRequestNumber(int sessionId) {
-    return nextRequestNumbers[sessionId]++;
+  void setNextRequestNumber(int sessionId, long requestNumber) {
+    nextRequestNumbers[sessionId] = requestNumber;
   }
 
   void setSession(int sessionId, Session session, long nextRequestNumber) {

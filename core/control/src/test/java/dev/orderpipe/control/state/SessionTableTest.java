@@ -23,7 +23,7 @@ class SessionTableTest {
     assertThat(openSession(GATEWAY, 0, 200)).as("outdated number").isEqualTo(NO_SESSION);
     assertThat(openSession(GATEWAY, 1, 100)).as("own nonce").isEqualTo(NO_SESSION);
 
-    table.takeRequestNumber(GATEWAY);
+    table.setNextRequestNumber(GATEWAY, 1);
     assertThat(openSession(GATEWAY, 1, 200)).isEqualTo(GATEWAY);
     assertThat(table.getNextRequestNumber(GATEWAY)).isZero();
   }

@@ -22,6 +22,10 @@ final class RequestQueue {
   private long headNumber;
 
   private long tailNumber;
+
+  /** The sum of {@link BatchLayout#getReservedBytes} over the queued records. */
+  private int queuedReservedBytes;
+
   private long oldestUnanswered;
 
   /** Only the requests before this number may be stamped; see {@link PrefetchGate}. */
@@ -37,8 +41,22 @@ final class RequestQueue {
   /** Adds the records of the range, numbered from {@code firstNumber}, that the queue lacks. */
   IntakeResult offerRequests(
       long firstNumber, long oldestUnanswered, Buffer buffer, int offset, int length) {
-    int recordCount = BatchLayout.countRecords(buffer, offset, length);
-    if (recordCount < 0 || firstNumber < 0) {
+    // The only pass over a request, unless a batch or a turn ends within the queue.
+    int end = offset + length;
+    int position = offset;
+    int newOffset = offset;
+    int newReservedBytes = 0;
+    int recordCount = 0;
+    for (; position + BatchLayout.RECORD_HEADER_BYTES <= end; recordCount++) {
+      int recordLength = BatchLayout.getRecordLength(buffer, position);
+      if (firstNumber + recordCount < tailNumber) {
+        newOffset += recordLength;
+      } else {
+        newReservedBytes += BatchLayout.getReservedBytes(buffer, position);
+      }
+      position += recordLength;
+    }
+    if (position != end || firstNumber < 0) {
       return IntakeResult.MALFORMED;
     }
     if (firstNumber > tailNumber) {
@@ -50,11 +68,8 @@ final class RequestQueue {
     if (tailNumber >= getRequestLimit()) {
       return IntakeResult.NO_CREDIT;
     }
-    int position = offset;
-    for (long number = firstNumber; number < tailNumber; number++) {
-      position += BatchLayout.getRecordLength(buffer, position);
-    }
-    appendBytes(buffer, position, offset + length - position);
+    appendBytes(buffer, newOffset, end - newOffset);
+    queuedReservedBytes += newReservedBytes;
     tailNumber = firstNumber + recordCount;
     this.oldestUnanswered = Math.max(this.oldestUnanswered, oldestUnanswered);
     return IntakeResult.ACCEPTED;
@@ -78,6 +93,11 @@ final class RequestQueue {
     int reservedBytes = BatchLayout.RUN_HEADER_BYTES;
     int recordCount = 0;
     int end = head;
+    if (tailNumber <= releasedNumber && reservedBytes + queuedReservedBytes <= maxBytes) {
+      reservedBytes += queuedReservedBytes;
+      recordCount = (int) (tailNumber - headNumber);
+      end = tail;
+    }
     for (; end < tail && headNumber + recordCount < releasedNumber; recordCount++) {
       int recordBytes = BatchLayout.getReservedBytes(records, end);
       if (reservedBytes + recordBytes > maxBytes) {
@@ -92,6 +112,7 @@ final class RequestQueue {
     batch.beginRun(sessionId, headNumber, oldestUnanswered);
     batch.appendRecords(recordCount, records, head, end - head);
     headNumber += recordCount;
+    queuedReservedBytes -= reservedBytes - BatchLayout.RUN_HEADER_BYTES;
     head = end;
     if (isEmpty()) {
       head = 0;

@@ -199,7 +199,7 @@ public final class FileDisk implements Disk, Closeable {
     FileChannel readChannel = FileChannel.open(path, CREATE, READ, WRITE);
     try {
       FileChannel writeChannel = openDirect(path, WRITE, DSYNC);
-      return Linux.isAvailable()
+      return Linux.isAvailable() && fitsBlockSize()
           ? new SynchronousFile(path, readChannel, writeChannel)
           : new ChannelFile(path, readChannel, writeChannel);
     } catch (IOException e) {
@@ -211,7 +211,7 @@ public final class FileDisk implements Disk, Closeable {
   /** Uses the page cache if the file system cannot bypass it. */
   private FileChannel openDirect(Path path, OpenOption... options) throws IOException {
     try {
-      if (BLOCK_SIZE % fileStore.getBlockSize() == 0) {
+      if (fitsBlockSize()) {
         Set<OpenOption> directOptions = new HashSet<>(List.of(options));
         directOptions.add(findDirectOption());
         return FileChannel.open(path, directOptions);
@@ -220,6 +220,11 @@ public final class FileDisk implements Disk, Closeable {
       LOG.debug("The file system of {} does not support direct I/O", path, e);
     }
     return FileChannel.open(path, options);
+  }
+
+  /** Direct I/O in units of {@code BLOCK_SIZE} fails on a device with larger sectors. */
+  private boolean fitsBlockSize() throws IOException {
+    return BLOCK_SIZE % fileStore.getBlockSize() == 0;
   }
 
   /** A reference in source code causes a compiler warning that cannot be suppressed. */

@@ -70,11 +70,13 @@ final class LinuxSocket implements Poller.Socket {
     addressCodec = new SocketAddressCodec(family);
     setCommonOptions(descriptor);
     allDescriptors.add(new Descriptor(descriptor));
-    boolean hasOffload = trySetOption(SocketMessage.SOL_UDP, SocketMessage.UDP_SEGMENT, 0);
+    OffloadRoutes offloadRoutes =
+        new OffloadRoutes(
+            trySetOption(SocketMessage.SOL_UDP, SocketMessage.UDP_SEGMENT, 0), System::nanoTime);
     for (int i = 0; i < SEND_BUFFER_COUNT; i++) {
       sendBuffers[i] =
           new SegmentBuffer(
-              descriptor, this::selectSpareDescriptor, addressCodec, hasOffload, failedSends);
+              descriptor, this::selectSpareDescriptor, addressCodec, offloadRoutes, failedSends);
     }
     localAddress = bind(address);
   }

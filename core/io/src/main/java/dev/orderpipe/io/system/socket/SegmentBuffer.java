@@ -17,9 +17,10 @@ final class SegmentBuffer {
   private final int descriptor;
   private final IntSupplier spareDescriptors;
   private final SocketAddressCodec addressCodec;
-  private final boolean isOffloadSupported;
+  private final OffloadRoutes offloadRoutes;
   private final AtomicLong failedSends;
   private @Nullable InetSocketAddress target;
+  private boolean usesOffload;
   private int segmentLength;
   private int totalLength;
 
@@ -28,13 +29,13 @@ final class SegmentBuffer {
       int descriptor,
       IntSupplier spareDescriptors,
       SocketAddressCodec addressCodec,
-      boolean isOffloadSupported,
+      OffloadRoutes offloadRoutes,
       AtomicLong failedSends) {
     this.failedSends = failedSends;
     this.descriptor = descriptor;
     this.spareDescriptors = spareDescriptors;
     this.addressCodec = addressCodec;
-    this.isOffloadSupported = isOffloadSupported;
+    this.offloadRoutes = offloadRoutes;
   }
 
   boolean hasTarget(InetSocketAddress address) {
@@ -46,6 +47,7 @@ final class SegmentBuffer {
     if (!hasTarget(address) || !canAppend(length)) {
       flush();
       target = address;
+      usesOffload = offloadRoutes.allowsOffload(address);
       segmentLength = length;
     }
     message.getData().put(totalLength, data, offset, length);
@@ -60,7 +62,9 @@ final class SegmentBuffer {
     if (!sendTogether(descriptor)) {
       int spareDescriptor = spareDescriptors.getAsInt();
       if (spareDescriptor < 0) {
-        sendSeparately(descriptor);
+        if (sendSeparately(descriptor)) {
+          offloadRoutes.recordFailure(target);
+        }
       } else if (!sendTogether(spareDescriptor)) {
         sendSeparately(spareDescriptor);
       }
@@ -75,21 +79,24 @@ final class SegmentBuffer {
         : message.sendSegments(socketDescriptor, totalLength, segmentLength);
   }
 
-  /** Offload fails if the device lacks checksum offload, or if the segments exceed the MTU. */
-  private void sendSeparately(int socketDescriptor) {
+  /** Returns whether all datagrams were sent. A single one has failed already. */
+  private boolean sendSeparately(int socketDescriptor) {
+    boolean isComplete = true;
     int offset = 0;
     do {
       if (totalLength == segmentLength
           || !message.sendDatagram(
               socketDescriptor, offset, Math.min(segmentLength, totalLength - offset))) {
         failedSends.incrementAndGet();
+        isComplete = false;
       }
       offset += segmentLength;
     } while (offset < totalLength);
+    return isComplete;
   }
 
   private boolean canAppend(int length) {
-    return isOffloadSupported
+    return usesOffload
         && length > 0
         && length <= segmentLength
         && totalLength % segmentLength == 0

@@ -1,15 +1,20 @@
 package dev.orderpipe.supervisor;
 
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stops background processes. It needs no configuration, so it works if that is invalid. */
 public final class BackgroundStopper {
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundStopper.class);
   private static final Duration TERMINATE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -21,7 +26,29 @@ public final class BackgroundStopper {
         PidFile.listFiles(directory).stream()
             .filter(file -> file.path().getFileName().toString().startsWith(Supervisor.NAME_PREFIX))
             .toList();
-    return stopProcesses(supervisors) + stopProcesses(PidFile.listFiles(directory));
+    int count = stopProcesses(supervisors);
+    List<PidFile> files = PidFile.listFiles(directory);
+    count += stopProcesses(files);
+    deleteUnusedProofDirectories(directory, files);
+    return count;
+  }
+
+  /** Covers only the nodes with one of {@code files}, because others may be starting elsewhere. */
+  private static void deleteUnusedProofDirectories(
+      ClusterDirectory directory, List<PidFile> files) {
+    try {
+      ClusterConfig config = directory.readConfig();
+      for (NodeConfig node : config.getNodes()) {
+        if (files.stream()
+            .anyMatch(
+                file ->
+                    file.path().getFileName().toString().startsWith(node.getFileName() + "."))) {
+          NodeStorage.deleteUnusedProofDirectory(config, node);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot clean up shared memory", e);
+    }
   }
 
   /** Stops the background processes that own {@code files}, and returns their number. */

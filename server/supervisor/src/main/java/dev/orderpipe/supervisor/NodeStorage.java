@@ -56,6 +56,28 @@ final class NodeStorage implements Closeable {
         "orderpipe-%016x-%s".formatted(cluster.clusterId(), node.getFileName()));
   }
 
+  /**
+   * Deletes the proof directory of a node that a signal has stopped, unless it holds a proof.
+   *
+   * @throws IOException if the node runs, or the directory is another user's
+   */
+  static void deleteUnusedProofDirectory(ClusterConfig cluster, NodeConfig node)
+      throws IOException {
+    Path directory = getProofDirectory(cluster, node);
+    if (Files.exists(directory)) {
+      PrivateFiles.createInSharedDirectory(directory);
+      try (FileDisk disk = new FileDisk(directory)) {
+        if (!holdsProof(disk)) {
+          FileTrees.deleteTree(directory);
+        }
+      }
+    }
+  }
+
+  private static boolean holdsProof(FileDisk disk) throws IOException {
+    return !disk.listFiles().stream().allMatch(PROOF_OWNER_FILE::equals);
+  }
+
   NodeDisks getDisks() {
     return new NodeDisks(dataDisk, new ProofDisk(proofDisk, this::restoreProofDirectory));
   }
@@ -72,8 +94,7 @@ final class NodeStorage implements Closeable {
       if (Files.notExists(proofDirectory)) {
         return;
       }
-      if (!proofDirectory.startsWith(SHARED_MEMORY)
-          || proofDisk.listFiles().stream().allMatch(PROOF_OWNER_FILE::equals)) {
+      if (!proofDirectory.startsWith(SHARED_MEMORY) || !holdsProof(proofDisk)) {
         FileTrees.deleteTree(proofDirectory);
       }
     }

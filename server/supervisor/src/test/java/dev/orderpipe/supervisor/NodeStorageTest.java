@@ -1,14 +1,17 @@
 package dev.orderpipe.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +39,24 @@ class NodeStorageTest {
       storage.getDisks().data().open("witness", Disk.Mode.WRITE).close();
       assertThat(storage.getDisks().hasData()).isTrue();
     }
+  }
+
+  @Test
+  void deletesTheDirectoryOfAStoppedNodeUnlessItHoldsAProof(@TempDir Path directory)
+      throws IOException {
+    Path proofDirectory = NodeStorage.getProofDirectory(config, sequencer);
+    try (NodeStorage storage = NodeStorage.open(directory, config, sequencer)) {
+      Assumptions.assumeTrue(Files.exists(proofDirectory));
+      assertThatIOException()
+          .isThrownBy(() -> NodeStorage.deleteUnusedProofDirectory(config, sequencer));
+      storage.getDisks().proof().open(PROOF_FILE, Disk.Mode.WRITE).close();
+    }
+
+    NodeStorage.deleteUnusedProofDirectory(config, sequencer);
+    Files.delete(proofDirectory.resolve(PROOF_FILE));
+    NodeStorage.deleteUnusedProofDirectory(config, sequencer);
+
+    assertThat(proofDirectory).doesNotExist();
   }
 
   @Test

@@ -2,21 +2,27 @@ package dev.orderpipe.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.control.PrefetchDoneEncoder;
 import dev.orderpipe.protocol.control.ReadOverrunEncoder;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.sequencer.FakeChain.Stamp;
+import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 class PrefetchGateTest {
-  private final TestCluster cluster = new TestCluster();
+  /**
+   * The default flow window of 8 batches would limit the rate of stamps more than the gate does.
+   */
+  private final TestCluster cluster =
+      new TestCluster(LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 1024));
+
   private final TestClient heldGateway = cluster.openClient(1);
   private final TestClient otherGateway = cluster.openClient(2);
   private final List<Stamp> stamps = cluster.chains.getFirst().stamps;
@@ -78,7 +84,9 @@ class PrefetchGateTest {
   }
 
   @Test
-  @KnownIssue(cause = "at that pace its gateway would refuse new cancels", failure = "40 ms at 1,250/s.* to be less than or equal to: 66")
+  @KnownIssue(
+      cause = "at that pace its gateway would refuse new cancels",
+      failure = "40 ms at 1,250/s.* to be less than or equal to: 66")
   void aBacklogKeepsThePaceOfDiskReads() {
     assertThat(countDiskReadsOfABacklog())
         .as("40 ms at 1,250/s, and one window")

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogMember
     implements ReplicatedLog, MessageHandler, Network.BulkHandler, Closeable {
+  private static final long MAX_SLOW_MEMBER_LATENESS_NS = 2_000_000_000;
+
   private final MemberContext context;
   private final LeaderSelection selection;
   private final Agreement agreement;
@@ -180,7 +182,10 @@ public final class LogMember
   @Override
   public boolean isSlow(int slot) {
     MemberStatus member = context.members().getStatus(slot);
-    return member.isSlow() && context.members().isResponsive(member);
+    // The statuses of a very slow member are too late for the failure detector.
+    long latenessNs = context.members().getDetector(slot).getLatenessNs(context.clock().getNowNs());
+    return member.isSlow()
+        && (context.members().isResponsive(member) || latenessNs < MAX_SLOW_MEMBER_LATENESS_NS);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.orderpipe.tuning;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -17,6 +18,8 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -163,12 +166,18 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   }
 
   /**
-   * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. With
-   * too few cores, two nodes share each. They are two stages apart, so consecutive stages still
-   * overlap. Several hosts on loopback addresses are one machine, and are not pinned.
+   * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. With a
+   * core for each, the risk replicas come last, and so share one with the background threads: they
+   * make the fewest system calls. With too few cores, two nodes share each. They are two stages
+   * apart, so consecutive stages still overlap. Several hosts on loopback addresses are one
+   * machine, and are not pinned.
    */
   private int selectOwnCore(ClusterConfig cluster, NodeConfig node, int nodeCount) {
-    int nodeIndex = listLocalAddresses(cluster, node).indexOf(node.address());
+    List<InetSocketAddress> addresses = new ArrayList<>(listLocalAddresses(cluster, node));
+    if (nodeCount <= coreCount) {
+      addresses.sort(Comparator.comparing(address -> isRiskAddress(cluster, address)));
+    }
+    int nodeIndex = addresses.indexOf(node.address());
     int pinnedCoreCount =
         nodeCount <= coreCount
             ? nodeCount
@@ -181,6 +190,12 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
     return fits && nodeIndex >= 0 && !hasCpuQuota
         ? nodeIndex % pinnedCoreCount
         : PollingSettings.NO_CORE;
+  }
+
+  private static boolean isRiskAddress(ClusterConfig cluster, InetSocketAddress address) {
+    return cluster.partitions().stream()
+        .map(partition -> partition.nodeAddresses().indexOf(address))
+        .anyMatch(index -> index >= 0 && NodeId.ALL.get(index).role() == Role.RISK);
   }
 
   private static List<InetSocketAddress> listLocalAddresses(

@@ -61,7 +61,7 @@ class HostInspectorTest {
 
     assertThat(nodes)
         .map(node -> server.selectProfile(config, node).polling().ownCoreIndex())
-        .containsExactly(0, 1, 2, 3);
+        .containsExactly(0, 1, 3, 2);
     assertThat(nodes)
         .map(
             node -> new HostInspector(2, true).selectProfile(config, node).polling().ownCoreIndex())

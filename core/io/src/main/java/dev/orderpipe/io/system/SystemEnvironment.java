@@ -276,7 +276,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     if (ownCore != null && spinner.hasShortWaits()) {
       ownCore.preventHalt();
     }
-    while ((isSpinning || (ownCore != null && ownCore.isIsolated()))
+    while ((isSpinning || (ownCore != null && ownCore.isExclusive()))
         && nowNs < deadlineNs
         && state.get() == State.RUNNING
         && spinner.trySpin(nowNs)) {

@@ -9,10 +9,17 @@ import java.util.List;
  *
  * @param polling the one processor of this node's polling thread
  * @param background those of its other threads
- * @param overflow those of a worker that starves on {@code background}
- * @param isIsolated whether {@code background} excludes the processors of all polling threads
+ * @param overflow those of a thread that starves on {@code background}
  */
-record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, boolean isIsolated) {
+record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, Isolation isolation) {
+  /** Which of the machine's polling threads have a core that no other thread uses. */
+  enum Isolation {
+    NONE,
+    /** Those with the highest indexes share the background cores. */
+    PARTIAL,
+    FULL
+  }
+
   /** The background work of this many nodes fits one core at moderate rates. */
   private static final int NODES_PER_BACKGROUND_CORE = 4;
 
@@ -26,7 +33,7 @@ record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, boolea
           createMask(List.of(processors[settings.ownCoreIndex() % processors.length])),
           overflow,
           overflow,
-          /* isIsolated= */ false);
+          Isolation.NONE);
     }
 
     // Polling threads take the last processors, because some kernels pack other programs' threads
@@ -35,19 +42,20 @@ record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, boolea
     List<Integer> processors =
         (avoidsDisk ? overflow : allowed)
             .stream().boxed().sorted(Comparator.comparing(diskProcessors::get)).toList();
-    int pollingCount =
-        Math.min(
-            threadCount, processors.size() - Math.ceilDiv(threadCount, NODES_PER_BACKGROUND_CORE));
-    int backgroundCount = processors.size() - pollingCount;
-    // With four threads on three cores, the order and risk stages share one. They send the least.
-    int pollingIndex =
-        Math.round(settings.ownCoreIndex() * (pollingCount - 1f) / Math.max(1, threadCount - 1));
-    BitSet background = createMask(processors.subList(0, backgroundCount));
+    int backgroundCount =
+        Math.max(
+            processors.size() - threadCount, Math.max(1, threadCount / NODES_PER_BACKGROUND_CORE));
     return new CoreAssignment(
-        createMask(List.of(processors.get(backgroundCount + pollingIndex))),
-        background,
+        createMask(
+            List.of(
+                processors.get((backgroundCount + settings.ownCoreIndex()) % processors.size()))),
+        createMask(processors.subList(0, backgroundCount)),
         overflow,
-        /* isIsolated= */ true);
+        backgroundCount + threadCount > processors.size() ? Isolation.PARTIAL : Isolation.FULL);
+  }
+
+  boolean hasExclusivePollingCore() {
+    return isolation != Isolation.NONE && !polling.intersects(background);
   }
 
   private static BitSet createMask(List<Integer> processors) {

@@ -3,6 +3,7 @@ package dev.orderpipe.io.system.scheduling;
 import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
 
 import dev.orderpipe.io.Environment.Priority;
+import dev.orderpipe.io.system.scheduling.CoreAssignment.Isolation;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -10,19 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The core of a polling thread. Linux lets a thread that has got a core keep it until the next
- * timer tick, up to 4 ms later, whatever its priority. So where the machine has a core per node,
- * all other threads are <em>isolated</em> from the polling threads' cores, and those spin. On a
- * smaller machine they block between cycles, and workers and a spinner fill the gaps in Linux's
- * idle class. See journal/own-core.md.
+ * timer tick, up to 4 ms later. So where the machine has a core per node, polling threads spin on
+ * exclusive cores, and all other threads use the remaining ones. A polling thread without an
+ * exclusive core blocks between cycles, because only a thread that wakes up preempts others. Then
+ * those have a lower priority, and a spinner keeps the core from halting. See journal/own-core.md.
  */
 public final class OwnCore implements AutoCloseable {
-  /** Below the workers, but high enough to release the JVM's locks soon. */
-  private static final int COMPILER_NICE_VALUE = 5;
+  // On a background core that a polling thread shares. Linux's idle class would let a preempted
+  // compiler hold the JVM's locks for too long.
+  private static final int WORKER_NICE_VALUE = 10;
+  private static final int COMPILER_NICE_VALUE = 15;
 
-  /** The share of time for which a worker may wait for a core before it is promoted. */
-  private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
-
+  // The share of time for which a thread may wait for a core before it is promoted.
+  private static final double MAX_WORKER_WAIT_SHARE = 0.35;
   private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
+  private static final double MAX_COMPILER_WAIT_SHARE = 0.9;
 
   /** The workers that started before the claim, by thread ID. */
   private final Map<Integer, Priority> workerPriorities = new ConcurrentHashMap<>();
@@ -42,12 +45,8 @@ public final class OwnCore implements AutoCloseable {
         CoreAssignment.create(
             settings, ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
     // A worker that cannot leave the idle class would stall a saturated node for seconds.
-    usesIdleClass = !cores.isIsolated() && ThreadScheduling.canRaisePriority();
-    guard =
-        new StarvationGuard(
-            usesIdleClass ? MAX_IDLE_CLASS_WAIT_SHARE : MAX_ISOLATED_WAIT_SHARE,
-            this::promoteWorker,
-            this::demoteWorker);
+    usesIdleClass = cores.isolation() == Isolation.NONE && ThreadScheduling.canRaisePriority();
+    guard = new StarvationGuard(this::promoteThread, this::demoteThread);
   }
 
   /** Pins the calling thread, and moves or demotes the threads that could delay it. */
@@ -62,12 +61,16 @@ public final class OwnCore implements AutoCloseable {
         // The condition leaves the disk's spinner on its core.
         restrictThread(id, workerPriorities.get(id));
       }
-      if (cores.isIsolated() && name.contains("CompilerThre")) {
+      if (cores.isolation() == Isolation.PARTIAL && name.contains("CompilerThre")) {
         ThreadScheduling.setNiceValue(id, COMPILER_NICE_VALUE);
+        guard.watchThread(id, MAX_COMPILER_WAIT_SHARE);
       }
     }
     ThreadAffinity.setMask(CURRENT_THREAD, cores.polling());
-    if (!cores.isIsolated()) {
+    if (!cores.hasExclusivePollingCore()) {
+      if (cores.isolation() == Isolation.PARTIAL) {
+        ThreadScheduling.requestShortTimeSlice(CURRENT_THREAD);
+      }
       // The new thread inherits the pinning.
       spinner =
           new CoreSpinner(
@@ -78,9 +81,9 @@ public final class OwnCore implements AutoCloseable {
     }
   }
 
-  /** Returns whether only polling threads use this thread's core, so that it can spin. */
-  public boolean isIsolated() {
-    return claimed && cores.isIsolated();
+  /** Returns whether no other thread uses the polling thread's core, so that it can spin. */
+  public boolean isExclusive() {
+    return claimed && cores.hasExclusivePollingCore();
   }
 
   /** Undoes the pinning that the calling thread may have inherited. */
@@ -116,18 +119,24 @@ public final class OwnCore implements AutoCloseable {
   /** {@code workerPriority} is null for a thread that is no worker. */
   private void restrictThread(int threadId, @Nullable Priority workerPriority) {
     ThreadAffinity.setMask(threadId, cores.background());
-    if (cores.isIsolated() && workerPriority == Priority.LATENCY_CRITICAL) {
-      ThreadScheduling.requestShortTimeSlice(threadId);
+    if (workerPriority == null) {
+      return;
     }
-    if (cores.isIsolated()
-        ? workerPriority != null
-        : usesIdleClass && workerPriority == Priority.BACKGROUND) {
-      demoteWorker(threadId);
-      guard.watchWorker(threadId);
+    boolean isBackground = workerPriority == Priority.BACKGROUND;
+    if (cores.isolation() != Isolation.NONE) {
+      if (!isBackground) {
+        ThreadScheduling.requestShortTimeSlice(threadId);
+      } else if (cores.isolation() == Isolation.PARTIAL) {
+        ThreadScheduling.setNiceValue(threadId, WORKER_NICE_VALUE);
+      }
+      guard.watchThread(threadId, MAX_WORKER_WAIT_SHARE);
+    } else if (usesIdleClass && isBackground) {
+      demoteThread(threadId);
+      guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE);
     }
   }
 
-  private void demoteWorker(int threadId) {
+  private void demoteThread(int threadId) {
     if (usesIdleClass) {
       ThreadScheduling.enterIdleClass(threadId);
     } else {
@@ -135,7 +144,7 @@ public final class OwnCore implements AutoCloseable {
     }
   }
 
-  private void promoteWorker(int threadId) {
+  private void promoteThread(int threadId) {
     if (usesIdleClass) {
       ThreadScheduling.leaveIdleClass(threadId);
     } else {

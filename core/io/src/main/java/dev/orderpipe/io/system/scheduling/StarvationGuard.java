@@ -17,6 +17,7 @@ final class StarvationGuard implements AutoCloseable {
 
   private static final class WorkerThread {
     final int id;
+    final double maxWaitShare;
     final CounterFile statistics;
 
     /** The total time in run queues at the previous sample; unknown before the first. */
@@ -24,7 +25,8 @@ final class StarvationGuard implements AutoCloseable {
 
     long promotionEndNs = Long.MAX_VALUE;
 
-    WorkerThread(int id, Path statisticsFile) {
+    WorkerThread(int id, double maxWaitShare, Path statisticsFile) {
+      this.maxWaitShare = maxWaitShare;
       this.id = id;
       statistics = new CounterFile(statisticsFile);
     }
@@ -35,25 +37,29 @@ final class StarvationGuard implements AutoCloseable {
   /** A thread's time on a processor, and in a run queue. */
   private final long[] timesNs = new long[2];
 
-  private final double maxWaitShare;
   private final IntConsumer promoteThread;
   private final IntConsumer demoteThread;
   private long lastSampleNs;
 
-  /** A worker starves if it waits for a core for more than {@code maxWaitShare} of the time. */
-  StarvationGuard(double maxWaitShare, IntConsumer promoteThread, IntConsumer demoteThread) {
-    this.maxWaitShare = maxWaitShare;
+  StarvationGuard(IntConsumer promoteThread, IntConsumer demoteThread) {
+
     this.promoteThread = promoteThread;
     this.demoteThread = demoteThread;
   }
 
-  /** Watches a demoted thread until it ends. Thread-safe. */
-  void watchWorker(int threadId) {
-    watchWorker(threadId, Path.of("/proc/self/task", Integer.toString(threadId), "schedstat"));
+  /**
+   * Watches a demoted thread until it ends. It starves if it waits for a core for more than {@code
+   * maxWaitShare} of the time. Thread-safe.
+   */
+  void watchThread(int threadId, double maxWaitShare) {
+    watchThread(
+        threadId,
+        maxWaitShare,
+        Path.of("/proc/self/task", Integer.toString(threadId), "schedstat"));
   }
 
-  void watchWorker(int threadId, Path statisticsFile) {
-    workers.add(new WorkerThread(threadId, statisticsFile));
+  void watchThread(int threadId, double maxWaitShare, Path statisticsFile) {
+    workers.add(new WorkerThread(threadId, maxWaitShare, statisticsFile));
   }
 
   void checkWorkers(long nowNs) {
@@ -79,7 +85,7 @@ final class StarvationGuard implements AutoCloseable {
   }
 
   private void updatePromotion(WorkerThread worker, long elapsedNs, long nowNs) {
-    if (timesNs[1] - worker.waitNs > maxWaitShare * elapsedNs) {
+    if (timesNs[1] - worker.waitNs > worker.maxWaitShare * elapsedNs) {
       promoteThread.accept(worker.id);
       worker.promotionEndNs = nowNs + PROMOTION_NS;
     } else if (nowNs >= worker.promotionEndNs) {

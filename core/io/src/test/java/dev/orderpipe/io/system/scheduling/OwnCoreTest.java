@@ -54,7 +54,8 @@ class OwnCoreTest {
       }
 
       assertThat(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD)).isEqualTo(cores.polling());
-      boolean isDemoted = !cores.isIsolated() && ThreadScheduling.canRaisePriority();
+      boolean isDemoted =
+          cores.isolation() == CoreAssignment.Isolation.NONE && ThreadScheduling.canRaisePriority();
       assertThat(workerState)
           .containsExactly(cores.background(), isDemoted ? SCHED_IDLE : SCHED_OTHER);
     }

@@ -24,9 +24,8 @@ class StarvationGuardTest {
     Assumptions.assumeTrue(Linux.isAvailable());
     Path file = Files.createFile(directory.resolve("schedstat"));
     try (StarvationGuard guard =
-        new StarvationGuard(
-            0.5, id -> events.add("promote " + id), id -> events.add("demote " + id))) {
-      guard.watchWorker(7, file);
+        new StarvationGuard(id -> events.add("promote " + id), id -> events.add("demote " + id))) {
+      guard.watchThread(7, /* maxWaitShare= */ 0.5, file);
       takeSample(guard, file, INTERVAL_NS, /* waitNs= */ 0);
       takeSample(guard, file, INTERVAL_NS, INTERVAL_NS / 2);
       takeSample(guard, file, 4 * INTERVAL_NS, INTERVAL_NS);

@@ -65,7 +65,7 @@ public final class LinkSender implements Agent, MessageHandler {
     message = new Buffer(transport.getMaxNodeMessageLength());
     allocator = new ChunkAllocator(settings.ringBytes());
     preallocator = new ChunkPreallocator(environment, allocator);
-    ring = new BatchWindow(allocator, settings.maxBatches());
+    ring = new BatchWindow(allocator, settings.getMaxRingBatches());
     retransmitter =
         new Retransmitter(environment, transport, ring, settings.repairBytesPerSecond());
   }

@@ -8,7 +8,7 @@ import static dev.orderpipe.protocol.Ranges.checkAtLeast;
  * @param ringBytes the capacity of the sender's retransmission ring
  * @param maxRingBytes the capacity up to which {@link LinkSender#growRing} extends the ring
  * @param windowBytes the capacity of the receiver's window of unconsumed batches
- * @param maxBatches the most batches in the ring, and in the window
+ * @param maxBatches the most batches in the window, and in a ring of {@code ringBytes}
  * @param repairBytesPerSecond the retransmission budget of one sender for one receiver
  * @param ejectedRepairBytesPerSecond that budget while the receiver is ejected
  */
@@ -45,6 +45,11 @@ public record LinkSettings(
         maxBatches,
         repairBytesPerSecond,
         ejectedRepairBytesPerSecond);
+  }
+
+  /** Returns the most batches in a ring of {@code maxRingBytes}, whose batches are longer. */
+  int getMaxRingBatches() {
+    return maxBatches * Math.clamp(maxRingBytes / ringBytes / 2, 1, Integer.MAX_VALUE / maxBatches);
   }
 
   public LinkSettings withMaxRingBytes(long bytes) {

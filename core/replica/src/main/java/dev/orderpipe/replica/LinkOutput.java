@@ -2,6 +2,7 @@ package dev.orderpipe.replica;
 
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.multicast.LinkSender;
+import dev.orderpipe.multicast.RingSizer;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -12,6 +13,7 @@ import dev.orderpipe.replica.stage.StreamPosition;
 
 /** Emits a stage's output, and the marks of its input, to the next group. */
 final class LinkOutput implements StageOutput {
+  private final RingSizer ringSizer = new RingSizer();
   private final Role downstream;
   private final LinkSender sender;
   private final LinkReceiver input;
@@ -43,6 +45,10 @@ final class LinkOutput implements StageOutput {
     long digest = applier.getOutputDigest();
     Buffer payload = applier.getOutput().getBuffer();
     int length = applier.getOutput().getLength();
+    // The risk stage's output is so short that the initial ring holds seconds of it at any rate.
+    if (downstream == Role.RISK) {
+      sender.growRing(ringSizer.recordBatch(payload, 0, length));
+    }
     sender.publish(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
     if (view.isAvailable() && !catchUp.isCaughtUp()) {
       // Both peers are live and have sent this batch already.

@@ -17,6 +17,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.multicast.LinkSender;
+import dev.orderpipe.multicast.RingSizer;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
@@ -36,7 +37,6 @@ import dev.orderpipe.sequencer.session.SessionIntake;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Emitter;
 import dev.orderpipe.sequencer.stream.FlowWindow;
-import dev.orderpipe.sequencer.stream.RingSizer;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +101,14 @@ public final class SequencerService implements NodeService, LogListener {
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits =
         new CommitHandler(
-            committed, log, emitter, monitor, clients, migration, transport.getActiveVersion(), metrics);
+            committed,
+            log,
+            emitter,
+            monitor,
+            clients,
+            migration,
+            transport.getActiveVersion(),
+            metrics);
     router = new MessageRouter(clients, monitor, batching, link);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =

@@ -89,8 +89,10 @@ public record NodeSettings(
   public NodeSettings withMemoryBudget(MemoryBudget budget, LongSupplier tableCapacity) {
     return new NodeSettings(
         log,
-        sequencer.withMaxRingBytes(budget.getSequencerRingBytes()),
-        replica.withMemory(createLinkSettings(budget.getRingBytes()), tableCapacity),
+        sequencer.withMaxRingBytes(budget.getMaxRingBytes()),
+        replica.withMemory(
+            createLinkSettings(budget.getRingBytes()).withMaxRingBytes(budget.getMaxRingBytes()),
+            tableCapacity),
         StorageSettings.createDefault(budget.getIndexMemoryBytes()),
         profile);
   }

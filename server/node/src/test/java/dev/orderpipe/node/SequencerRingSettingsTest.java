@@ -30,7 +30,7 @@ class SequencerRingSettingsTest {
     LinkSettings link =
         NodeSettings.createDefault(config, 0).withMemoryBudget(budget, () -> 1).sequencer().link();
 
-    assertThat(link.maxRingBytes()).isEqualTo(budget.getSequencerRingBytes());
+    assertThat(link.maxRingBytes()).isEqualTo(budget.getMaxRingBytes());
     assertThat(link.ringBytes())
         .isEqualTo((long) config.limits().ringMib() << 20)
         .isLessThan(link.maxRingBytes());

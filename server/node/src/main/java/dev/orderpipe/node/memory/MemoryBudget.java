@@ -51,6 +51,7 @@ public final class MemoryBudget {
   /** A locator of 2.75 bytes, and a sixteenth more for the reserve of cancels and fills. */
   private static final long BYTES_PER_UNDATED_ID = 3;
 
+  private static final int MAX_RING_GROWTH_FACTOR = 8;
   private static final long MIN_RING_BYTES = 16 * MIB;
 
   /** The least that a risk replica's tables get. */
@@ -122,19 +123,20 @@ public final class MemoryBudget {
   }
 
   /**
-   * Returns the capacity of each sequencer's ring. At peak load one of the usual size holds about 2
-   * s, in which a newly started order replica cannot repair its gaps. So a large machine adds to
-   * it.
+   * Returns the capacity up to which the rings of sequencers and order replicas grow with the rate.
+   * At 4,000,000 requests/s one of the usual size holds under a second, in which a newly started
+   * replica cannot repair its gaps. So a large machine adds to it.
    */
-  public long getSequencerRingBytes() {
+  public long getMaxRingBytes() {
     long ringBytes = getRingBytes();
     long surplusBytes = getMachineSurplusBytes(computeMinBytes(planned, ringBytes));
     long extendedBytes =
         Math.min(
             memory.maxHeapBytes() / 8,
-            ringBytes + surplusBytes / 16 / Math.max(1, planned.sequencers()));
+            ringBytes
+                + surplusBytes / 32 / Math.max(1, planned.sequencers() + planned.orderReplicas()));
 
-    return Math.clamp(extendedBytes, ringBytes, 3 * ringBytes);
+    return Math.clamp(extendedBytes, ringBytes, MAX_RING_GROWTH_FACTOR * ringBytes);
   }
 
   /** Returns the memory cap of the locators of each order replica's index. */
@@ -188,7 +190,7 @@ public final class MemoryBudget {
 
   private long getReservedBytes() {
     return computeMinBytes(current, getRingBytes())
-        + current.sequencers() * (getSequencerRingBytes() - getRingBytes());
+        + (current.sequencers() + current.orderReplicas()) * (getMaxRingBytes() - getRingBytes());
   }
 
   /** All roles get the same heap, so this is the greatest need of any. */

@@ -39,7 +39,7 @@ class MemoryBudgetTest {
     "4, 4, 3400000, 240000000",
     "4, 16, 29000000, 1400000000",
     "12, 8, 1900000, 120000000",
-    "12, 32, 18000000, 1400000000"
+    "12, 32, 18000000, 1300000000"
   })
   void holdsTheDocumentedOpenOrdersAndUndatedIds(
       int nodeCount, int machineGib, long orderCount, long idCount) {
@@ -89,7 +89,7 @@ class MemoryBudgetTest {
     int permanentIndexMib = budget.getUndatedIdCapacity() * 17 / 16 < 1 << 20 ? 56 : 168;
     long fixedBytes =
         (12 * 128 + 3L * permanentIndexMib) * MIB + 3 * MemoryBudget.DATED_INDEX_BYTES;
-    long linkBytes = 3 * budget.getSequencerRingBytes() + (9 + 3 * 4) * budget.getRingBytes();
+    long linkBytes = 6 * budget.getMaxRingBytes() + (6 + 3 * 4) * budget.getRingBytes();
     long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
 
     assertThat(budget.findShortage()).isEmpty();
@@ -133,16 +133,16 @@ class MemoryBudgetTest {
 
     assertThat(last.findShortage()).isEmpty();
     assertThat(first.getRingBytes()).isEqualTo(last.getRingBytes()).isLessThan(64 * MIB);
-    assertThat(first.getSequencerRingBytes()).isEqualTo(last.getSequencerRingBytes());
+    assertThat(first.getMaxRingBytes()).isEqualTo(last.getMaxRingBytes());
   }
 
   @Test
-  void onlyALargeMachineExtendsTheSequencersRing() {
-    assertThat(createBudget(16 * GIB, SERVERS, SERVERS.getFirst()).getSequencerRingBytes())
-        .isEqualTo(192 << 20);
-    assertThat(createServerBudget(16 * GIB, GIB / 4).getSequencerRingBytes()).isEqualTo(32 << 20);
+  void onlyALargeMachineExtendsTheRings() {
+    assertThat(createBudget(64 * GIB, SERVERS, SERVERS.getFirst()).getMaxRingBytes())
+        .isEqualTo(512 << 20);
+    assertThat(createServerBudget(16 * GIB, GIB / 4).getMaxRingBytes()).isEqualTo(32 << 20);
     MemoryBudget minimal = createBudget(3814 * MIB, LOOPBACK_HOSTS, "127.0.0.1");
-    assertThat(minimal.getSequencerRingBytes()).isLessThan(minimal.getRingBytes() + MIB);
+    assertThat(minimal.getMaxRingBytes()).isLessThan(minimal.getRingBytes() + MIB);
   }
 
   @Test

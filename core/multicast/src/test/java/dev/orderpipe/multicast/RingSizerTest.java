@@ -1,4 +1,4 @@
-package dev.orderpipe.sequencer.stream;
+package dev.orderpipe.multicast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

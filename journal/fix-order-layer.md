@@ -46,7 +46,8 @@ days and step, gateways pause and crash, and the cluster's clocks cross boundari
 | A cancel's OrderID has the cancel's date | 0 at first. With a check that every OrderID names an accepted order: 4 of 6 |
 
 Writing that checker showed one more wrong OrderID: a repeated cancel of a forgotten order used the cancel's own date, which
-can name a later, open order. It now has `NONE`.
+can name a later, open order. It now has `NONE`. The Python check found the same for an order that had been rejected as
+`id_in_use` before the cancel, and which the status query returns first.
 
 The Python check lost its three ways of dating a row, and `day_unproven`. It used `end-of-day` to change the day; it now moves
 all clocks to just before the scheduled boundary, and reads the exact sequence number of the change from `status`. Inferring

@@ -97,9 +97,10 @@ def list_answers(model: PartitionModel, query: Query) -> list[Fields]:
 
 
 def bound_answer(answer: Fields, query: Query) -> Fields:
-    """A repeated acceptance proves that its order existed, and that a later one is another."""
-    is_other = query.max_sequence and answer.get("sequence", math.inf) > query.max_sequence
-    return EXPIRED if is_other else answer
+    """A repeated acceptance proves that its order was accepted, and precedes it."""
+    is_later = answer.get("sequence", math.inf) > query.max_sequence
+    is_other = is_later or answer.get("status") == "rejected"
+    return EXPIRED if query.max_sequence and is_other else answer
 
 
 def find_wrong_fields(fields: Fields, expected_fields: Fields) -> Iterator[str]:

@@ -106,6 +106,15 @@ class FixTradingDayTest {
   }
 
   @Test
+  void aRepeatedCancelIgnoresARejectedOrderWithTheId() {
+    connection.sendMessage('F', 2, "97=Y|" + CANCEL);
+    pipeline.answerCall(TODAY, Reason.OK, true);
+    pipeline.answerStatusQuery(OrderStatus.REJECTED, Reason.ID_IN_USE);
+
+    connection.expectMessage("150=4", "39=4", "37=NONE");
+  }
+
+  @Test
   void aCancelOfAnExpiredDatesOrderIsTooLate() {
     connection.sendMessage('F', 2, CANCEL + "|37=20270101-1-A");
     pipeline.answerCall(TODAY, Reason.UNKNOWN_ORDER, false);

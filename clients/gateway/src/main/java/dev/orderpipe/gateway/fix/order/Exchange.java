@@ -8,6 +8,7 @@ import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.time.Instant;
@@ -228,11 +229,17 @@ final class Exchange {
       if (!answer.isRejected()) {
         answer.setUndecided(reason);
       }
-    } else if (isExpired
-        || (isRepeatedAcceptance && (status == null || status.sequence() > answer.sequence))) {
+    } else if (isExpired || (isRepeatedAcceptance && !mayBeDecidedOrder(status))) {
       answer.setExpiredOrder();
     } else if (status != null) {
       answer.setOrder(status);
     }
+  }
+
+  /** An order of another date can have the ClOrdID that a repeated acceptance names. */
+  private boolean mayBeDecidedOrder(@Nullable OrderState order) {
+    return order != null
+        && order.sequence() <= answer.sequence
+        && order.status() != OrderStatus.REJECTED;
   }
 }

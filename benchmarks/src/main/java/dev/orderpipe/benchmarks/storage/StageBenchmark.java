@@ -9,6 +9,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
@@ -78,6 +79,12 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
   @Option(names = "--order-only", description = "Omits the risk and reply stages.")
   private boolean isOrderOnly;
 
+  @Option(names = "--plan-ahead", description = "Lets a second thread plan the next batch.")
+  private boolean plansAhead;
+
+  private final Buffer payloadCopy = new Buffer(0);
+  private final BatchReader batchCopy = new BatchReader();
+  private BatchReader laterBatch = stageOutput;
   private Supplier<BatchReader> traffic = BatchReader::new;
   private BatchReader batch = stageOutput;
   private int stageIndex;
@@ -105,7 +112,8 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
                 massCancelStart,
                 account -> Math.floorMod(account, 100) < datedPercent)
             ::createBatch;
-    batch = traffic.get();
+    laterBatch = traffic.get();
+    batch = takeNextBatch();
     try (FileDisk disk = new FileDisk(directory);
         SystemEnvironment environment = new SystemEnvironment()) {
       addStages(environment, new FileStore(disk));
@@ -140,6 +148,9 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
       }
       stageStartNs = clock.getMonotonicNs();
       nextBatchNs = stageIndex == 0 ? nowNs + BATCH_SIZE * 1_000_000_000L / rate : nextBatchNs;
+      if (plansAhead && stageIndex == 0) {
+        stages.getFirst().machine.planAhead(laterBatch);
+      }
     }
     TimedStage stage = stages.get(stageIndex);
     try {
@@ -171,9 +182,16 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
       generatorNs.reset();
     }
     long startNs = clock.getMonotonicNs();
-    BatchReader nextBatch = traffic.get();
+    BatchReader nextBatch = takeNextBatch();
     generatorNs.recordValue(clock.getMonotonicNs() - startNs);
     return nextBatch;
+  }
+
+  /** The generator stays one batch ahead, as a link with a backlog does. */
+  private BatchReader takeNextBatch() {
+    batchCopy.wrap(payloadCopy, 0, laterBatch.copyPayloadTo(payloadCopy));
+    laterBatch = traffic.get();
+    return batchCopy;
   }
 
   @Override

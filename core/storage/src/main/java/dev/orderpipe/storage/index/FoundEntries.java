@@ -41,7 +41,7 @@ final class FoundEntries {
   }
 
   @Nullable FoundEntry findEntry(int tableId, long keyHigh, int keyLow) {
-    FoundEntry entry = chains[getChainIndex(keyHigh)];
+    FoundEntry entry = count == 0 ? null : chains[getChainIndex(keyHigh)];
     while (entry != null
         && (entry.keyHigh != keyHigh || entry.keyLow != keyLow || entry.tableId != tableId)) {
       entry = entry.next;

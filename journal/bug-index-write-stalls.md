@@ -30,3 +30,5 @@ The archive's writes are urgent in that period, so all three replicas write unpa
 and one to two runs are cached instead of three. By then the archive usually takes only requests that move money.
 
 **Test.** `ArchiveBacklogTest`. With the writer suspended, the archive took 512 further entries where a day took 4,096.
+
+**Later.** The archive is gone with [the new identity rule](request-identity-by-date.md), and a flush may take [twice as long](order-stage-batches.md#background-work).

@@ -194,6 +194,8 @@ every 4,000,000 IDs.
 
 ## Reference
 
+This describes `202164c2`. [Tables by date](request-identity-by-date.md) and [batches](order-stage-batches.md) changed it later.
+
 ### Request index
 
 A key is 96 bits of SipHash-1-3 over the account and the ID, under a secret from the log. An entry holds the key, the first

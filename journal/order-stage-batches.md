@@ -50,7 +50,7 @@ From `perf`, on a busy core. The limit is a prototype without validation, dates,
 | Rules, search and insert | 125 | 90 |
 | Digests | 10 | 14 |
 
-The first version's profile was taken at a slower moment: its generator took 510 ns, against 440. So the stage is at 2.1 times the prototype.
+The two profiles are single runs at different moments, and unchanged code differs by up to a third between them. On a quiet core the stage takes 2.1 times the prototype's time.
 What stands in the way is SipHash, which the keys of migrated orders fix, and about one mispredicted type or ID form per request.
 
 ## Changes

@@ -117,10 +117,14 @@ final class Leader {
         intake.getPrefetchGates().getNextDeadlineNs());
   }
 
-  /** It waits for the boundaries, so that a close which the downtime has delayed precedes it. */
-  private static boolean needsMigratedCheckpoint(SequencerState state) {
+  /**
+   * It follows the boundaries, so that a close which the downtime has delayed precedes it. It also
+   * waits for the stages, whose replay and conversion can outlast the timeout of a checkpoint.
+   */
+  private boolean needsMigratedCheckpoint(SequencerState state) {
     return state.lacksMigratedCheckpoint()
-        && !state.getCalendar().getBoundaries().ranges().isEmpty();
+        && !state.getCalendar().getBoundaries().ranges().isEmpty()
+        && monitor.getMajorityIndex(Role.REPLY) >= log.getLastIndex();
   }
 
   private boolean stampMigrationEntry() {

@@ -41,8 +41,8 @@ four rounds of a 64-bit mixer, and the tag that marked orders, which took 8 byte
 
 ## What remains
 
-- While the permanent table is full, an undated retry of a dated request is answered without a copy. If its date is then dropped and
-  the capacity raised, the same request executes, although its sender already had a decision. Rejecting it instead would deny an accepted request.
+- At first a full permanent table answered an undated retry of a dated request without a copy. Once its date was dropped and the capacity raised, that
+  request executed. `day_required` would report a live order as rejected, so the copy now ignores the capacity.
 - An undated request takes one more lookup per kept date; see [the costs](order-stage-batches.md).
 - If clocks stay a week ahead across two boundaries while clients send those dates, the real date is dropped. Until the next real date,
   only undated requests execute.

@@ -185,17 +185,18 @@ final class IdentityRules {
         record.tags);
   }
 
-  /** Without it, the same undated request would execute once the date of {@code original} drops. */
+  /**
+   * Without it, the same undated request would execute once the date of {@code original} drops. So
+   * it ignores the capacity, beyond which the index only reads more from its files.
+   */
   private void insertAlias(PlannedRecord record, FoundEntry original) {
-    if (hasPermanentCapacity(record.kind)) {
-      index.insertEntry(
-          PERMANENT_TABLE,
-          record.keyHigh,
-          record.keyLow,
-          original.getSequence(),
-          original.getFingerprint(),
-          original.getTags() | Fingerprints.ALIAS_TAG);
-    }
+    index.insertEntry(
+        PERMANENT_TABLE,
+        record.keyHigh,
+        record.keyLow,
+        original.getSequence(),
+        original.getFingerprint(),
+        original.getTags() | Fingerprints.ALIAS_TAG);
   }
 
   private boolean hasPermanentCapacity(byte kind) {

@@ -248,6 +248,25 @@ class RequestIdentityTest {
   }
 
   @Test
+  void undatedRetryThatAFullIndexAnsweredNeverExecutes() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9  | calendar
+        2 | limit 1           | copy
+        3 | deposit 0 X       | new permanent
+        4 | deposit 10 A      | new
+        5 | deposit 0 A       | retry 4
+        6 | calendar 11 11 10 | calendar keeps 4
+        7 | deposit 11 B      | new
+        8 | calendar 12 12 11 | calendar keeps 4
+        9 | deposit 12 C      | new
+        10| deposit 10 A      | day_expired
+        11| limit 100         | copy
+        12| deposit 0 A       | retry 4
+        """);
+  }
+
+  @Test
   void venueEventsHaveTheirOwnKeys() throws IOException {
     IdentityTable.assertOutputs(
         """

@@ -12,8 +12,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The identity rule of {@code docs/requests.md}, over plain values. It shares no code with the order
- * stage, and forgets no key, so it finds a second execution at any age.
+ * The identity rule of {@code docs/requests.md}, over plain values. It shares no code with the
+ * order stage, and forgets no key, so it finds a second execution at any age.
  */
 final class IdentityModel {
   /** What the reply stage answered. {@code originalSequence} is 0 unless it is a duplicate. */
@@ -180,9 +180,7 @@ final class IdentityModel {
     if (explanations.isEmpty()) {
       throw createFailure("its ID has " + originals, request, reply);
     }
-    if (undatedDecisions.containsKey(id) || !isUndatedIndexFull(request.type())) {
-      undatedDecisions.put(id, explanations);
-    }
+    undatedDecisions.put(id, explanations);
     return false;
   }
 

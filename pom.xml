@@ -258,11 +258,6 @@
       </dependency>
       <dependency>
         <groupId>com.paritytrading.philadelphia</groupId>
-        <artifactId>philadelphia-core</artifactId>
-        <version>2.0.0</version>
-      </dependency>
-      <dependency>
-        <groupId>com.paritytrading.philadelphia</groupId>
         <artifactId>philadelphia-fix44</artifactId>
         <version>2.0.0</version>
       </dependency>

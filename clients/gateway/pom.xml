@@ -21,10 +21,6 @@
     </dependency>
     <dependency>
       <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.paritytrading.philadelphia</groupId>
       <artifactId>philadelphia-fix44</artifactId>
     </dependency>
     <dependency>

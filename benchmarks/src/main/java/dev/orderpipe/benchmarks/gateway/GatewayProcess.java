@@ -2,6 +2,7 @@ package dev.orderpipe.benchmarks.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,10 @@ final class GatewayProcess implements AutoCloseable {
   /** Returns when the gateway is ready. Its log is gateway.log in {@code directory}. */
   GatewayProcess(Path directory, int firstCore, int coreCount, String option) throws IOException {
     Path logFile = directory.resolve("gateway.log");
+    // Growing a store costs more than overwriting it.
+    if (Files.exists(directory.resolve("fix-sessions"))) {
+      FileTrees.deleteTree(directory.resolve("fix-sessions"));
+    }
     String cores = firstCore + "-" + (firstCore + coreCount - 1);
     process =
         new ProcessBuilder(

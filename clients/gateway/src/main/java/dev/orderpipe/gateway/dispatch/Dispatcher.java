@@ -4,16 +4,20 @@ import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Shares one cluster session between the front ends, and routes each result to its listener. */
@@ -24,7 +28,10 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   private static final int MAX_PENDING_CALLS = 16_384;
 
   /** One entry per request that the library holds, which its queue capacity bounds. */
-  private final Long2ObjectHashMap<Listener> listenersByTag = new Long2ObjectHashMap<>();
+  private final List<@Nullable Listener> listenersByTag = new ArrayList<>();
+
+  /** The indexes of {@link #listenersByTag} that are free. The latest one is still in the cache. */
+  private final IntArrayList freeTags = new IntArrayList();
 
   /** The calls that the polling thread has yet to submit. */
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
@@ -32,7 +39,6 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   private final Environment environment;
   private final Gateway gateway;
   private final long clusterId;
-  private long nextTag;
   private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
@@ -41,12 +47,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
       throws IOException {
     this.environment = environment;
     clusterId = access.config().clusterId();
-    gateway =
-        new Gateway(
-            environment,
-            access,
-            settings,
-            (tag, result) -> listenersByTag.remove(tag).onResult(result));
+    gateway = new Gateway(environment, access, settings, this::onResult);
   }
 
   /** See {@link Gateway#finishConnect}. */
@@ -65,9 +66,14 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   @Override
   public @Nullable Reason submitRequest(Request request, Listener listener) {
-    Reason refusal = gateway.submit(request, nextTag);
+    if (freeTags.isEmpty()) {
+      freeTags.addInt(listenersByTag.size());
+      listenersByTag.add(null);
+    }
+    int lastIndex = freeTags.size() - 1;
+    Reason refusal = gateway.submit(request, freeTags.getInt(lastIndex));
     if (refusal == null) {
-      listenersByTag.put(nextTag++, listener);
+      listenersByTag.set(freeTags.fastUnorderedRemove(lastIndex), listener);
     }
     return refusal;
   }
@@ -142,6 +148,12 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     refusalReason = Reason.CLOSED;
     refuseCalls();
     gateway.close();
+  }
+
+  private void onResult(long tag, Result result) {
+    Listener listener = Objects.requireNonNull(listenersByTag.set((int) tag, null));
+    freeTags.addInt((int) tag);
+    listener.onResult(result);
   }
 
   private void startCall(Call call) {

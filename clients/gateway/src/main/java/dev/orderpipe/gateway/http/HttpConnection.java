@@ -4,14 +4,13 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.gateway.monitoring.ClientMetrics;
 import dev.orderpipe.gateway.monitoring.ClientMetrics.Metric;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,10 +20,13 @@ import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -56,6 +58,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** Closing with unread input resets the connection, which can discard the response. */
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
+
+  /** No header of a response repeats any input. */
+  private static final HttpHeadersFactory RESPONSE_HEADERS =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
   private record DateHeader(long epochSecond, AsciiString text) {}
 
@@ -236,18 +242,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private FullHttpResponse encodeResponse(Response response) {
-    ByteBuf body =
-        isHead ? Unpooled.EMPTY_BUFFER : ByteBufUtil.writeUtf8(channel.alloc(), response.body());
+    byte[] body = response.body().getBytes(UTF_8);
     FullHttpResponse message =
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), body);
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            isHead ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body),
+            RESPONSE_HEADERS.newHeaders(),
+            EmptyHttpHeaders.INSTANCE);
     message
         .headers()
         .add(HttpHeaderNames.DATE, formatDate())
         .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-        .addInt(
-            HttpHeaderNames.CONTENT_LENGTH,
-            isHead ? ByteBufUtil.utf8Bytes(response.body()) : body.readableBytes())
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
         .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .add(
             HttpHeaderNames.CONNECTION,

@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.http;
 
-import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -33,13 +32,7 @@ record Response(int status, String contentType, String body, Map<String, String>
   static Response fromAnswer(Answer answer) {
     return switch (answer) {
       case Answer.Decided(Result result) ->
-          new Response(
-              HTTP_OK,
-              describeReason(result.getReason())
-                  .put("partition", result.getPartition())
-                  .put("sequence", result.getSequence())
-                  .put("duplicate", result.isDuplicate())
-                  .put("trading_day", result.getTradingDay()));
+          new Response(HTTP_OK, JSON, formatDecision(result), Map.of());
       case Answer.Undecided(Reason reason) ->
           new Response(selectUndecidedStatus(reason), describeReason(reason));
     };
@@ -85,6 +78,23 @@ record Response(int status, String contentType, String body, Map<String, String>
         : new Response(
             refusalReason == Reason.LOW_DISK ? HTTP_OK : HTTP_UNAVAILABLE,
             body.put("reason", refusalReason.toString()));
+  }
+
+  /** Most responses are decisions. No value needs escaping, and Jackson takes far longer. */
+  private static String formatDecision(Result result) {
+    return "{\"outcome\":\""
+        + result.getOutcome()
+        + "\",\"reason\":\""
+        + result.getReason()
+        + "\",\"partition\":"
+        + result.getPartition()
+        + ",\"sequence\":"
+        + result.getSequence()
+        + ",\"duplicate\":"
+        + result.isDuplicate()
+        + ",\"trading_day\":"
+        + result.getTradingDay()
+        + "}\n";
   }
 
   /** Clients retry on 5xx, and no retry can resolve an expired day. */

@@ -32,6 +32,11 @@ public final class ClientMetrics {
     values.addAndGet(metric.ordinal(), delta);
   }
 
+  /** For a metric that only one thread changes. It is cheaper, because it needs no fence. */
+  public void addValueExclusively(Metric metric, long delta) {
+    values.setOpaque(metric.ordinal(), values.getPlain(metric.ordinal()) + delta);
+  }
+
   public long getValue(Metric metric) {
     return values.get(metric.ordinal());
   }

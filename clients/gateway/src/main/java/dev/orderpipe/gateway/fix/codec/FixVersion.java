@@ -1,5 +1,7 @@
 package dev.orderpipe.gateway.fix.codec;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 /** The supported values of BeginString(8). */
 public enum FixVersion {
   FIX_4_2(42, "FIX.4.2"),
@@ -11,11 +13,12 @@ public enum FixVersion {
   public final String beginString;
 
   /** What precedes the digits of BodyLength(9). */
-  final String prefix;
+  @SuppressWarnings("ImmutableEnumChecker")
+  final byte[] prefix;
 
   FixVersion(int code, String beginString) {
     this.code = code;
     this.beginString = beginString;
-    prefix = "8=" + beginString + "\0019=";
+    prefix = ("8=" + beginString + "\0019=").getBytes(US_ASCII);
   }
 }

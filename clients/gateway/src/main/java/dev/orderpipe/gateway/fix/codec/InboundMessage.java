@@ -1,8 +1,10 @@
 package dev.orderpipe.gateway.fix.codec;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.net.Endpoint;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,37 +18,58 @@ public final class InboundMessage {
   /** Above every tag of FIX 4.4. */
   static final int TAG_LIMIT = 1024;
 
+  private static final int MAX_FIELD_COUNT = 256;
   private static final short ABSENT = 0;
   private static final short REPEATED = -1;
 
   /** A field's index plus 1, or one of the two constants. */
   private final short[] positionsByTag = new short[TAG_LIMIT];
 
-  private final FIXMessage fields;
+  /** The body, a delimiter that ends every search, and padding for the search's last word. */
+  private final byte[] bytes = new byte[Endpoint.MAX_MESSAGE_BYTES + Long.BYTES];
+
+  private final int[] tags = new int[MAX_FIELD_COUNT];
+  private final FieldValue[] values = new FieldValue[MAX_FIELD_COUNT];
+  private final TimestampParser timestampParser = new TimestampParser();
+  private int fieldCount;
   private FixVersion version = FixVersion.FIX_4_4;
   private int byteCount;
 
-  InboundMessage(FIXMessage fields) {
-    this.fields = fields;
+  InboundMessage() {
+    Arrays.setAll(values, _ -> new FieldValue(bytes));
   }
 
-  /** Call it when all fields have been read. */
-  void indexFields(FixVersion messageVersion, int messageBytes) {
+  void setHeader(FixVersion messageVersion, int messageBytes) {
     version = messageVersion;
     byteCount = messageBytes;
-    for (int index = 0; index < fields.getFieldCount(); index++) {
-      int tag = fields.tagAt(index);
-      if (tag < TAG_LIMIT) {
-        positionsByTag[tag] = positionsByTag[tag] == ABSENT ? (short) (index + 1) : REPEATED;
-      }
-    }
   }
 
-  void clearFields() {
-    for (int index = 0; index < fields.getFieldCount(); index++) {
-      positionsByTag[Math.min(fields.tagAt(index), TAG_LIMIT - 1)] = ABSENT;
+  /** Returns false unless the body is a list of fields that starts with MsgType(35). */
+  boolean tryParseBody(ByteBuffer input, int bodyStart, int bodyLength) throws FramingException {
+    for (; fieldCount > 0; fieldCount--) {
+      positionsByTag[Math.min(tags[fieldCount - 1], TAG_LIMIT - 1)] = ABSENT;
     }
-    fields.reset();
+    input.get(bodyStart, bytes, 0, bodyLength);
+    bytes[bodyLength] = Bytes.SOH;
+    for (int index = 0; index < bodyLength; ) {
+      int tagStart = index;
+      int tag = 0;
+      for (; Bytes.isDigit(bytes[index]); index++) {
+        tag = 10 * tag + (bytes[index] - '0');
+      }
+      if (index == tagStart
+          || index - tagStart > MessageReader.MAX_DIGIT_COUNT
+          || bytes[index] != '=') {
+        return false;
+      }
+      long end = findValueEnd(tag, index + 1);
+      if (end >= bodyLength || bytes[(int) end] != Bytes.SOH) {
+        return false;
+      }
+      addField(tag, index + 1, (int) end);
+      index = (int) end + 1;
+    }
+    return fieldCount > 0 && tags[0] == FIX44Tags.MsgType && !values[0].isEmpty();
   }
 
   public FixVersion getVersion() {
@@ -57,8 +80,8 @@ public final class InboundMessage {
     return byteCount;
   }
 
-  public FIXValue getTypeText() {
-    return fields.valueAt(0);
+  public FieldValue getTypeText() {
+    return values[0];
   }
 
   public char getType() {
@@ -66,19 +89,19 @@ public final class InboundMessage {
   }
 
   public int getFieldCount() {
-    return fields.getFieldCount();
+    return fieldCount;
   }
 
   public int getTag(int index) {
-    return fields.tagAt(index);
+    return tags[index];
   }
 
-  FIXValue getValueAt(int index) {
-    return fields.valueAt(index);
+  FieldValue getValueAt(int index) {
+    return values[index];
   }
 
   /** {@code tag} must be one of FIX 4.4. */
-  public @Nullable FIXValue findValue(int tag) {
+  public @Nullable FieldValue findValue(int tag) {
     int index = positionsByTag[tag] - 1;
     if (positionsByTag[tag] == ABSENT) {
       return null;
@@ -87,15 +110,15 @@ public final class InboundMessage {
       throw new FieldException(
           tag, SessionRejectReasonValues.TagAppearsMoreThanOnce, "appears more than once");
     }
-    if (fields.valueAt(index).isEmpty()) {
+    if (values[index].isEmpty()) {
       throw new FieldException(
           tag, SessionRejectReasonValues.TagSpecifiedWithoutAValue, "has no value");
     }
-    return fields.valueAt(index);
+    return values[index];
   }
 
-  public FIXValue getValue(int tag) {
-    FIXValue value = findValue(tag);
+  public FieldValue getValue(int tag) {
+    FieldValue value = findValue(tag);
     if (value == null) {
       throw new FieldException(tag, SessionRejectReasonValues.RequiredTagMissing, "is missing");
     }
@@ -104,7 +127,7 @@ public final class InboundMessage {
 
   /** Returns a value that must be one of the characters of {@code validCodes}. */
   public char getCode(int tag, String validCodes) {
-    FIXValue value = getValue(tag);
+    FieldValue value = getValue(tag);
     if (value.length() != 1 || validCodes.indexOf(value.charAt(0)) < 0) {
       throw FieldException.forIncorrectValue(tag, "one of the characters " + validCodes);
     }
@@ -117,8 +140,8 @@ public final class InboundMessage {
   }
 
   public long getUnsignedLong(int tag) {
-    FIXValue value = getValue(tag);
-    long number = ValueParser.parseDigits(value, 0, value.length());
+    FieldValue value = getValue(tag);
+    long number = value.parseDigits(0, value.length());
     if (number < 0) {
       throw FieldException.forIncorrectFormat(tag, "an unsigned integer");
     }
@@ -126,10 +149,52 @@ public final class InboundMessage {
   }
 
   public long getEpochMillis(int tag) {
-    long epochMillis = ValueParser.parseEpochMillis(getValue(tag));
+    long epochMillis = timestampParser.parseEpochMillis(getValue(tag));
     if (epochMillis < 0) {
       throw FieldException.forIncorrectFormat(tag, "a UTC time such as 20270108-17:00:00.000");
     }
     return epochMillis;
+  }
+
+  /** A data field may contain the delimiter, so the field before it has its length. */
+  private long findValueEnd(int tag, int start) {
+    int lengthTag = getLengthTag(tag);
+    if (lengthTag == 0) {
+      return Bytes.findDelimiter(bytes, start);
+    }
+    FieldValue lengthText =
+        fieldCount > 0 && tags[fieldCount - 1] == lengthTag ? values[fieldCount - 1] : null;
+    long length = lengthText == null ? -1 : lengthText.parseDigits(0, lengthText.length());
+    return length < 0 ? Long.MAX_VALUE : start + length;
+  }
+
+  private void addField(int tag, int start, int end) throws FramingException {
+    if (fieldCount == MAX_FIELD_COUNT) {
+      throw new FramingException("a message exceeds " + MAX_FIELD_COUNT + " fields");
+    }
+    tags[fieldCount] = tag;
+    values[fieldCount].start = start;
+    values[fieldCount].end = end;
+    fieldCount++;
+    if (tag < TAG_LIMIT) {
+      positionsByTag[tag] = positionsByTag[tag] == ABSENT ? (short) fieldCount : REPEATED;
+    }
+  }
+
+  /** Covers the data fields of the supported messages. Returns 0 for any other tag. */
+  private static int getLengthTag(int tag) {
+    return switch (tag) {
+      case FIX44Tags.SecureData,
+          FIX44Tags.RawData,
+          FIX44Tags.XmlData,
+          FIX44Tags.EncodedIssuer,
+          FIX44Tags.EncodedSecurityDesc,
+          FIX44Tags.EncodedText,
+          FIX44Tags.EncodedUnderlyingIssuer,
+          FIX44Tags.EncodedUnderlyingSecurityDesc ->
+          tag - 1;
+      case FIX44Tags.Signature -> FIX44Tags.SignatureLength;
+      default -> 0;
+    };
   }
 }

@@ -1,16 +1,13 @@
 package dev.orderpipe.gateway.fix.codec;
 
+import static dev.orderpipe.gateway.fix.codec.Bytes.SOH;
 import static dev.orderpipe.gateway.net.Endpoint.MAX_MESSAGE_BYTES;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
-import com.paritytrading.philadelphia.FIXValueOverflowException;
-import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The only parser of received bytes. The sessions of one thread share an instance. */
+/** Finds the messages in received bytes. The sessions of one thread share an instance. */
 public final class MessageReader {
   /** What {@link #readMessage} found. */
   public enum Status {
@@ -21,16 +18,13 @@ public final class MessageReader {
     COMPLETE
   }
 
-  private static final int MAX_FIELD_COUNT = 256;
-  private static final int MAX_DIGIT_COUNT = 9;
-  private static final byte SOH = 1;
+  static final int MAX_DIGIT_COUNT = 9;
   private static final String MESSAGE_START = "8=FIX";
-  private static final int PREFIX_BYTES = FixVersion.FIX_4_4.prefix.length();
+  private static final int PREFIX_BYTES = FixVersion.FIX_4_4.prefix.length;
   private static final String CHECKSUM_PREFIX = "10=";
   private static final int TRAILER_BYTES = "10=000\001".length();
 
-  private final FIXMessage fields = new FIXMessage(MAX_FIELD_COUNT, MAX_MESSAGE_BYTES);
-  private final InboundMessage message = new InboundMessage(fields);
+  private final InboundMessage message = new InboundMessage();
 
   /** Returns the message that {@link #readMessage} has just found complete. */
   public InboundMessage getMessage() {
@@ -49,7 +43,7 @@ public final class MessageReader {
       return Status.INCOMPLETE;
     }
     FixVersion version = expectedVersion == null ? guessVersion(input) : expectedVersion;
-    if (!hasText(input, start, version.prefix)) {
+    if (!hasPrefix(input, version)) {
       if (hasText(input, start, MESSAGE_START)
           && !hasText(input, start, "8=" + version.beginString + (char) SOH)) {
         throw new FramingException(
@@ -68,33 +62,21 @@ public final class MessageReader {
     if (end - start > MAX_MESSAGE_BYTES) {
       throw new FramingException("a message exceeds " + MAX_MESSAGE_BYTES + " bytes");
     }
-    int limit = input.limit();
-    if (end > limit) {
+    if (end > input.limit()) {
       input.position(start);
       return Status.INCOMPLETE;
     }
     if (!hasValidTrailer(input, start, bodyEnd)) {
       return skipToNextMessage(input, start);
     }
-    try {
-      if (!readFields(input.position(bodyStart).limit(bodyEnd))) {
-        return Status.GARBLED;
-      }
-      message.indexFields(version, end - start);
-      return Status.COMPLETE;
-    } catch (FIXValueOverflowException e) {
-      throw new IllegalStateException("a value is shorter than its message", e);
-    } finally {
-      input.limit(limit).position(end);
-    }
+    message.setHeader(version, end - start);
+    return message.tryParseBody(input, bodyStart, bodyLength) ? Status.COMPLETE : Status.GARBLED;
   }
 
-  static int computeChecksum(byte[] bytes, int start, int end) {
-    int sum = 0;
-    for (int index = start; index < end; index++) {
-      sum += bytes[index];
-    }
-    return sum & 0xff;
+  private static boolean hasPrefix(ByteBuffer input, FixVersion version) {
+    int start = input.arrayOffset() + input.position();
+    return Arrays.equals(
+        input.array(), start, start + PREFIX_BYTES, version.prefix, 0, PREFIX_BYTES);
   }
 
   private static FixVersion guessVersion(ByteBuffer input) {
@@ -103,61 +85,13 @@ public final class MessageReader {
         : FixVersion.FIX_4_4;
   }
 
-  private boolean readFields(ByteBuffer body) throws FramingException, FIXValueOverflowException {
-    message.clearFields();
-    while (body.hasRemaining()) {
-      if (fields.getFieldCount() == MAX_FIELD_COUNT) {
-        throw new FramingException("a message exceeds " + MAX_FIELD_COUNT + " fields");
-      }
-      int tag = readNumber(body, (byte) '=');
-      if (tag < 0
-          || !(getLengthTag(tag) == 0 ? fields.addField(tag).get(body) : readData(tag, body))) {
-        return false;
-      }
-    }
-    return fields.indexOf(FIX44Tags.MsgType) == 0 && !fields.valueAt(0).isEmpty();
-  }
-
-  /** A data field may contain the delimiter, so the field before it has its length. */
-  private boolean readData(int tag, ByteBuffer body) {
-    int lengthIndex = fields.getFieldCount() - 1;
-    if (lengthIndex < 0 || fields.tagAt(lengthIndex) != getLengthTag(tag)) {
-      return false;
-    }
-    FIXValue lengthText = fields.valueAt(lengthIndex);
-    long length = ValueParser.parseDigits(lengthText, 0, lengthText.length());
-    if (length < 0 || length >= body.remaining()) {
-      return false;
-    }
-    byte[] data = new byte[(int) length];
-    body.get(data);
-    fields.addField(tag).setString(new String(data, ISO_8859_1));
-    return body.get() == SOH;
-  }
-
-  /** Covers the data fields of the supported messages. Returns 0 for any other tag. */
-  private static int getLengthTag(int tag) {
-    return switch (tag) {
-      case FIX44Tags.SecureData,
-          FIX44Tags.RawData,
-          FIX44Tags.XmlData,
-          FIX44Tags.EncodedIssuer,
-          FIX44Tags.EncodedSecurityDesc,
-          FIX44Tags.EncodedText,
-          FIX44Tags.EncodedUnderlyingIssuer,
-          FIX44Tags.EncodedUnderlyingSecurityDesc ->
-          tag - 1;
-      case FIX44Tags.Signature -> FIX44Tags.SignatureLength;
-      default -> 0;
-    };
-  }
-
   private static boolean hasValidTrailer(ByteBuffer input, int start, int bodyEnd) {
     if (!hasText(input, bodyEnd, CHECKSUM_PREFIX)) {
       return false;
     }
     int checksum =
-        computeChecksum(input.array(), input.arrayOffset() + start, input.arrayOffset() + bodyEnd);
+        Bytes.computeChecksum(
+            input.array(), input.arrayOffset() + start, input.arrayOffset() + bodyEnd);
     return readNumber(input.position(bodyEnd + CHECKSUM_PREFIX.length()), SOH) == checksum
         && input.position() == bodyEnd + TRAILER_BYTES;
   }
@@ -177,7 +111,7 @@ public final class MessageReader {
     int number = 0;
     for (int digitCount = 0; digitCount <= MAX_DIGIT_COUNT && input.hasRemaining(); digitCount++) {
       byte character = input.get();
-      if (!ValueParser.isDigit(character)) {
+      if (!Bytes.isDigit(character)) {
         return character == terminator && digitCount > 0 ? number : -1;
       }
       number = 10 * number + (character - '0');

@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.codec;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +32,9 @@ public final class ReplyRoute {
   }
 
   /** Call it before any field of the body is added. */
-  public void addFields(FIXMessage reply) {
+  public void addFields(MessageWriter reply) {
     for (int index = 0; index < fields.size(); index++) {
-      reply.addField(fields.get(index).tag).setString(fields.get(index).value);
+      reply.addText(fields.get(index).tag, fields.get(index).value);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.orderpipe.gateway.fix.order;
 
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.TagNames;
 import java.util.List;
@@ -141,7 +141,7 @@ public final class FieldPolicy {
   }
 
   /** Permits a fraction of zeros, as in 1.00. */
-  private static boolean isEquivalent(FIXValue value, String expected) {
+  private static boolean isEquivalent(FieldValue value, String expected) {
     boolean isEqual = value.length() >= expected.length();
     for (int index = 0; isEqual && index < value.length(); index++) {
       char padding = index == expected.length() ? '.' : '0';

@@ -1,12 +1,12 @@
 package dev.orderpipe.gateway.fix.order;
 
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.TagNames;
 import dev.orderpipe.gateway.input.FieldParser;
@@ -22,13 +22,13 @@ final class FixRequest {
   private static final String FIX_MASS_CANCEL_TYPES = "1234567";
 
   // The received texts. An absent field is empty.
-  final StringBuilder accountText = new StringBuilder();
-  final StringBuilder id = new StringBuilder();
-  final StringBuilder originalId = new StringBuilder();
-  final StringBuilder symbol = new StringBuilder();
-  final StringBuilder quantity = new StringBuilder();
-  final StringBuilder price = new StringBuilder();
-  final StringBuilder statusRequestId = new StringBuilder();
+  final FieldValue accountText = new FieldValue();
+  final FieldValue id = new FieldValue();
+  final FieldValue originalId = new FieldValue();
+  final FieldValue symbol = new FieldValue();
+  final FieldValue quantity = new FieldValue();
+  final FieldValue price = new FieldValue();
+  final FieldValue statusRequestId = new FieldValue();
 
   RequestType type = RequestType.ORDER;
   long sequenceNumber;
@@ -109,11 +109,18 @@ final class FixRequest {
 
   /** Returns false once long values have grown the buffers, which never shrink. */
   boolean hasOrdinaryLength() {
-    return accountText.capacity() + id.capacity() + originalId.capacity() + symbol.capacity() + quantity.capacity() + price.capacity() + statusRequestId.capacity() <= MAX_ORDINARY_CHARACTERS;
+    return accountText.getCapacity()
+            + id.getCapacity()
+            + originalId.getCapacity()
+            + symbol.getCapacity()
+            + quantity.getCapacity()
+            + price.getCapacity()
+            + statusRequestId.getCapacity()
+        <= MAX_ORDINARY_CHARACTERS;
   }
 
   /** Returns the ClOrdID of the order that this request is about. */
-  CharSequence getOrderClOrdId() {
+  FieldValue getOrderClOrdId() {
     return type == RequestType.CANCEL ? originalId : id;
   }
 
@@ -129,7 +136,8 @@ final class FixRequest {
                   parseSide(),
                   parseLong(FIX44Tags.OrderQty, quantity),
                   FieldParser.parsePositiveMoney(checkPresent(FIX44Tags.Price, price), price));
-          case CANCEL -> content.setCancel(account, id, originalId, symbol, parseSide()).setOrderDay(orderDay);
+          case CANCEL ->
+              content.setCancel(account, id, originalId, symbol, parseSide()).setOrderDay(orderDay);
           case MASS_CANCEL -> parseMassCancel(content);
           case STATUS_QUERY -> content.setOrderStatusQuery(account, id);
         };
@@ -138,7 +146,7 @@ final class FixRequest {
   }
 
   private long parseAccount(InboundMessage message, Permissions permissions) {
-    FIXValue orderId = message.findValue(FIX44Tags.OrderID);
+    FieldValue orderId = message.findValue(FIX44Tags.OrderID);
     if (accountText.isEmpty() && type.namesOrder() && orderId != null && isAssigned(orderId)) {
       return permissions.checkAccount(OrderIds.parseAccount(orderId));
     }
@@ -167,13 +175,13 @@ final class FixRequest {
     };
   }
 
-  private int parseOrderDay(@Nullable FIXValue orderId) {
+  private int parseOrderDay(@Nullable FieldValue orderId) {
     return orderId != null && isAssigned(orderId)
         ? OrderIds.parseDay(orderId, account, getOrderClOrdId())
         : 0;
   }
 
-  private static boolean isAssigned(FIXValue orderId) {
+  private static boolean isAssigned(FieldValue orderId) {
     return !orderId.contentEquals(NO_ORDER_ID);
   }
 
@@ -189,10 +197,10 @@ final class FixRequest {
     return TagNames.getName(tag);
   }
 
-  private static void copyText(@Nullable FIXValue value, StringBuilder target) {
-    target.setLength(0);
+  private static void copyText(@Nullable FieldValue value, FieldValue target) {
+    target.clear();
     if (value != null) {
-      target.append(value);
+      target.appendText(value);
     }
   }
 }

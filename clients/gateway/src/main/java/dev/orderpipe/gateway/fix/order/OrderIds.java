@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.order;
 
+import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.protocol.TradingDays;
 
@@ -7,9 +8,13 @@ import dev.orderpipe.protocol.TradingDays;
 final class OrderIds {
   private OrderIds() {}
 
-  static StringBuilder appendOrderId(
-      StringBuilder target, int day, long account, CharSequence clOrdId) {
-    return target.append(day).append('-').append(account).append('-').append(clOrdId);
+  static FieldValue appendOrderId(FieldValue target, int day, long account, FieldValue clOrdId) {
+    return target
+        .appendNumber(day)
+        .appendCharacter('-')
+        .appendNumber(account)
+        .appendCharacter('-')
+        .appendText(clOrdId);
   }
 
   static long parseAccount(CharSequence orderId) {
@@ -19,7 +24,10 @@ final class OrderIds {
         orderId.toString().substring(start, findSeparator(orderId, start)));
   }
 
-  /** Returns the date in {@code orderId}, or 0 for an undated order. It must name {@code account} and {@code clOrdId}. */
+  /**
+   * Returns the date in {@code orderId}, or 0 for an undated order. It must name {@code account}
+   * and {@code clOrdId}.
+   */
   static int parseDay(CharSequence orderId, long account, CharSequence clOrdId) {
     int dayEnd = findSeparator(orderId, 0);
     int accountEnd = findSeparator(orderId, dayEnd + 1);

@@ -1,11 +1,11 @@
 package dev.orderpipe.gateway.fix.order;
 
-import com.paritytrading.philadelphia.FIXMessage;
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
+import dev.orderpipe.gateway.fix.codec.MessageWriter;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
@@ -23,20 +23,20 @@ final class ReportBuilder {
   /** What FIX 4.4 prescribes where the required Symbol(55) has no value. */
   private static final String NO_SYMBOL = "[N/A]";
 
-  private final StringBuilder scratchText = new StringBuilder();
+  private final FieldValue scratchText = new FieldValue();
 
   /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
-  private final StringBuilder placeholderNames = new StringBuilder();
+  private final FieldValue placeholderNames = new FieldValue();
 
   /** A restored cluster reuses sequence numbers, but has a new ID. */
-  private final String execIdSuffix;
+  private final FieldValue execIdSuffix;
 
   private @Nullable SessionOutput output;
   private @Nullable PendingRequest pending;
-  private @Nullable FIXMessage message;
+  private @Nullable MessageWriter message;
 
   ReportBuilder(long clusterId) {
-    execIdSuffix = "-%016x".formatted(clusterId);
+    execIdSuffix = new FieldValue().appendText("-%016x".formatted(clusterId));
   }
 
   void setRequest(PendingRequest pending, SessionOutput output) {
@@ -46,38 +46,32 @@ final class ReportBuilder {
 
   void beginReport(char type, boolean isRepeated) {
     message = Objects.requireNonNull(output).beginReport(type, Objects.requireNonNull(pending));
-    placeholderNames.setLength(0);
+    placeholderNames.clear();
     if (isRepeated) {
-      addField(FIX44Tags.PossResend).setBoolean(true);
+      getFields().addFlag(FIX44Tags.PossResend);
     }
   }
 
-  FIXValue addField(int tag) {
-    return Objects.requireNonNull(message).addField(tag);
-  }
-
-  /** Omits an empty {@code text}. */
-  void addText(int tag, CharSequence text) {
-    if (!text.isEmpty()) {
-      addField(tag).setString(text);
-    }
+  MessageWriter getFields() {
+    return Objects.requireNonNull(message);
   }
 
   void addRequestIds(FixRequest request) {
-    addText(FIX44Tags.Account, request.accountText);
-    addText(FIX44Tags.ClOrdID, request.id);
-    addText(FIX44Tags.OrigClOrdID, request.originalId);
-    addText(FIX44Tags.OrdStatusReqID, request.statusRequestId);
+    getFields().addText(FIX44Tags.Account, request.accountText);
+    getFields().addText(FIX44Tags.ClOrdID, request.id);
+    getFields().addText(FIX44Tags.OrigClOrdID, request.originalId);
+    getFields().addText(FIX44Tags.OrdStatusReqID, request.statusRequestId);
   }
 
   void addOrderId(FixRequest request, FixAnswer answer, boolean orderExists) {
-    scratchText.setLength(0);
-    addText(
-        FIX44Tags.OrderID,
-        orderExists && !isOrderDayUnknown(request, answer)
-            ? OrderIds.appendOrderId(
-                scratchText, answer.orderDay, request.account, request.getOrderClOrdId())
-            : FixRequest.NO_ORDER_ID);
+    scratchText.clear();
+    getFields()
+        .addText(
+            FIX44Tags.OrderID,
+            orderExists && !isOrderDayUnknown(request, answer)
+                ? OrderIds.appendOrderId(
+                    scratchText, answer.orderDay, request.account, request.getOrderClOrdId())
+                : scratchText.appendText(FixRequest.NO_ORDER_ID));
   }
 
   /** A cancel's own date may be that of a later order with the same ClOrdID. */
@@ -86,40 +80,40 @@ final class ReportBuilder {
   }
 
   void addExecId(FixAnswer answer) {
-    scratchText.setLength(0);
+    scratchText.clear();
     boolean isDecision = answer.error == null && answer.pendingText == null;
-    addText(
-        FIX44Tags.ExecID,
-        isDecision
-            ? scratchText
-                .append(answer.partition)
-                .append('-')
-                .append(answer.sequence)
-                .append(execIdSuffix)
-            : UUID.randomUUID().toString());
+    getFields()
+        .addText(
+            FIX44Tags.ExecID,
+            isDecision
+                ? scratchText
+                    .appendNumber(answer.partition)
+                    .appendCharacter('-')
+                    .appendNumber(answer.sequence)
+                    .appendText(execIdSuffix)
+                : scratchText.appendText(UUID.randomUUID().toString()));
   }
 
   void addStatus(char execType, char orderStatus) {
-    addField(FIX44Tags.ExecType).setChar(execType);
-    addField(FIX44Tags.OrdStatus).setChar(orderStatus);
+    getFields().addExecutionStatus(execType, orderStatus);
   }
 
   /** Repeats the request's description of the order. */
   void addRequestedOrder(FixRequest request) {
-    addText(FIX44Tags.Symbol, request.symbol);
-    addField(FIX44Tags.Side).setChar(request.side);
-    addNumber(FIX44Tags.OrderQty, request.quantity);
-    addNumber(FIX44Tags.Price, request.price);
+    getFields().addText(FIX44Tags.Symbol, request.symbol);
+    getFields().addCharacter(FIX44Tags.Side, request.side);
+    addDecimal(FIX44Tags.OrderQty, request.quantity);
+    addDecimal(FIX44Tags.Price, request.price);
   }
 
   /** Omits a malformed {@code text}, for which a validating engine would discard the report. */
-  private void addNumber(int tag, CharSequence text) {
+  private void addDecimal(int tag, FieldValue text) {
     if (isFixFloat(text)) {
-      addText(tag, text);
+      getFields().addText(tag, text);
     }
   }
 
-  private static boolean isFixFloat(CharSequence text) {
+  private static boolean isFixFloat(FieldValue text) {
     int start = !text.isEmpty() && text.charAt(0) == '-' ? 1 : 0;
     int pointCount = 0;
     for (int index = start; index < text.length(); index++) {
@@ -142,35 +136,38 @@ final class ReportBuilder {
     } else if (order.symbol() == null) {
       addUndisclosedOrder();
     } else {
-      addText(FIX44Tags.Symbol, order.symbol());
-      addField(FIX44Tags.Side).setChar(order.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
+      getFields().addText(FIX44Tags.Symbol, order.symbol());
+      getFields()
+          .addCharacter(
+              FIX44Tags.Side, order.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
       if (order.hasFillTotals()) {
-        addField(FIX44Tags.OrderQty).setInt(order.openQuantity() + order.filledQuantity());
+        getFields().addNumber(FIX44Tags.OrderQty, order.openQuantity() + order.filledQuantity());
       }
-      addText(FIX44Tags.Price, Money.format(order.price()));
+      getFields().addText(FIX44Tags.Price, Money.format(order.price()));
     }
   }
 
   void addUndisclosedOrder() {
-    addText(FIX44Tags.Symbol, NO_SYMBOL);
-    addField(FIX44Tags.Side).setChar(SideValues.Undisclosed);
+    getFields().addText(FIX44Tags.Symbol, NO_SYMBOL);
+    getFields().addCharacter(FIX44Tags.Side, SideValues.Undisclosed);
   }
 
   void addRecordedQuantities(FixAnswer answer) {
-    addField(FIX44Tags.LeavesQty).setInt(answer.order == null ? 0 : answer.order.openQuantity());
+    getFields()
+        .addNumber(FIX44Tags.LeavesQty, answer.order == null ? 0 : answer.order.openQuantity());
     if (answer.order != null && !answer.order.hasOpenQuantity()) {
-      placeholderNames.append(" LeavesQty(151)");
+      placeholderNames.appendText(" LeavesQty(151)");
     }
     addFillTotals(answer);
   }
 
   void addFillTotals(FixAnswer answer) {
     if (answer.filledQuantity == Result.NOT_STORED) {
-      placeholderNames.append(" CumQty(14) AvgPx(6)");
+      placeholderNames.appendText(" CumQty(14) AvgPx(6)");
     }
     if (answer.filledQuantity <= 0) {
-      addField(FIX44Tags.CumQty).setInt(0);
-      addField(FIX44Tags.AvgPx).setInt(0);
+      getFields().addNumber(FIX44Tags.CumQty, 0);
+      getFields().addNumber(FIX44Tags.AvgPx, 0);
       return;
     }
     BigDecimal averagePrice =
@@ -179,20 +176,20 @@ final class ReportBuilder {
                 BigDecimal.valueOf(answer.filledQuantity),
                 AVERAGE_PRICE_DECIMALS,
                 RoundingMode.HALF_EVEN);
-    addField(FIX44Tags.CumQty).setInt(answer.filledQuantity);
-    addText(FIX44Tags.AvgPx, averagePrice.stripTrailingZeros().toPlainString());
+    getFields().addNumber(FIX44Tags.CumQty, answer.filledQuantity);
+    getFields().addText(FIX44Tags.AvgPx, averagePrice.stripTrailingZeros().toPlainString());
   }
 
   /** Adds Text(58), after the quantities. {@code cause} may be empty. */
   void addExplanation(String cause) {
-    scratchText.setLength(0);
-    scratchText.append(cause);
+    scratchText.clear();
+    scratchText.appendText(cause);
     if (!placeholderNames.isEmpty()) {
       scratchText
-          .append(cause.isEmpty() ? "" : "; ")
-          .append("not stored:")
-          .append(placeholderNames);
+          .appendText(cause.isEmpty() ? "" : "; ")
+          .appendText("not stored:")
+          .appendText(placeholderNames);
     }
-    addText(FIX44Tags.Text, scratchText);
+    getFields().addText(FIX44Tags.Text, scratchText);
   }
 }

@@ -9,6 +9,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the one message that answers a request. */
 final class ReportWriter {
+  private static final FieldValue ZERO = new FieldValue().appendNumber(0);
+
   private final ReportBuilder report;
 
   ReportWriter(long clusterId) {
@@ -30,13 +33,14 @@ final class ReportWriter {
     report.setRequest(pending, output);
     buildBusinessReject(
         message.getUnsignedLong(FIX44Tags.MsgSeqNum),
-        message.getTypeText(),
+        message.getTypeText().toString(),
         BusinessRejectReasonValues.UnsupportedMessageType);
-    report.addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, H, q");
+    report.getFields().addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, H, q");
     output.sendMessage();
   }
 
-  void sendReport(FixRequest request, FixAnswer answer, PendingRequest pending, SessionOutput output) {
+  void sendReport(
+      FixRequest request, FixAnswer answer, PendingRequest pending, SessionOutput output) {
     report.setRequest(pending, output);
     if (answer.pendingText != null) {
       buildPendingReport(request, answer);
@@ -61,7 +65,7 @@ final class ReportWriter {
     }
     switch (request.type) {
       case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.New, request.quantity);
-      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.Canceled, "0");
+      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.Canceled, ZERO);
       case MASS_CANCEL -> buildMassCancelReport(request, answer);
       case STATUS_QUERY -> buildStatusReport(request, answer);
     }
@@ -104,15 +108,15 @@ final class ReportWriter {
       return;
     }
     switch (request.type) {
-      case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, "0");
-      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, "0");
+      case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, ZERO);
+      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, ZERO);
       case MASS_CANCEL, STATUS_QUERY -> buildRequestReject(request, answer);
     }
   }
 
   /** ExecType and OrdStatus have the same code for every {@code status} that is used here. */
   private void buildExecutionReport(
-      FixRequest request, FixAnswer answer, char status, CharSequence openQuantity) {
+      FixRequest request, FixAnswer answer, char status, FieldValue openQuantity) {
     boolean isDecided = answer.pendingText == null;
     report.beginReport(FIX44MsgTypes.ExecutionReport, isDecided && answer.isDuplicate);
     report.addRequestIds(request);
@@ -125,7 +129,7 @@ final class ReportWriter {
     } else {
       report.addRequestedOrder(request);
     }
-    report.addText(FIX44Tags.LeavesQty, openQuantity);
+    report.getFields().addText(FIX44Tags.LeavesQty, openQuantity);
     report.addFillTotals(answer);
   }
 
@@ -135,24 +139,26 @@ final class ReportWriter {
     report.addStatus(ExecTypeValues.Rejected, FixCodes.getOrderStatus(answer));
     report.addRecordedOrder(request, answer.order);
     report.addRecordedQuantities(answer);
-    report.addField(FIX44Tags.OrdRejReason).setInt(FixCodes.getOrderRejectReason(answer));
+    report.getFields().addNumber(FIX44Tags.OrdRejReason, FixCodes.getOrderRejectReason(answer));
   }
 
   private void buildCancelReject(FixRequest request, FixAnswer answer) {
     beginOrderReport(FIX44MsgTypes.OrderCancelReject, request, answer);
-    report.addField(FIX44Tags.OrdStatus).setChar(FixCodes.getOrderStatus(answer));
-    report.addField(FIX44Tags.CxlRejResponseTo).setChar(CxlRejResponseToValues.OrderCancelRequest);
-    report.addField(FIX44Tags.CxlRejReason).setInt(FixCodes.getCancelRejectReason(answer));
+    report.getFields().addCharacter(FIX44Tags.OrdStatus, FixCodes.getOrderStatus(answer));
+    report
+        .getFields()
+        .addCharacter(FIX44Tags.CxlRejResponseTo, CxlRejResponseToValues.OrderCancelRequest);
+    report.getFields().addNumber(FIX44Tags.CxlRejReason, FixCodes.getCancelRejectReason(answer));
   }
 
   private void buildStatusReport(FixRequest request, FixAnswer answer) {
     beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
-    report.addField(FIX44Tags.ExecID).setInt(0);
+    report.getFields().addNumber(FIX44Tags.ExecID, 0);
     report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
     report.addRecordedOrder(request, answer.order);
     report.addRecordedQuantities(answer);
     if (answer.order == null) {
-      report.addField(FIX44Tags.OrdRejReason).setInt(OrdRejReasonValues.UnknownOrder);
+      report.getFields().addNumber(FIX44Tags.OrdRejReason, OrdRejReasonValues.UnknownOrder);
     }
   }
 
@@ -187,18 +193,21 @@ final class ReportWriter {
 
   private void buildMassCancelReport(FixRequest request, FixAnswer answer) {
     report.beginReport(FIX44MsgTypes.OrderMassCancelReport, answer.isDuplicate);
-    report.addText(FIX44Tags.ClOrdID, request.id);
+    report.getFields().addText(FIX44Tags.ClOrdID, request.id);
     report.addOrderId(request, answer, !answer.isRejected());
-    report.addField(FIX44Tags.MassCancelRequestType).setChar(request.massCancelType);
+    report.getFields().addCharacter(FIX44Tags.MassCancelRequestType, request.massCancelType);
     if (answer.isRejected()) {
       report
-          .addField(FIX44Tags.MassCancelResponse)
-          .setChar(MassCancelResponseValues.CancelRequestRejected);
-      report.addText(FIX44Tags.MassCancelRejectReason, FixCodes.getMassCancelRejectReason(answer));
+          .getFields()
+          .addCharacter(
+              FIX44Tags.MassCancelResponse, MassCancelResponseValues.CancelRequestRejected);
+      report
+          .getFields()
+          .addText(FIX44Tags.MassCancelRejectReason, FixCodes.getMassCancelRejectReason(answer));
     } else {
       report
-          .addField(FIX44Tags.MassCancelResponse)
-          .setChar(MassCancelResponseValues.CancelAllOrders);
+          .getFields()
+          .addCharacter(FIX44Tags.MassCancelResponse, MassCancelResponseValues.CancelAllOrders);
     }
   }
 
@@ -207,13 +216,13 @@ final class ReportWriter {
         request.sequenceNumber,
         String.valueOf(request.type.messageType),
         FixCodes.getBusinessRejectReason(answer));
-    report.addText(FIX44Tags.BusinessRejectRefID, request.id);
+    report.getFields().addText(FIX44Tags.BusinessRejectRefID, request.id);
   }
 
-  private void buildBusinessReject(long sequenceNumber, CharSequence messageType, int reason) {
+  private void buildBusinessReject(long sequenceNumber, String messageType, int reason) {
     report.beginReport(FIX44MsgTypes.BusinessMessageReject, /* isRepeated= */ false);
-    report.addField(FIX44Tags.RefSeqNum).setInt(sequenceNumber);
-    report.addText(FIX44Tags.RefMsgType, messageType);
-    report.addField(FIX44Tags.BusinessRejectReason).setInt(reason);
+    report.getFields().addNumber(FIX44Tags.RefSeqNum, sequenceNumber);
+    report.getFields().addText(FIX44Tags.RefMsgType, messageType);
+    report.getFields().addNumber(FIX44Tags.BusinessRejectReason, reason);
   }
 }

@@ -1,10 +1,10 @@
 package dev.orderpipe.gateway.fix.session;
 
-import com.paritytrading.philadelphia.FIXValue;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.fix.codec.FieldException;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.FixVersion;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.MessageWriter.Addressing;
@@ -147,7 +147,7 @@ final class PendingLogon {
 
   /** FIX 4.2 defines no Password(554), and uses RawData(96) for it. */
   private static String readPassword(InboundMessage logon) {
-    FIXValue password = logon.findValue(FIX44Tags.Password);
+    FieldValue password = logon.findValue(FIX44Tags.Password);
     return Objects.toString(password == null ? logon.findValue(FIX44Tags.RawData) : password, "");
   }
 

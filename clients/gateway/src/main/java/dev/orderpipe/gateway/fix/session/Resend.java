@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.fix.codec.FieldException;
@@ -109,12 +108,13 @@ final class Resend {
 
   private void sendGapFill(long newNumber) {
     if (nextNumber < newNumber) {
-      FIXMessage gapFill = context.beginMessage(FIX44MsgTypes.SequenceReset);
-      gapFill.addField(FIX44Tags.PossDupFlag).setBoolean(true);
-      gapFill.addField(FIX44Tags.OrigSendingTime).setString(context.writer.getSendingTime());
-      gapFill.addField(FIX44Tags.GapFillFlag).setBoolean(true);
-      gapFill.addField(FIX44Tags.NewSeqNo).setInt(newNumber);
-      peer.sendBytes(context.writer.encodeMessage(output.addressing, nextNumber));
+      MessageWriter gapFill =
+          context.beginMessage(FIX44MsgTypes.SequenceReset, output.addressing, nextNumber);
+      gapFill.addFlag(FIX44Tags.PossDupFlag);
+      gapFill.addText(FIX44Tags.OrigSendingTime, context.writer.getSendingTime());
+      gapFill.addFlag(FIX44Tags.GapFillFlag);
+      gapFill.addNumber(FIX44Tags.NewSeqNo, newNumber);
+      peer.sendBytes(gapFill.finishMessage());
       nextNumber = newNumber;
     }
   }

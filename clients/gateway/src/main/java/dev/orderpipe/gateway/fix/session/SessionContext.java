@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.auth.ClientReloader;
@@ -34,6 +33,8 @@ public final class SessionContext {
   /** A client whose SendingTime(52) is further from the gateway's clock is disconnected. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(2);
 
+  private static final long EPOCH_CACHE_NS = 250_000;
+
   final MessageReader reader = new MessageReader();
   final MessageWriter writer = new MessageWriter();
 
@@ -65,6 +66,8 @@ public final class SessionContext {
   private final Map<String, SessionStore> storesByClient = new ConcurrentHashMap<>();
 
   private final StoreProvider stores;
+  private long epochMillis;
+  private long epochExpiryNs = Long.MIN_VALUE;
 
   /** {@code diskExecutor} opens the clients' files and stores, which can block. */
   public SessionContext(
@@ -109,22 +112,27 @@ public final class SessionContext {
         });
   }
 
-  FIXMessage beginMessage(char type) {
+  MessageWriter beginMessage(char type, MessageWriter.Addressing addressing, long sequenceNumber) {
     updateSendingTime();
-    return writer.beginMessage(type);
+    return writer.beginMessage(type, addressing, sequenceNumber);
   }
 
   void updateSendingTime() {
-    writer.setSendingTime(getEpochMillis());
+    writer.setSendingTime(getEpochMillis(clock.getMonotonicNs()));
   }
 
-  private long getEpochMillis() {
-    return clock.getEpochMicros() / 1000;
+  /** Reading the wall clock costs as much as parsing a message's header, so it is rarely done. */
+  private long getEpochMillis(long monotonicNs) {
+    if (monotonicNs >= epochExpiryNs) {
+      epochExpiryNs = monotonicNs + EPOCH_CACHE_NS;
+      epochMillis = clock.getEpochMicros() / 1000;
+    }
+    return epochMillis;
   }
 
   void checkSendingTime(InboundMessage message) {
     long sendingMillis = message.getEpochMillis(FIX44Tags.SendingTime);
-    long skewMillis = sendingMillis - getEpochMillis();
+    long skewMillis = sendingMillis - getEpochMillis(nowNs);
     if (Math.abs(skewMillis) > MAX_CLOCK_SKEW.toMillis()) {
       throw new FieldException(
           FIX44Tags.SendingTime,

@@ -1,10 +1,11 @@
 package dev.orderpipe.gateway.fix.session;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.fix.codec.FieldException;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
+import dev.orderpipe.gateway.fix.codec.MessageWriter;
 import dev.orderpipe.gateway.fix.codec.MessageWriter.Addressing;
 import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.fix.store.SessionStore;
@@ -37,8 +38,8 @@ public final class SessionOutput {
   }
 
   /** Returns a message to which the caller adds fields, and then calls {@link #sendMessage}. */
-  public FIXMessage beginReport(char type, PendingRequest request) {
-    FIXMessage report = beginMessage(type);
+  public MessageWriter beginReport(char type, PendingRequest request) {
+    MessageWriter report = beginMessage(type);
     request.route.addFields(report);
     return report;
   }
@@ -47,7 +48,7 @@ public final class SessionOutput {
     if (isClosed) {
       return;
     }
-    ByteBuffer message = context.writer.encodeMessage(addressing, store.getNextNumber());
+    ByteBuffer message = context.writer.finishMessage();
     store.appendMessage(message);
     if (transmitter != null && !transmitter.isClosed()) {
       transmitter.onMessageStored(message);
@@ -64,57 +65,57 @@ public final class SessionOutput {
   }
 
   void sendLogon(long heartbeatSeconds, boolean confirmsReset) {
-    FIXMessage logon = beginMessage(FIX44MsgTypes.Logon);
-    logon.addField(FIX44Tags.EncryptMethod).setInt(0);
-    logon.addField(FIX44Tags.HeartBtInt).setInt(heartbeatSeconds);
+    MessageWriter logon = beginMessage(FIX44MsgTypes.Logon);
+    logon.addNumber(FIX44Tags.EncryptMethod, 0);
+    logon.addNumber(FIX44Tags.HeartBtInt, heartbeatSeconds);
     if (confirmsReset) {
-      logon.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(true);
+      logon.addFlag(FIX44Tags.ResetSeqNumFlag);
     }
     sendMessage();
   }
 
-  void sendHeartbeat(@Nullable CharSequence testRequestId) {
-    FIXMessage heartbeat = beginMessage(FIX44MsgTypes.Heartbeat);
+  void sendHeartbeat(@Nullable FieldValue testRequestId) {
+    MessageWriter heartbeat = beginMessage(FIX44MsgTypes.Heartbeat);
     if (testRequestId != null) {
-      heartbeat.addField(FIX44Tags.TestReqID).setString(testRequestId);
+      heartbeat.addText(FIX44Tags.TestReqID, testRequestId);
     }
     sendMessage();
   }
 
   void sendTestRequest(String id) {
-    beginMessage(FIX44MsgTypes.TestRequest).addField(FIX44Tags.TestReqID).setString(id);
+    beginMessage(FIX44MsgTypes.TestRequest).addText(FIX44Tags.TestReqID, id);
     sendMessage();
   }
 
   void sendResendRequest(long firstNumber) {
-    FIXMessage request = beginMessage(FIX44MsgTypes.ResendRequest);
-    request.addField(FIX44Tags.BeginSeqNo).setInt(firstNumber);
-    request.addField(FIX44Tags.EndSeqNo).setInt(0);
+    MessageWriter request = beginMessage(FIX44MsgTypes.ResendRequest);
+    request.addNumber(FIX44Tags.BeginSeqNo, firstNumber);
+    request.addNumber(FIX44Tags.EndSeqNo, 0);
     sendMessage();
   }
 
   void sendReject(InboundMessage message, long sequenceNumber, FieldException error) {
-    FIXMessage reject = beginMessage(FIX44MsgTypes.Reject);
+    MessageWriter reject = beginMessage(FIX44MsgTypes.Reject);
     ReplyRoute.readRoute(message, ReplyRoute.NONE).addFields(reject);
-    reject.addField(FIX44Tags.RefSeqNum).setInt(sequenceNumber);
-    reject.addField(FIX44Tags.RefTagID).setInt(error.getTag());
-    reject.addField(FIX44Tags.RefMsgType).setString(message.getTypeText());
-    reject.addField(FIX44Tags.SessionRejectReason).setInt(error.getSessionRejectReason());
-    reject.addField(FIX44Tags.Text).setString(error.getMessage());
+    reject.addNumber(FIX44Tags.RefSeqNum, sequenceNumber);
+    reject.addNumber(FIX44Tags.RefTagID, error.getTag());
+    reject.addText(FIX44Tags.RefMsgType, message.getTypeText());
+    reject.addNumber(FIX44Tags.SessionRejectReason, error.getSessionRejectReason());
+    reject.addText(FIX44Tags.Text, error.getMessage());
     sendMessage();
     metrics.addValue(Metric.FIX_SESSION_REJECTS_TOTAL, 1);
   }
 
   /** Unlike a session-level message, News reaches the client's application. */
   void sendNews(String headline, String text) {
-    FIXMessage news = beginMessage(FIX44MsgTypes.News);
-    news.addField(FIX44Tags.Headline).setString(headline);
-    news.addField(FIX44Tags.NoLinesOfText).setInt(1);
-    news.addField(FIX44Tags.Text).setString(text);
+    MessageWriter news = beginMessage(FIX44MsgTypes.News);
+    news.addText(FIX44Tags.Headline, headline);
+    news.addNumber(FIX44Tags.NoLinesOfText, 1);
+    news.addText(FIX44Tags.Text, text);
     sendMessage();
   }
 
-  private FIXMessage beginMessage(char type) {
-    return context.beginMessage(type);
+  MessageWriter beginMessage(char type) {
+    return context.beginMessage(type, addressing, store.getNextNumber());
   }
 }

@@ -94,8 +94,8 @@ final class SessionState {
       lastRequest.next = request;
     }
     lastRequest = request;
-    output.metrics.addValue(Metric.FIX_REQUESTS_TOTAL, 1);
-    output.metrics.addValue(Metric.FIX_UNANSWERED_REQUESTS, 1);
+    output.metrics.addValueExclusively(Metric.FIX_REQUESTS_TOTAL, 1);
+    output.metrics.addValueExclusively(Metric.FIX_UNANSWERED_REQUESTS, 1);
     return request;
   }
 
@@ -115,7 +115,7 @@ final class SessionState {
     }
     unlinkRequest(request);
     context.requestPool.push(request);
-    output.metrics.addValue(Metric.FIX_UNANSWERED_REQUESTS, -1);
+    output.metrics.addValueExclusively(Metric.FIX_UNANSWERED_REQUESTS, -1);
     storeInboundNumber();
     if (awaitsQuota && output.transmitter != null && !share.requiresPause()) {
       awaitsQuota = false;

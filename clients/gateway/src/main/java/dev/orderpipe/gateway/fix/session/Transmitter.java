@@ -147,11 +147,15 @@ final class Transmitter {
     if (isClosed) {
       return;
     }
-    context.beginMessage(FIX44MsgTypes.Logout).addField(FIX44Tags.Text).setString(cause);
     Duration timeout = session == null ? LOGON_DRAIN_TIMEOUT : SESSION_DRAIN_TIMEOUT;
     if (session == null) {
-      peer.sendBytes(context.writer.encodeMessage(refusalAddressing, 1));
+      peer.sendBytes(
+          context
+              .beginMessage(FIX44MsgTypes.Logout, refusalAddressing, 1)
+              .addText(FIX44Tags.Text, cause)
+              .finishMessage());
     } else {
+      session.output.beginMessage(FIX44MsgTypes.Logout).addText(FIX44Tags.Text, cause);
       session.output.sendMessage();
     }
     if (!isClosed) {

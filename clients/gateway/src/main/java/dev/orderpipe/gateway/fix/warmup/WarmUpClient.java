@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.warmup;
 
-import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
@@ -38,12 +37,12 @@ final class WarmUpClient implements Closeable {
     this.clock = clock;
     channel = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
-    FIXMessage logon = beginMessage(FIX44MsgTypes.Logon);
-    logon.addField(FIX44Tags.EncryptMethod).setInt(0);
-    logon.addField(FIX44Tags.HeartBtInt).setInt(30);
-    logon.addField(FIX44Tags.ResetSeqNumFlag).setBoolean(true);
-    logon.addField(FIX44Tags.Password).setString(password);
-    output.put(writer.encodeMessage(ADDRESSING, nextNumber++));
+    MessageWriter logon = beginMessage(FIX44MsgTypes.Logon);
+    logon.addNumber(FIX44Tags.EncryptMethod, 0);
+    logon.addNumber(FIX44Tags.HeartBtInt, 30);
+    logon.addFlag(FIX44Tags.ResetSeqNumFlag);
+    logon.addText(FIX44Tags.Password, password);
+    output.put(writer.finishMessage());
   }
 
   void sendRequests(int requestCount) throws IOException {
@@ -64,25 +63,25 @@ final class WarmUpClient implements Closeable {
 
   private void appendRequest(long number) {
     boolean isCancel = number % 3 == 0;
-    FIXMessage request =
+    MessageWriter request =
         beginMessage(isCancel ? FIX44MsgTypes.OrderCancelRequest : FIX44MsgTypes.NewOrderSingle);
-    request.addField(FIX44Tags.Account).setInt(1);
-    request.addField(FIX44Tags.ClOrdID).setString("R".repeat((int) (number % 40)) + number);
-    request.addField(FIX44Tags.Symbol).setString("BRK.B");
-    request.addField(FIX44Tags.Side).setChar(number % 2 == 0 ? SideValues.Buy : SideValues.Sell);
-    request.addField(FIX44Tags.OrderQty).setInt(number);
-    request.addField(FIX44Tags.TransactTime).setString(writer.getSendingTime());
+    request.addNumber(FIX44Tags.Account, 1);
+    request.addText(FIX44Tags.ClOrdID, "R".repeat((int) (number % 40)) + number);
+    request.addText(FIX44Tags.Symbol, "BRK.B");
+    request.addCharacter(FIX44Tags.Side, number % 2 == 0 ? SideValues.Buy : SideValues.Sell);
+    request.addNumber(FIX44Tags.OrderQty, number);
+    request.addText(FIX44Tags.TransactTime, writer.getSendingTime());
     if (isCancel) {
-      request.addField(FIX44Tags.OrigClOrdID).setInt(number);
+      request.addNumber(FIX44Tags.OrigClOrdID, number);
     } else {
-      request.addField(FIX44Tags.OrdType).setChar(OrdTypeValues.Limit);
-      request.addField(FIX44Tags.Price).setString("412.50");
+      request.addCharacter(FIX44Tags.OrdType, OrdTypeValues.Limit);
+      request.addText(FIX44Tags.Price, "412.50");
     }
-    output.put(writer.encodeMessage(ADDRESSING, nextNumber++));
+    output.put(writer.finishMessage());
   }
 
-  private FIXMessage beginMessage(char type) {
+  private MessageWriter beginMessage(char type) {
     writer.setSendingTime(clock.getEpochMicros() / 1000);
-    return writer.beginMessage(type);
+    return writer.beginMessage(type, ADDRESSING, nextNumber++);
   }
 }

@@ -60,7 +60,7 @@ public final class GatewayServer implements Closeable {
   private static final int MAX_IO_THREADS = 8;
 
   /** The polling thread has other work, so it gets fewer connections than an I/O thread. */
-  private static final int IO_THREAD_WEIGHT = Integer.getInteger("W", 3);
+  private static final int IO_THREAD_WEIGHT = 3;
 
   /**
    * A thread spins only while its waits are this short, when it nearly fills a core anyway. See
@@ -69,7 +69,7 @@ public final class GatewayServer implements Closeable {
   private static final PollingSettings POLLING =
       new PollingSettings(
           /* usesNativeCalls= */ false,
-          TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("S", 200)),
+          TimeUnit.MICROSECONDS.toNanos(200),
           /* spinsForDisk= */ false);
 
   /** Closed in the reverse order of their creation. */
@@ -119,9 +119,7 @@ public final class GatewayServer implements Closeable {
     ClientReloader clients = startReloading(frontEnds);
     addMetrics(dispatcher);
     if (httpListener != null || metricsListener != null) {
-      ApiServer http =
-          new ApiServer(
-              Integer.getInteger("H", Math.min(coreCount, MAX_IO_THREADS)), limit, metrics);
+      ApiServer http = new ApiServer(Math.min(coreCount, MAX_IO_THREADS), limit, metrics);
       resources.push(http::close);
       if (httpListener != null) {
         http.serveApi(

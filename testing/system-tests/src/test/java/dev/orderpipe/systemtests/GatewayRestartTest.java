@@ -4,6 +4,7 @@ import static dev.orderpipe.systemtests.FixTestClient.assertFields;
 import static dev.orderpipe.systemtests.FixTestClient.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.systemtests.GatewayFixture.Credentials;
 import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,11 +44,16 @@ class GatewayRestartTest {
     cluster.stopProcesses();
   }
 
-  /** The application never resends. One stop is by SIGTERM, and the others by SIGKILL. */
+  /**
+   * The application never resends. One stop is by SIGTERM, the others by SIGKILL, and one follows
+   * the kill of four nodes.
+   */
   @ParameterizedTest
   @CsvSource({"FIX.4.4, 1", "FIX.4.2, 2"})
   void anEngineWithDefaultSettingsGetsEveryDecisionThroughKills(String version, int account)
       throws Exception {
+    fixture.startCluster();
+    cluster.awaitStatus(ClusterStatus::isHealthy);
     Credentials client = fixture.addClient("engine-" + account, "--accounts=" + account);
     GatewayProcess gateway = fixture.startGateway(account);
     try (HttpTestClient treasury = new HttpTestClient(gateway, fixture.getTreasury())) {
@@ -57,6 +64,9 @@ class GatewayRestartTest {
       for (int round = 0; round < ROUND_COUNT; round++) {
         // The first half is being answered when the gateway stops.
         sendOrders(engine, account, "a" + round, ORDERS_PER_ROUND / 2);
+        if (round == 2) {
+          killMinority();
+        }
         readDecisions(engine, execIdsByOrder, round * ORDERS_PER_ROUND + 1);
         fixture.stopGateway(gateway, /* isForced= */ round != 1);
         sendOrders(engine, account, "b" + round, ORDERS_PER_ROUND / 2);
@@ -94,6 +104,13 @@ class GatewayRestartTest {
       }
       assertFields(earlier.requestStatus(3, "A"), "39=0");
     }
+  }
+
+  private static void killMinority() throws IOException {
+    cluster.killNodes(
+        Stream.of("sequencer-1", "order-2", "risk-3", "reply-1")
+            .map(cluster.openCluster()::selectNode)
+            .toList());
   }
 
   private static void sendOrders(FixTestClient engine, int account, String prefix, int count)

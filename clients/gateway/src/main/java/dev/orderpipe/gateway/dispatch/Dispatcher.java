@@ -6,6 +6,7 @@ import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.gateway.monitoring.EventLog;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
@@ -39,6 +40,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   private final Environment environment;
   private final Gateway gateway;
   private final long clusterId;
+  private final EventLog log;
   private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
@@ -46,6 +48,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   public Dispatcher(Environment environment, ClusterAccess access, GatewaySettings settings)
       throws IOException {
     this.environment = environment;
+    log = new EventLog(environment.getClock(), "HTTP requests were refused");
     clusterId = access.config().clusterId();
     gateway = new Gateway(environment, access, settings, this::onResult);
   }
@@ -169,6 +172,10 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     if (refusal == null) {
       pendingCallCount++;
     } else {
+      if (refusal == Reason.OVERLOADED) {
+        log.logEvent(
+            "HTTP", "overloaded: refusing with " + pendingCallCount + " requests unanswered");
+      }
       call.listener.accept(new Answer.Undecided(refusal));
     }
   }

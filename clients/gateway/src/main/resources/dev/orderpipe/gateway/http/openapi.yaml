@@ -176,7 +176,8 @@ components:
         This attempt executed nothing, which says nothing about other attempts.
         400: invalid field. 401: wrong credentials. 403: not permitted.
         404: not found. 405: wrong method.
-        413: body over 8,192 bytes. 415: wrong Content-Type.
+        408: incomplete after 10 s. 413, 414, 431: body, target or headers over 8,192 bytes.
+        415: wrong Content-Type.
       content:
         application/json:
           schema:

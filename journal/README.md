@@ -5,6 +5,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A batch always fits one datagram](batch-per-datagram.md)
 - [A core for each node of a small server](own-core.md)
 - [A leader that is slow but alive](slow-leader.md)
+- [A request's key is a function of its bytes](request-identity-by-date.md)
 - [A sequencer that is reverted together with its proof](reverted-sequencer.md)
 - [Aeron Cluster as the peer](aeron-peer.md)
 - [Assumed days and unchecked report fields](assumed-days.md)
@@ -12,10 +13,13 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Authenticating datagrams](datagram-authentication.md)
 - [Batching and overload](overload.md)
 - [Blocking, spinning and scheduler hints](idle-strategy.md)
+- [Bounding the gateway's memory](gateway-overload.md)
 - [Charging file reads to their session](read-charging.md)
+- [Checking the identity rule](checkers-identity-rule.md)
 - [Clients, undated requests and the record format](request-identity.md)
 - [Compilation and start-up in a restart](restart-compilation.md)
 - [Compression between machines](compression.md)
+- [Dates from logged boundaries](dates.md)
 - [Do the regression tests detect the faults of `4346c72`?](regression-tests.md)
 - [End-to-end latency: roofline, attempts and what remains](latency.md)
 - [FIX and HTTP front ends](front-ends.md)
@@ -42,6 +46,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Naming the cause of a slow second](long-cycles.md)
 - [Nodes on one or two cores](small-nodes.md)
 - [One datagram for all sessions of a thread](shared-datagrams.md)
+- [One layout for all requests](request-records.md)
 - [One sequencer group, not one per stage](one-sequencer-group.md)
 - [One tuning profile](tuning-profiles.md)
 - [Overlapping the phases of a rejoin](rejoin-overlap.md)
@@ -57,8 +62,12 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Scaling out: datagrams, skew and the slowest leader](scale-out.md)
 - [Slot replacement](slot-replacement.md)
 - [Starting, finding and stopping processes](process-management.md)
+- [Storing FIX sessions](fix-session-store.md)
 - [The FIX engine](fix-engine.md)
+- [The FIX order layer under the identity rule](fix-order-layer.md)
+- [The HTTP server](http-server.md)
 - [The audit record and the feed](audit-record.md)
+- [The audit writer at 5,000,000 requests/s](audit-writer.md)
 - [The baseline](baseline.md)
 - [The cost of a datagram](datagram-cost.md)
 - [The cost of a request in the stages](stage-costs.md)
@@ -69,6 +78,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The link between groups](link-protocol.md)
 - [The live path of the feed](live-feed.md)
 - [The load generator and the checker](load-generator.md)
+- [The order stage, a batch at a time](order-stage-batches.md)
 - [The pace of the rounds](round-pacing.md)
 - [The protocol of the replicated log](log-protocol.md)
 - [The redesigned data path on 2-core VMs](two-core-capacity.md)
@@ -95,6 +105,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A Logout dropped the reports of requests in flight](bug-fix-logout-drops-reports.md)
 - [A Logout dropped the reports that a slow client had not read](bug-fix-logout-slow-reader.md)
 - [A backup failed after more gateways were added](bug-backup-after-resize.md)
+- [A callback stopped the whole client](bug-callback-blocks-client.md)
 - [A captured TCP request between nodes was answered again](bug-replayed-bulk-request.md)
 - [A captured feed request could be replayed without a key](bug-feed-replayed-request.md)
 - [A changed schedule closed a second day within six hours](bug-changed-schedule-closes-twice.md)
@@ -132,7 +143,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A move could discard a stage's last intact checkpoint](bug-unverified-peers.md)
 - [A new FIX order got a false `id_conflict`](bug-fix-conflict-with-closed-day.md)
 - [A new cancel of an old order stayed pending for good](bug-fix-cancel-of-expired-order.md)
-- [A new cluster stalls at peak load](bug-index-write-stalls.md)
+- [A new cluster stalled at peak load](bug-index-write-stalls.md)
 - [A new schedule closed the open day](bug-new-schedule.md)
 - [A ninth subscriber got no sequencer](bug-ninth-subscriber.md)
 - [A paused gateway executed an order that another had rejected](bug-fix-rejected-order-executed.md)
@@ -164,7 +175,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A slow archive stopped refills, and never took a file](bug-slow-archive.md)
 - [A slow leader stayed for a minute while requests were refused](bug-slow-leader-stays.md)
 - [A stale sequencer directory made `audit --to` fail](bug-audit-stale-directory.md)
-- [A subscriber resumes at a position of a lost history](bug-feed-lost-position.md)
+- [A subscriber resumed at a position of a lost history](bug-feed-lost-position.md)
 - [A subscriber without a position could not start](bug-feed-oldest-position.md)
 - [A waiting `replace` starved another](bug-concurrent-replace.md)
 - [A witness that returned late was not compared](bug-late-witness.md)
@@ -198,6 +209,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Idle connections without a password locked clients out](bug-gateway-idle-connections.md)
 - [Manifests of a lost history deleted a new checkpoint](bug-lost-history-manifests.md)
 - [Nodes stayed recovering for half a minute after a power loss](bug-slow-verification.md)
+- [Nodes that received large packets were not ejected](bug-loss-of-whole-packets.md)
 - [Of two gateway processes that started in an outage, the newer one exited, or both did](bug-two-waiting-gateways.md)
 - [One bad sector prevented a sequencer's start](bug-unreadable-log.md)
 - [One foreign `witness` file stopped a partition](bug-foreign-witness.md)

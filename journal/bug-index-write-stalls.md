@@ -11,7 +11,7 @@
 
 The usual warm-up of 10 s hid it.
 
-**Cause.** The [archive](../docs/requests.md#earlier-days) also takes each of the first 4,194,304 requests. Its runs have an eighth of the
+**Cause.** The archive also takes each of the first 4,194,304 requests. Its runs have an eighth of the
 size, and inserts waited at two full ones. So the shared writer could lag by 0.33 s instead of 2.6 s, which is less than one run of the day can take.
 The pace of old retries was a wrong guess: no request was held.
 

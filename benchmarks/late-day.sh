@@ -16,7 +16,7 @@ run_on_servers restart_server >/dev/null
 wait_for_cluster
 run_on 0 ./orderpipe warm-up "$CLUSTER" >/dev/null
 run_on 0 ./orderpipe bench "$CLUSTER" --traffic resting-orders --rate 400000 --warmup 0 --seconds 26 \
-  --threads 2 2>&1 | tail -n 1 >&2
+  --no-separate-sockets 2>&1 | tail -n 1 >&2
 
 # After a restart the replicas verify all their files, at the full speed of the disk.
 while [[ $(run_on 0 ./orderpipe status "$CLUSTER" --json) == *'files to verify'* ]]; do sleep 1; done

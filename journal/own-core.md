@@ -94,3 +94,44 @@ On separate 4-core VMs, all cores stopped together for 12 to 22 ms, at multiples
 spinners exhaust. `StealMonitor` suspends spinning for 10 minutes after 1.5 s with over 2% of steal. The warm-up usually triggers that before any load.
 
 The periodic stops then vanished from the trace, and the steal per run fell from 11-12 s to 2-3 s. Those two runs had 400,000 and 300,000 requests/s, so their latencies do not compare.
+
+## Exclusive cores
+
+On 4-core servers, polling threads still waited 3 to 10 ms behind compilers and workers. The kernels tick at 250 Hz, and a thread that has got a core keeps it until
+the next tick unless another *wakes up* and is entitled to preempt it. A spinner never wakes up, and a thread that has used over its share is not entitled. So
+priorities cannot protect a busy polling thread; only a core without other threads can. Four nodes need a fifth core for that, so one must share.
+
+A script changed the layout every second in one checked run per table, on `run-lan 3 4` at 400,000/s with a socket per gateway. Each row has about five seconds, in ms.
+
+| With the old stages; CPU wait on the host 0.1 s | p50 | p99 | p99.9 |
+|---|--:|--:|--:|
+| As before: a core each, blocking, workers in the idle class | 1.81 | 4.1 | 9.3 |
+| That, with polling threads at nice -20 | 1.73 | 5.4 | 9.6 |
+| That, with a slice of 100 us, and other threads at nice 10 instead | 1.66 | 4.1 | 8.7 |
+| A core each, spinning | 1.62 | 6.9 | 9.4 |
+| A background core; order and risk spin on one | 1.59 | 4.1 | 5.0 |
+
+| With the new stages and a background core; 0.1 s | p50 | p99 | p99.9 |
+|---|--:|--:|--:|
+| Order and risk spin on one core | 1.20 | 3.0 | 8.7 |
+| Order and risk block on one core | 1.24 | 2.6 | 3.3 |
+| Risk and reply spin on one core | 1.35 | 4.3 | 5.6 |
+| Risk blocks on the background core, with a short slice | 1.61 | 8.5 | 13.8 |
+| **That, with workers at nice 10 and compilers at 19** | 1.30 | 2.7 | 4.2 |
+| That, with workers in the idle class instead | 1.30 | 3.1 | 7.4 |
+
+The pair of order and risk was built first, and has the best tail. But those two stages limit the rate: offered 1,800,000/s, it decided 1,100,000/s.
+So the risk replica shares the background core. Compilers are at nice 15, because of the lock inversion above. A thread that starves there may use all cores for 2 s,
+which needs no privilege. The same code now reserves the cores of larger servers.
+
+A worker that started after the claim was never guarded: it was registered under the thread ID 0.
+
+## Contended hosts
+
+`StealMonitor` had applied only where spinning fills all cores, and compared the steal with the time of all cores, idle ones included. It now stops every spinner,
+the disk's and the generator's too, at 3% of the used time. On `run-lan 3 8` at about that level (CPU wait on the host 26 s in 87), alternating seconds had a p50 / p99
+of 1.76 / 5.5 ms with spinning and 2.00 / 4.2 without. A suspension starts at 10 s, so that one noisy moment does not cost ten minutes.
+
+On a host that withheld 14 cores, neither choice mattered: both refused a quarter of 400,000/s.
+
+The JVM rounds a quota of 3.5 cores up, so on four cores it looked like none. `CpuQuota` reads the control groups.

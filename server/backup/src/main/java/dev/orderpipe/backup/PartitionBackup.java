@@ -10,7 +10,7 @@ import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
-import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;

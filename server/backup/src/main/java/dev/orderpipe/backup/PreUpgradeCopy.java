@@ -3,7 +3,7 @@ package dev.orderpipe.backup;
 import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -15,7 +15,7 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.PreUpgradeFiles;
+import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;

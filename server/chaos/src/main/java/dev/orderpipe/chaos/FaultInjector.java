@@ -3,7 +3,7 @@ package dev.orderpipe.chaos;
 import dev.orderpipe.chaos.fault.FaultSwitches;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Signals;
 import java.io.IOException;

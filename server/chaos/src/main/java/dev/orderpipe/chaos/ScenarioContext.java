@@ -5,7 +5,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.workload.load.LoadPlan;

@@ -4,7 +4,7 @@ import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.record.EjectionCause;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

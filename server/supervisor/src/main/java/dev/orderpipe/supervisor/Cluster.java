@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.storage.NodeStorage;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.tuning.HostMemory;
@@ -131,7 +132,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
    * Makes the configuration and keys durable, because the tool that copied them here may not have.
    * A read-only file system or an unreadable parent directory cannot be synced, which is no error.
    */
-  void syncConfiguration() {
+  public void syncConfiguration() {
     KeyFiles keys = directory.getKeyFiles();
     Path nodeKey = keys.getNodeKeyFile();
     Stream.of(
@@ -154,7 +155,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
   }
 
   /** Fails if {@code memory} is too small for the nodes on the machine of {@code host}. */
-  MemoryBudget createCheckedBudget(HostMemory memory, InetAddress host) {
+  public MemoryBudget createCheckedBudget(HostMemory memory, InetAddress host) {
     MemoryBudget budget = new MemoryBudget(memory, config, host, Set.of());
     Optional<String> shortage = budget.findShortage();
     if (shortage.isPresent()) {
@@ -164,7 +165,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
     return budget;
   }
 
-  NodeStorage openStorage(NodeConfig node) throws IOException {
+  public NodeStorage openStorage(NodeConfig node) throws IOException {
     return NodeStorage.open(directory.getDataDirectory(node), config, node);
   }
 

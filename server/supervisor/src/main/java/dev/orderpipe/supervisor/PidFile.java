@@ -52,7 +52,7 @@ public record PidFile(Path path) {
     return new PidFile(directory.getRunDirectory().resolve(processName + SUFFIX));
   }
 
-  static List<PidFile> listFiles(ClusterDirectory directory) throws IOException {
+  public static List<PidFile> listFiles(ClusterDirectory directory) throws IOException {
     if (!Files.exists(directory.getRunDirectory())) {
       return List.of();
     }
@@ -62,7 +62,7 @@ public record PidFile(Path path) {
   }
 
   /** Makes this process the owner until the result is closed; empty if there is another owner. */
-  Optional<Closeable> tryAcquire(LaunchMode mode) throws IOException {
+  public Optional<Closeable> tryAcquire(LaunchMode mode) throws IOException {
     synchronized (OWNED_FILES) {
       if (OWNED_FILES.containsKey(path)) {
         return Optional.empty();

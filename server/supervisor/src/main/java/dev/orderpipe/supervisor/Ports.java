@@ -17,11 +17,11 @@ public final class Ports {
     return canBind(new InetSocketAddress(host, 0));
   }
 
-  static boolean canBind(InetSocketAddress address) {
+  public static boolean canBind(InetSocketAddress address) {
     return findBindFailure(address).isEmpty();
   }
 
-  static void checkBindable(String processName, InetSocketAddress address) {
+  public static void checkBindable(String processName, InetSocketAddress address) {
     Optional<IOException> failure = findBindFailure(address);
     if (failure.isPresent()) {
       throw CommandException.forFailure(

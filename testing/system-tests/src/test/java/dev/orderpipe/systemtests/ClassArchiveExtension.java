@@ -2,7 +2,7 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.supervisor.JavaCommands;
+import dev.orderpipe.supervisor.process.JavaCommands;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.File;
 import java.io.IOException;

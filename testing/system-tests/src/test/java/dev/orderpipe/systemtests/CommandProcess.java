@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.JavaCommands;
+import dev.orderpipe.supervisor.process.JavaCommands;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;

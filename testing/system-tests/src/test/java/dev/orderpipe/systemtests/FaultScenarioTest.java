@@ -6,7 +6,7 @@ import dev.orderpipe.chaos.ChaosSettings;
 import dev.orderpipe.chaos.Scenario;
 import dev.orderpipe.chaos.ScenarioResult;
 import dev.orderpipe.chaos.ScenarioRunner;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;

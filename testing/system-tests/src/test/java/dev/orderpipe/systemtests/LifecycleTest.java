@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.JavaCommands;
+import dev.orderpipe.supervisor.process.JavaCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

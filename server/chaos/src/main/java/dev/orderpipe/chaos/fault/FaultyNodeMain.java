@@ -3,8 +3,8 @@ package dev.orderpipe.chaos.fault;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.ChildNodeMain;
-import dev.orderpipe.supervisor.NodeOpener;
+import dev.orderpipe.supervisor.node.NodeOpener;
+import dev.orderpipe.supervisor.process.ChildNodeMain;
 import org.slf4j.LoggerFactory;
 
 /** The entry point of a node that obeys its {@link FaultSwitches}. */

@@ -2,7 +2,7 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.BackgroundStopper;
+import dev.orderpipe.supervisor.process.BackgroundStopper;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
-import dev.orderpipe.supervisor.NodeOpener;
-import dev.orderpipe.supervisor.NodeRunner;
+import dev.orderpipe.supervisor.node.NodeOpener;
+import dev.orderpipe.supervisor.node.NodeRunner;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -3,7 +3,7 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.RollingRestart;
+import dev.orderpipe.supervisor.process.RollingRestart;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

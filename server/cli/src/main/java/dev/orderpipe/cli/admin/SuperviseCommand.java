@@ -2,7 +2,7 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.Supervisor;
+import dev.orderpipe.supervisor.process.Supervisor;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -3,7 +3,7 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.NodeWarmUp;
+import dev.orderpipe.supervisor.node.NodeWarmUp;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.time.Duration;

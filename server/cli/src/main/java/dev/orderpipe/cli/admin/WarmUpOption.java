@@ -3,7 +3,7 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.NodeWarmUp;
+import dev.orderpipe.supervisor.node.NodeWarmUp;
 import dev.orderpipe.tuning.HostInspector;
 import java.time.Duration;
 import java.util.List;

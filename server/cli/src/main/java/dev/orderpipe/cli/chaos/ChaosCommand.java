@@ -6,7 +6,7 @@ import dev.orderpipe.chaos.ScenarioResult;
 import dev.orderpipe.chaos.ScenarioRunner;
 import dev.orderpipe.chaos.Scenarios;
 import dev.orderpipe.protocol.Limits;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;

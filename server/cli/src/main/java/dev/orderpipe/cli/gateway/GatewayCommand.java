@@ -11,7 +11,7 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
 import dev.orderpipe.supervisor.GatewayLock;
-import dev.orderpipe.supervisor.PublicFiles;
+import dev.orderpipe.supervisor.storage.PublicFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Logging;

@@ -3,7 +3,7 @@ package dev.orderpipe.cli.traffic;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.tuning.HostInspector;
 import dev.orderpipe.workload.check.PromiseViolationException;

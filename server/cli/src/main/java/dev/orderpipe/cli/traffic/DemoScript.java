@@ -3,7 +3,7 @@ package dev.orderpipe.cli.traffic;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.supervisor.TemporaryCluster;
+import dev.orderpipe.supervisor.process.TemporaryCluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.workload.latency.LatencyReport;

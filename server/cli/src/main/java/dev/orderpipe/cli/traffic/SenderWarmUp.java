@@ -2,7 +2,7 @@ package dev.orderpipe.cli.traffic;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.ToolWarmUp;
+import dev.orderpipe.supervisor.node.ToolWarmUp;
 import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.generator.Traffic;

@@ -1,0 +1,89 @@
+package dev.orderpipe.supervisor.process;
+
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.node.slot.HostAgent;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.PidFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the nodes running that the slot tables assign to one host, and only those. */
+final class SupervisionLoop implements Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(SupervisionLoop.class);
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Map<NodeConfig, SupervisedNode> nodes = new ConcurrentHashMap<>();
+  private final Cluster cluster;
+  private final HostAgent agent;
+  private long nextPollNs;
+
+  SupervisionLoop(Cluster cluster, HostAgent agent) {
+    this.cluster = cluster;
+    this.agent = agent;
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    if (nowNs >= nextPollNs) {
+      nextPollNs = nowNs + POLL_INTERVAL_NS;
+      pollNodes();
+    }
+    return agent.doWork(nowNs);
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    return agent.getNodes().isEmpty() ? nextPollNs + IDLE_INTERVAL_NS : nextPollNs;
+  }
+
+  /** Thread-safe. */
+  void endSupervision() {
+    nodes.values().forEach(SupervisedNode::endSupervision);
+  }
+
+  private void pollNodes() {
+    for (NodeConfig node : agent.getNodes()) {
+      nodes
+          .computeIfAbsent(node, _ -> new SupervisedNode(cluster, node))
+          .startIfStopped(() -> isAssigned(node));
+    }
+    for (NodeConfig node : List.copyOf(nodes.keySet())) {
+      if (!agent.getNodes().contains(node)) {
+        retireNode(node);
+      }
+    }
+  }
+
+  /** A replaced node stops by itself. It is killed only if its slot has returned to its port. */
+  private void retireNode(NodeConfig node) {
+    PidFile pidFile = cluster.getPidFile(node);
+    try {
+      if (!pidFile.isOwned()) {
+        LOG.warn("{} has been replaced, and will not be restarted", node.getFileName());
+        Objects.requireNonNull(nodes.remove(node)).endSupervision();
+      } else if (agent.getNodes().stream()
+          .map(NodeConfig::address)
+          .anyMatch(node.address()::equals)) {
+        BackgroundStopper.findProcesses(List.of(pidFile)).forEach(ProcessHandle::destroyForcibly);
+      }
+    } catch (IOException e) {
+      LOG.error("Cannot read the PID file of {}: {}", node.name(), e.toString());
+    }
+  }
+
+  /** A fenced node leaves the table that replaced it in its data directory. */
+  private boolean isAssigned(NodeConfig node) {
+    ClusterConfig stored = cluster.directory().applyStoredSlotTables(agent.getConfig());
+    agent.adoptTable(node.partition(), stored.getSlotTable(node.partition()));
+    return agent.getNodes().contains(node);
+  }
+}

@@ -1,6 +1,7 @@
 package dev.orderpipe.benchmarks.client;
 
 import com.sun.management.ThreadMXBean;
+import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewayClient;
@@ -8,138 +9,200 @@ import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.RequestId;
+import dev.orderpipe.workload.generator.Traffic;
+import dev.orderpipe.workload.generator.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
-import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.Histogram;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
- * Sends dated deposits through both client APIs in a closed loop, and prints rate, latency, CPU time and
- * allocation. Its only argument is the directory of a running cluster, whose accounts it changes.
+ * Measures the client library alone, in a closed loop against an {@link AcceptingPartition}, with
+ * the orders and cancels of the standard traffic. The CPU time is that of the whole process without
+ * the partition's thread, and includes the system calls. Its arguments are an {@link Api} and the
+ * datagram size.
  */
 public final class ClientApiBenchmark {
-  private static final int[] OUTSTANDING_COUNTS = {4096, 64, 1};
-  private static final long RUN_NS = TimeUnit.SECONDS.toNanos(3);
-  private static final int ROUND_COUNT = 4;
+  private enum Api {
+    GATEWAY_STRINGS,
+    GATEWAY_BYTES,
+    FUTURES
+  }
+
+  private record Content(
+      boolean isOrder,
+      long account,
+      CharSequence id,
+      CharSequence symbolOrOrderId,
+      long quantity,
+      long price) {}
+
+  private static final int CONTENT_COUNT = 1 << 14;
+  private static final int OUTSTANDING_COUNT = 4096;
+  private static final int SUBMISSIONS_PER_CYCLE = 256;
+  private static final int ROUND_COUNT = 5;
+  private static final long ROUND_NS = TimeUnit.SECONDS.toNanos(2);
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private final Histogram latenciesNs = new Histogram(TimeUnit.MINUTES.toNanos(1), 2);
   private final Request request = new Request();
-  private final StringBuilder id = new StringBuilder();
-  private final long idPrefix = new SplittableRandom().nextInt(Integer.MAX_VALUE);
-  private final ClusterAccess access;
-  private final int outstandingCount;
+  private final AtomicLong failedCount = new AtomicLong();
+  private final Api api;
+  private final Content[] contents;
+  private final long partitionThreadId;
   private long submittedCount;
-  private long failedCount;
-  private long startNs;
-  private long startCpuNs;
-  private long startAllocatedBytes;
+  private long answeredCount;
 
-  private ClientApiBenchmark(ClusterAccess access, int outstandingCount) {
-    this.access = access;
-    this.outstandingCount = outstandingCount;
+  private ClientApiBenchmark(Api api, long partitionThreadId) {
+    this.api = api;
+    this.partitionThreadId = partitionThreadId;
+    Workload workload =
+        new Workload(Long.MAX_VALUE, Traffic.STANDARD, new Range(1, 1), new Range(1, 60_000));
+    contents =
+        IntStream.range(0, CONTENT_COUNT)
+            .mapToObj(index -> createContent(workload, 10_000_000L + index))
+            .toArray(Content[]::new);
   }
 
   public static void main(String[] args) throws IOException {
-    ClusterAccess access = ClusterAccess.readGateway(Path.of(args[0]), 1);
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      System.out.println(round == 0 ? "warm-up" : "round " + round);
-      for (int outstandingCount : OUTSTANDING_COUNTS) {
-        new ClientApiBenchmark(access, outstandingCount).measureGateway();
-        new ClientApiBenchmark(access, outstandingCount).measureGatewayClient();
-      }
+    SystemEnvironment server = new SystemEnvironment();
+    AcceptingPartition partition = new AcceptingPartition(server, Integer.parseInt(args[1]));
+    Thread thread =
+        Thread.ofPlatform().daemon().name("partition").start(() -> server.run(partition));
+    Api api = Api.valueOf(args[0].toUpperCase(Locale.ROOT));
+    ClientApiBenchmark benchmark = new ClientApiBenchmark(api, thread.threadId());
+    if (api == Api.FUTURES) {
+      benchmark.measureGatewayClient(partition.getAccess());
+    } else {
+      benchmark.measureGateway(partition.getAccess());
     }
   }
 
-  private void measureGateway() throws IOException {
+  private void measureGateway(ClusterAccess access) throws IOException {
     try (SystemEnvironment environment = new SystemEnvironment();
         Gateway gateway =
-            new Gateway(environment, access, GatewaySettings.DEFAULT, this::recordResult)) {
+            new Gateway(
+                environment,
+                access,
+                GatewaySettings.DEFAULT,
+                (_, result) -> {
+                  answeredCount++;
+                  checkResult(result);
+                })) {
       while (!gateway.finishConnect()) {
         environment.runCycle(gateway);
       }
-      startMeasurement();
-      while (isSending() || latenciesNs.getTotalCount() < submittedCount) {
-        while (submittedCount - latenciesNs.getTotalCount() < outstandingCount && isSending()) {
-          Reason refusal = gateway.submit(createDeposit(gateway.getTradingDay(0)), System.nanoTime());
-          if (refusal != null) {
-            throw new IOException("a request was refused as " + refusal);
-          }
-        }
-        environment.runCycle(gateway);
-      }
-      printFigures("Gateway");
+      measureRounds(
+          () -> {
+            for (int count = 0;
+                count < SUBMISSIONS_PER_CYCLE && submittedCount - answeredCount < OUTSTANDING_COUNT;
+                count++) {
+              if (gateway.submit(createRequest(gateway.getTradingDay(0)), /* tag= */ 0) != null) {
+                throw new IllegalStateException("a request was refused");
+              }
+            }
+            environment.runCycle(gateway);
+          });
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The permits account for every future.
-  private void measureGatewayClient() throws IOException {
-    Semaphore permits = new Semaphore(outstandingCount);
+  private void measureGatewayClient(ClusterAccess access) throws IOException {
+    Semaphore permits = new Semaphore(OUTSTANDING_COUNT / SUBMISSIONS_PER_CYCLE);
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
-      startMeasurement();
-      while (isSending()) {
-        permits.acquireUninterruptibly();
-        long submitNs = System.nanoTime();
-        client
-            .submit(createDeposit(client.getTradingDay(0)))
-            .thenAccept(
-                result -> {
-                  // The action runs on the submitting thread if the future is already complete.
-                  synchronized (this) {
-                    recordResult(submitNs, result);
-                  }
-                  permits.release();
-                });
-      }
-      permits.acquireUninterruptibly(outstandingCount);
-      printFigures("GatewayClient");
+      measureRounds(
+          () -> {
+            permits.acquireUninterruptibly();
+            for (int count = 1; count < SUBMISSIONS_PER_CYCLE; count++) {
+              var _ =
+                  client
+                      .submit(createRequest(client.getTradingDay(0)))
+                      .thenAccept(this::checkResult);
+            }
+            var _ = client.submit(createRequest(client.getTradingDay(0))).thenRun(permits::release);
+          });
     }
   }
 
-  private void startMeasurement() {
-    startAllocatedBytes = THREADS.getTotalThreadAllocatedBytes();
-    startCpuNs = readProcessCpuNs();
-    startNs = System.nanoTime();
+  /** The first round is the warm-up. */
+  private void measureRounds(Runnable step) {
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      long startCount = submittedCount;
+      long startBytes = readAllocatedBytes();
+      long startCpuNs = readCpuNs();
+      long startNs = System.nanoTime();
+      while (System.nanoTime() - startNs < ROUND_NS) {
+        step.run();
+      }
+      double count = (double) (submittedCount - startCount);
+      System.out.printf(
+          Locale.ROOT,
+          "api=%s round=%d rate=%.0f cpu_ns_per_request=%.0f bytes_per_request=%.1f failed=%d%n",
+          api,
+          round,
+          count * 1e9 / (System.nanoTime() - startNs),
+          (readCpuNs() - startCpuNs) / count,
+          (readAllocatedBytes() - startBytes) / count,
+          failedCount.get());
+    }
   }
 
-  private static long readProcessCpuNs() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  private long readCpuNs() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+        - THREADS.getThreadCpuTime(partitionThreadId);
   }
 
-  private boolean isSending() {
-    return System.nanoTime() - startNs < RUN_NS;
+  private long readAllocatedBytes() {
+    return THREADS.getTotalThreadAllocatedBytes()
+        - THREADS.getThreadAllocatedBytes(partitionThreadId);
   }
 
-  private Request createDeposit(int tradingDay) {
-    id.setLength(0);
-    id.append(idPrefix).append('-').append(++submittedCount);
-    return request.setDeposit(submittedCount % access.config().accountCount() + 1, id, 1).setTradingDay(tradingDay);
+  private void checkResult(Result result) {
+    if (result.getReason() != Reason.OK) {
+      failedCount.incrementAndGet();
+    }
   }
 
-  private void recordResult(long submitNs, Result result) {
-    latenciesNs.recordValue(System.nanoTime() - submitNs);
-    failedCount += result.getOutcome() == Outcome.ACCEPTED && !result.isDuplicate() ? 0 : 1;
+  private Request createRequest(int tradingDay) {
+    Content content = contents[(int) (submittedCount++ % CONTENT_COUNT)];
+    return (content.isOrder
+            ? request.setOrder(
+                content.account,
+                content.id,
+                content.symbolOrOrderId,
+                Side.BUY,
+                content.quantity,
+                content.price)
+            : request.setCancel(content.account, content.id, content.symbolOrOrderId))
+        .setTradingDay(tradingDay);
   }
 
-  private void printFigures(String api) {
-    long allocatedBytes = THREADS.getTotalThreadAllocatedBytes() - startAllocatedBytes;
-    System.out.printf(
-        Locale.ROOT,
-        "api=%s outstanding=%d rate=%.0f p50_us=%d p99_us=%d cpu_ns_per_request=%d"
-            + " bytes_per_request=%.1f failed=%d%n",
-        api,
-        outstandingCount,
-        submittedCount * 1e9 / (System.nanoTime() - startNs),
-        TimeUnit.NANOSECONDS.toMicros(latenciesNs.getValueAtPercentile(50)),
-        TimeUnit.NANOSECONDS.toMicros(latenciesNs.getValueAtPercentile(99)),
-        (readProcessCpuNs() - startCpuNs) / submittedCount,
-        (double) allocatedBytes / submittedCount,
-        failedCount);
+  private Content createContent(Workload workload, long number) {
+    GeneratedRequest source = new GeneratedRequest(workload).moveTo(number);
+    boolean isOrder = source.getType() != RequestType.CANCEL;
+    return new Content(
+        isOrder,
+        source.getAccount(),
+        convertText(source.formatId()),
+        convertText(
+            isOrder
+                ? source.getSymbol()
+                : new RequestId(workload).moveTo(source.getOrderKey()).toString()),
+        source.getQuantity(),
+        source.getPrice());
+  }
+
+  private CharSequence convertText(String text) {
+    return api == Api.GATEWAY_BYTES
+        ? new AsciiText().wrap(text.getBytes(StandardCharsets.US_ASCII), 0, text.length())
+        : text;
   }
 }

@@ -47,7 +47,9 @@ public final class ClientApiBenchmark {
       long quantity,
       long price) {}
 
-  private static final int CONTENT_COUNT = 1 << 14;
+  /** Fits the second-level cache, as the texts that a caller has just parsed do. */
+  private static final int CONTENT_COUNT = 1 << 11;
+
   private static final int OUTSTANDING_COUNT = 4096;
   private static final int SUBMISSIONS_PER_CYCLE = 256;
   private static final int ROUND_COUNT = 5;

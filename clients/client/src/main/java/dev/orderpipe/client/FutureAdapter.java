@@ -4,38 +4,40 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchLayout;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Moves requests from any thread to a {@link Gateway}, and completes their futures. */
 final class FutureAdapter implements Agent {
-  private record Submission(
-      int partition, Buffer record, int tradingDay, CompletableFuture<Result> future) {}
-
   private static final int MAX_SUBMISSIONS_PER_CYCLE = 1024;
 
   private final CompletableFuture<Void> connection = new CompletableFuture<>();
-  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
-  private final Map<Long, Submission> submissionsByTag = new HashMap<>();
-  private final Semaphore submissionPermits;
-
+  private final FutureTable pendingFutures = new FutureTable();
+  private final Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
+  private final Environment environment;
+  private final int queueCapacity;
+  private final int partitionCount;
   private final FutureCompleter completer;
   private final Gateway gateway;
   private volatile boolean available;
-  private volatile boolean closed;
-  private long nextTag;
+
+  /** Guards {@link #newSubmissions} and {@link #closed}. */
+  private final Object submissionLock = new Object();
+
+  private SubmissionBuffer newSubmissions = new SubmissionBuffer();
+  private boolean closed;
+
+  /** The polling thread drains these without the lock, and then swaps the two buffers. */
+  private SubmissionBuffer takenSubmissions = new SubmissionBuffer();
 
   FutureAdapter(Environment environment, ClusterAccess access, GatewaySettings settings)
       throws IOException {
-    submissionPermits = new Semaphore(settings.queueCapacity());
+    this.environment = environment;
+    queueCapacity = settings.queueCapacity();
+    partitionCount = access.config().getPartitionCount();
     completer =
         new FutureCompleter(environment.getClock(), "orderpipe-callback-" + access.principal());
     gateway = new Gateway(environment, access, settings, this::completeFuture);
@@ -46,7 +48,7 @@ final class FutureAdapter implements Agent {
   }
 
   int getPartitionCount() {
-    return gateway.getPartitionCount();
+    return partitionCount;
   }
 
   int getTradingDay(int partition) {
@@ -61,31 +63,32 @@ final class FutureAdapter implements Agent {
     return available;
   }
 
-  /** Thread-safe. The caller then wakes the polling thread. */
+  /** Thread-safe. */
   CompletableFuture<Result> submit(Request request) {
-    Submission submission =
-        new Submission(
-            request.selectPartition(getPartitionCount()),
-            request.copyRecord(),
-            request.getTradingDay(),
-            new CompletableFuture<>());
-    if (closed || !submissionPermits.tryAcquire()) {
-      submission.future.complete(
-          createRefusal(submission, closed ? Reason.CLOSED : Reason.OVERLOADED));
-      return submission.future;
+    int partition = request.selectPartition(partitionCount);
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    boolean isFirst;
+    synchronized (submissionLock) {
+      if (closed || newSubmissions.size() >= queueCapacity) {
+        Reason refusal = closed ? Reason.CLOSED : Reason.OVERLOADED;
+        return CompletableFuture.completedFuture(
+            new Result().reset(refusal, partition, request.getTradingDay()));
+      }
+      isFirst = newSubmissions.size() == 0;
+      newSubmissions.addRequest(request, partition, future);
     }
-    submissions.add(submission);
-    // Read after the insertion, so that either this thread or close() finds the submission.
-    if (closed && submissions.remove(submission)) {
-      submission.future.complete(createRefusal(submission, Reason.CLOSED));
+    if (isFirst) {
+      environment.wakeUp();
     }
-    return submission.future;
+    return future;
   }
 
   @Override
   public int doWork(long nowNs) {
     int workCount = transferSubmissions() + gateway.doWork(nowNs) + completer.doWork(nowNs);
-    available = gateway.isAvailable();
+    if (available != gateway.isAvailable()) {
+      available = gateway.isAvailable();
+    }
 
     try {
       if (!connection.isDone() && gateway.finishConnect()) {
@@ -104,41 +107,47 @@ final class FutureAdapter implements Agent {
 
   /** Completes every future. Polling thread only. */
   void close() {
-    closed = true;
+    synchronized (submissionLock) {
+      closed = true;
+    }
     available = false;
     try {
       gateway.close();
     } finally {
-      for (Submission next = submissions.poll(); next != null; next = submissions.poll()) {
-        completer.addCompletion(next.future, createRefusal(next, Reason.CLOSED));
-      }
+      // The closed gateway refuses each submission.
+      int count;
+      do {
+        count = transferSubmissions();
+      } while (count > 0);
       completer.close();
     }
   }
 
   private int transferSubmissions() {
-    int count = 0;
-    for (; count < MAX_SUBMISSIONS_PER_CYCLE && !submissions.isEmpty(); count++) {
-      Submission submission = submissions.remove();
-      Reason refusal =
-          gateway.submitRecord(
-              submission.partition, submission.record, submission.tradingDay, nextTag);
-      if (refusal == null) {
-        submissionsByTag.put(nextTag++, submission);
-      } else {
-        completer.addCompletion(submission.future, createRefusal(submission, refusal));
+    if (takenSubmissions.size() == 0) {
+      synchronized (submissionLock) {
+        if (newSubmissions.size() > 0) {
+          SubmissionBuffer drained = takenSubmissions;
+          takenSubmissions = newSubmissions;
+          newSubmissions = drained;
+        }
       }
     }
-    submissionPermits.release(count);
+    SubmissionBuffer submissions = takenSubmissions;
+    int count = Math.min(submissions.size(), MAX_SUBMISSIONS_PER_CYCLE);
+    for (int index = 0; index < count; index++) {
+      int partition = submissions.getOldestPartition();
+      int tradingDay = submissions.getOldestTradingDay();
+      int tag = pendingFutures.addFuture(submissions.removeOldest(record));
+      Reason refusal = gateway.submitRecord(partition, record, tradingDay, tag);
+      if (refusal != null) {
+        completeFuture(tag, new Result().reset(refusal, partition, tradingDay));
+      }
+    }
     return count;
   }
 
   private void completeFuture(long tag, Result result) {
-    Submission submission = Objects.requireNonNull(submissionsByTag.remove(tag));
-    completer.addCompletion(submission.future, result.copy());
-  }
-
-  private static Result createRefusal(Submission submission, Reason reason) {
-    return new Result().reset(reason, submission.partition, submission.tradingDay);
+    completer.addCompletion(pendingFutures.removeFuture((int) tag), result.copy());
   }
 }

@@ -9,13 +9,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * Completes futures on other threads, so that the polling thread never runs a dependent action.
  *
- * <p>One callback thread completes the futures in order. If a future is still incomplete after
+ * <p>One callback thread completes the futures in order. If a batch is still unfinished after
  * {@link #MAX_DELAY_NS}, a dependent action has blocked or slowed that thread. Each incomplete
  * future then gets a virtual thread, and later ones a new callback thread. Completing a future
  * twice has no effect, so the replaced thread needs no coordination. Polling thread only.
@@ -31,7 +32,7 @@ final class FutureCompleter implements Agent {
   }
 
   /** The completions of one polling cycle. */
-  private record Batch(List<Completion> completions, long deadlineNs) {}
+  private record Batch(List<Completion> completions, Future<?> task, long deadlineNs) {}
 
   private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long CLOSE_POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(100);
@@ -59,7 +60,7 @@ final class FutureCompleter implements Agent {
 
   @Override
   public int doWork(long nowNs) {
-    while (!incompleteBatches.isEmpty() && isComplete(incompleteBatches.element())) {
+    while (!incompleteBatches.isEmpty() && incompleteBatches.element().task.isDone()) {
       incompleteBatches.remove();
     }
     while (!overdueFutures.isEmpty() && overdueFutures.element().isDone()) {
@@ -73,8 +74,8 @@ final class FutureCompleter implements Agent {
     }
     List<Completion> completions = newCompletions;
     newCompletions = new ArrayList<>();
-    incompleteBatches.add(new Batch(completions, clock.getMonotonicNs() + MAX_DELAY_NS));
-    callbackExecutor.execute(() -> completions.forEach(Completion::run));
+    Future<?> task = callbackExecutor.submit(() -> completions.forEach(Completion::run));
+    incompleteBatches.add(new Batch(completions, task, clock.getMonotonicNs() + MAX_DELAY_NS));
     return completions.size();
   }
 
@@ -91,12 +92,6 @@ final class FutureCompleter implements Agent {
       doWork(clock.getMonotonicNs());
     }
     callbackExecutor.shutdown();
-  }
-
-  private static boolean isComplete(Batch batch) {
-    // The application may have cancelled the last future, so it does not stand for the others.
-    return batch.completions.getLast().future.isDone()
-        && batch.completions.stream().allMatch(completion -> completion.future.isDone());
   }
 
   private void replaceCallbackThread() {

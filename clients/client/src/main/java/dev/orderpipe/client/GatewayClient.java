@@ -70,11 +70,9 @@ public final class GatewayClient implements AutoCloseable {
     }
   }
 
-  /** Submits a copy of {@code request}. Never blocks. */
+  /** Submits a copy of {@code request}. Never waits for the cluster. */
   public CompletableFuture<Result> submit(Request request) {
-    CompletableFuture<Result> future = adapter.submit(request);
-    environment.wakeUp();
-    return future;
+    return adapter.submit(request);
   }
 
   /** Submits an operator command that names no account, and returns the results by partition. */

@@ -23,7 +23,6 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.Side;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -354,10 +353,6 @@ public final class Request {
   /** Returns the encoded record, which starts at offset 0. */
   Buffer getRecord() {
     return record;
-  }
-
-  Buffer copyRecord() {
-    return new Buffer(Arrays.copyOf(record.byteArray(), recordLength));
   }
 
   int getTradingDay() {

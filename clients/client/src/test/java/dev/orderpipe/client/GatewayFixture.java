@@ -3,13 +3,16 @@ package dev.orderpipe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -74,6 +77,11 @@ final class GatewayFixture {
     NodeId.ALL.forEach(
         node -> processes.get(node.index()).start(partition.createAgent(List.of(node))));
     return partition;
+  }
+
+  static Buffer copyRecord(Request request) {
+    Buffer record = request.getRecord();
+    return new Buffer(Arrays.copyOf(record.byteArray(), BatchLayout.getRecordLength(record, 0)));
   }
 
   Reason submit(Request request) {

@@ -172,7 +172,7 @@ class GatewayOutcomeTest {
     simulation.runFor(ofMillis(10));
 
     assertThat(partition.records.getFirst().byteArray())
-        .isEqualTo(deposit.copyRecord().byteArray());
+        .isEqualTo(GatewayFixture.copyRecord(deposit).byteArray());
     assertThat(client.results.getFirst().getReason()).isEqualTo(reply);
     assertThat(client.results.getFirst().getTradingDay()).isEqualTo(tradingDay);
   }

@@ -64,7 +64,7 @@ class RequestTest {
   @ParameterizedTest
   @MethodSource("createLongestRequests")
   void encodesARecordThatTheClusterAccepts(Request content) {
-    Buffer record = content.copyRecord();
+    Buffer record = GatewayFixture.copyRecord(content);
     BatchWriter batch = new BatchWriter(Limits.MIN_DATAGRAM_BYTES);
     batch.beginBatch(1, 0);
     batch.beginRun(Sessions.FIRST_OPERATOR, 0, 0);
@@ -83,15 +83,29 @@ class RequestTest {
   void asciiTextIsEncodedAndCheckedLikeAString() {
     byte[] bytes = "-ORDER-0001\u00e9".getBytes(StandardCharsets.ISO_8859_1);
     assertThat(
-            new Request()
-                .setDeposit(1, new AsciiText().wrap(bytes, 1, 10), 1)
-                .copyRecord()
+            GatewayFixture.copyRecord(
+                    new Request().setDeposit(1, new AsciiText().wrap(bytes, 1, 10), 1))
                 .byteArray())
-        .isEqualTo(new Request().setDeposit(1, "ORDER-0001", 1).copyRecord().byteArray());
+        .isEqualTo(
+            GatewayFixture.copyRecord(new Request().setDeposit(1, "ORDER-0001", 1)).byteArray());
     assertThatThrownBy(() -> new Request().setDeposit(1, new AsciiText().wrap(bytes, 1, 11), 1))
         .hasMessageContaining("ORDER-0001\u00e9");
     assertThatThrownBy(() -> new Request().setDeposit(1, "\u0141", 1))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void encodesEveryLengthAndFindsAWideCharacterAtEveryIndex() {
+    for (int length = Limits.MAX_ID_LENGTH; length > 0; length--) {
+      String id = "Az~ 9-Xy!".repeat(8).substring(0, length);
+      assertThat(new RequestReader().wrap(request.setDeposit(1, id, 1).getRecord(), 0).getId())
+          .isEqualTo(id);
+      for (int index = 0; index < length; index++) {
+        StringBuilder wideId = new StringBuilder(id);
+        wideId.setCharAt(index, 'Ł');
+        assertInvalid("id", () -> request.setDeposit(1, wideId, 1));
+      }
+    }
   }
 
   @Test
@@ -120,9 +134,9 @@ class RequestTest {
   @Test
   void newContentClearsTheDaysAndTheResendFlag() {
     request.setFill(1, "F", "A", 1, 1, 20270109).setPossibleResend(true).setTradingDay(20270110);
-    RequestReader first = new RequestReader().wrap(request.copyRecord(), 0);
+    RequestReader first = new RequestReader().wrap(GatewayFixture.copyRecord(request), 0);
     RequestReader second =
-        new RequestReader().wrap(request.setFill(1, "F", "A", 1, 1).copyRecord(), 0);
+        new RequestReader().wrap(GatewayFixture.copyRecord(request.setFill(1, "F", "A", 1, 1)), 0);
 
     assertThat(List.of(first.getTradingDay(), first.getOrderDay(), first.isPossibleResend()))
         .containsExactly(20270110, 20270109, true);

@@ -3,6 +3,7 @@ package dev.orderpipe.client;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
+import java.util.Arrays;
 
 /** Lets a fake pipeline read requests, as the library does. */
 public final class LibraryInternals {
@@ -30,6 +31,7 @@ public final class LibraryInternals {
   }
 
   public static byte[] copyRecord(Request request) {
-    return request.copyRecord().byteArray();
+    return Arrays.copyOf(
+        request.getRecord().byteArray(), BatchLayout.getRecordLength(request.getRecord(), 0));
   }
 }

@@ -20,6 +20,7 @@ class Rows extends Slabs {
   /** The stamp's offset from column 0. */
   static final int STAMP = -1;
 
+  private static final int WORDS_PER_CACHE_LINE = 8;
   private static final int SEGMENT_SHIFT = Integer.numberOfTrailingZeros(SEGMENT_ROWS);
 
   private final int width;
@@ -62,18 +63,20 @@ class Rows extends Slabs {
   }
 
   /**
-   * Reads both ends of the first {@code count} of {@code rows}, or of row 0 for a negative one, so
+   * Reads the stamp and the first 8 columns of the first {@code count} of {@code rows}, or of row 0 for a negative one, so
    * that their cache misses overlap. The caller must store the result.
    */
   final long loadRows(int[] rows, int count) {
     long[][] slabs = getAllSlabs();
     int width = this.width;
+    // Two words that are further apart could have a third cache line between them.
+    int distance = Math.min(width - 1, WORDS_PER_CACHE_LINE);
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i] & ~(rows[i] >> (Integer.SIZE - 1));
       long[] slab = slabs[row >>> UNIT_INDEX_BITS];
       int offset = (row & (LARGE_SLAB_ROWS - 1)) * width;
-      sum += slab[offset] + slab[offset + width - 1];
+      sum += slab[offset] + slab[offset + distance];
     }
     return sum;
   }

@@ -87,10 +87,12 @@ final class Controls {
 
   /** Returns {@code OK}, or the control that forbids the order. */
   Reason checkOrder(ForwardedRequest order, long value, int sessionId) {
-    if (clients.isEngaged(order.getClientHash())) {
+    if (order.getClientHash() != 0 && clients.isEngaged(order.getClientHash())) {
       return Reason.KILL_SWITCH;
     }
-    return table.size() == 0 ? Reason.OK : checkRows(order, value, sessionId);
+    return (accountRowCount | gatewayRowCount) == 0 && firmRow == ABSENT
+        ? Reason.OK
+        : checkRows(order, value, sessionId);
   }
 
   /** Encodes the first control from {@code queryCursor} on. Returns false if there is none. */

@@ -8,42 +8,42 @@ package dev.orderpipe.stages.risk;
  * the current date began.
  */
 final class OrderExpiry {
-  private final Setting currentDay;
+  private final RiskSettings settings;
+
+  // Copies of the settings, which every request reads.
+  private long currentDay;
 
   /** Where the current date began. */
-  private final Setting daySequence;
+  private long daySequence;
 
   /** The latest end of day, which has expired all earlier orders that are not early. */
-  private final Setting expirySequence;
+  private long expirySequence;
 
   /** The {@link #daySequence} at the latest end of day, which has expired all earlier orders. */
-  private final Setting earlyExpirySequence;
+  private long earlyExpirySequence;
 
   private long latestEventSequence;
 
   OrderExpiry(RiskSettings settings) {
-    currentDay = settings.currentDay;
-    daySequence = settings.daySequence;
-    expirySequence = settings.expirySequence;
-    earlyExpirySequence = settings.earlyExpirySequence;
-    latestEventSequence = Math.max(daySequence.get(), expirySequence.get());
+    this.settings = settings;
+    readSettings();
   }
 
   /** Returns false, and changes nothing, if {@code epochDay} already is the current date. */
   boolean beginDay(int epochDay, long sequence) {
-    if (epochDay == currentDay.get()) {
+    if (epochDay == currentDay) {
       return false;
     }
-    currentDay.set(epochDay);
-    daySequence.set(sequence);
-    latestEventSequence = sequence;
+    settings.currentDay.set(epochDay);
+    settings.daySequence.set(sequence);
+    readSettings();
     return true;
   }
 
   void expireOrders(long sequence) {
-    expirySequence.set(sequence);
-    earlyExpirySequence.set(daySequence.get());
-    latestEventSequence = sequence;
+    settings.expirySequence.set(sequence);
+    settings.earlyExpirySequence.set(daySequence);
+    readSettings();
   }
 
   /** Returns the sequence number of the latest end of day or change of the date. */
@@ -52,16 +52,24 @@ final class OrderExpiry {
   }
 
   boolean isEarlyDay(int epochDay) {
-    return epochDay > currentDay.get();
+    return epochDay > currentDay;
   }
 
   /** Returns whether the date has changed after {@code sequence}, which ends being early. */
   boolean hasDayChangedAfter(long sequence) {
-    return sequence < daySequence.get();
+    return sequence < daySequence;
   }
 
   /** Returns whether an order that was open at {@code sequence} has expired since. */
   boolean hasExpiredAfter(long sequence, boolean isEarly) {
-    return sequence < (isEarly ? earlyExpirySequence : expirySequence).get();
+    return sequence < (isEarly ? earlyExpirySequence : expirySequence);
+  }
+
+  private void readSettings() {
+    currentDay = settings.currentDay.get();
+    daySequence = settings.daySequence.get();
+    expirySequence = settings.expirySequence.get();
+    earlyExpirySequence = settings.earlyExpirySequence.get();
+    latestEventSequence = Math.max(daySequence, expirySequence);
   }
 }

@@ -100,79 +100,87 @@ public final class RiskStateMachine implements StateMachine {
     hasChanged = true;
     prefetcher.beginBatch(input);
     for (int start = 0, count; (count = prefetcher.prefetchGroup()) > 0; start += count) {
-      applyGroup(input, output, stateHashes, start, start + count);
+      applyGroup(input, output, stateHashes, start, count);
     }
   }
 
   private void applyGroup(
-      BatchReader input, BatchWriter output, long[] stateHashes, int start, int end) {
-    for (int i = start; i < end; i++) {
+      BatchReader input, BatchWriter output, long[] stateHashes, int start, int count) {
+    // Each load of a reference from a field costs a collector barrier and a null check.
+    ForwardedRequest request = this.request;
+    BatchPrefetcher hints = prefetcher;
+    Accounts account = accounts;
+    Ledger rules = ledger;
+    TableSet tables = tableSet;
+    for (int i = 0; i < count; i++) {
       input.next();
       if (input.isFirstInRun()) {
         output.beginRun(input);
       }
-      if (ForwardedRequest.isForwarded(input.getType())) {
-        applyRequest(input, output);
-      } else {
+      int type = input.getType();
+      long sequence = input.getSequence();
+      if (!ForwardedRequest.isForwarded(type)) {
         applyOtherRecord(input, output);
+      } else if (!account.selectAccount(request.read(input).getAccount(), hints.getAccountRow(i))) {
+        appendDecision(Reason.UNKNOWN_ACCOUNT, type, request, output);
+      } else if (type == ForwardedRequest.ORDER_CODE) {
+        Reason reason =
+            rules.decideOrder(request, hints.getKeyHash(i), input.getSessionId(), sequence);
+        appendDecision(reason, type, request, output);
+      } else if (type == ForwardedRequest.CANCEL_CODE) {
+        Reason reason =
+            rules.checkCancel(request, hints.getKeyHash(i), hints.getOrderRow(i), sequence);
+        if (reason == Reason.OK) {
+          acceptCancel(request, sequence, output);
+        } else {
+          appendDecision(reason, type, request, output);
+        }
+      } else {
+        appendDecision(decideOtherRequest(input, i), type, request, output);
       }
-      if (input.getSequence() % OrderSweeper.STEP_INTERVAL == 0) {
-        sweeper.runStep(input.getSequence());
+      if (sequence % OrderSweeper.STEP_INTERVAL == 0) {
+        sweeper.runStep(sequence);
       }
-      stateHashes[i] = tableSet.getContentHash();
+      stateHashes[start + i] = tables.getContentHash();
     }
   }
 
-  private void applyRequest(BatchReader input, BatchWriter output) {
-    ForwardedRequest request = this.request.read(input);
-    BatchPrefetcher hints = prefetcher;
-    boolean hasAccount = accounts.selectAccount(request.getAccount(), hints.takeAccountRow());
-    int type = input.getType();
-    long sequence = input.getSequence();
-    Reason reason = Reason.UNKNOWN_ACCOUNT;
-    if (type == ForwardedRequest.ORDER_CODE) {
-      int keyHash = hints.takeNewOrderHash();
-      if (hasAccount) {
-        reason = ledger.decideOrder(request, keyHash, input.getSessionId(), sequence);
-      }
-    } else if (type == ForwardedRequest.CANCEL_CODE || type == ForwardedRequest.FILL_CODE) {
-      int orderRow = hints.peekNamedOrderRow();
-      int keyHash = hints.takeNamedOrderHash();
-      if (hasAccount && type == ForwardedRequest.FILL_CODE) {
-        reason = ledger.decideFill(request, keyHash, orderRow, sequence);
-      } else if (hasAccount) {
-        reason = ledger.checkCancel(request, keyHash, orderRow, sequence);
-        if (reason == Reason.OK) {
-          acceptCancel(sequence, output);
-          return;
-        }
-      }
-    } else if (hasAccount) {
-      reason = decideAccountRequest(input);
-    }
+  private static void appendDecision(
+      Reason reason, int type, ForwardedRequest request, BatchWriter output) {
     StageOutputs.appendDecision(
         output, reason, type == ForwardedRequest.ORDER_CODE, request.isPermanent());
   }
 
-  private void acceptCancel(long sequence, BatchWriter output) {
-    if (orders.getFilledQuantity() == 0
-        && orders.getEpochDay() == request.getEpochDay()
-        && !request.isOrderDay()) {
-      StageOutputs.appendDecision(output, Reason.OK, /* isOrder= */ false, request.isPermanent());
+  private void acceptCancel(ForwardedRequest cancel, long sequence, BatchWriter output) {
+    OpenOrders order = orders;
+    if (order.getFilledQuantity() == 0
+        && order.getEpochDay() == cancel.getEpochDay()
+        && !cancel.isOrderDay()) {
+      appendDecision(Reason.OK, ForwardedRequest.CANCEL_CODE, cancel, output);
     } else {
-      CancelDecisions.appendAcceptance(
-          output,
-          request.isPermanent(),
-          orders.getEpochDay(),
-          RiskQueries.reportFilledQuantity(orders.getFilledQuantity(), orders.getFilledValue()),
-          orders.getFilledValue());
+      appendCancelDetails(output);
     }
-    orders.cancelOrder(sequence);
+    order.cancelOrder(sequence);
   }
 
-  private Reason decideAccountRequest(BatchReader input) {
+  private void appendCancelDetails(BatchWriter output) {
+    CancelDecisions.appendAcceptance(
+        output,
+        request.isPermanent(),
+        orders.getEpochDay(),
+        RiskQueries.reportFilledQuantity(orders.getFilledQuantity(), orders.getFilledValue()),
+        orders.getFilledValue());
+  }
+
+  private Reason decideOtherRequest(BatchReader input, int index) {
     long amount = request.getPriceOrAmount();
     return switch (input.getRecordType()) {
+      case NEW_FILL ->
+          ledger.decideFill(
+              request,
+              prefetcher.getKeyHash(index),
+              prefetcher.getOrderRow(index),
+              input.getSequence());
       case NEW_DEPOSIT -> ledger.decideDeposit(request.getAccount(), amount);
       case NEW_WITHDRAWAL -> ledger.decideWithdrawal(amount);
       case NEW_SETTLEMENT -> ledger.decideSettlement(amount);

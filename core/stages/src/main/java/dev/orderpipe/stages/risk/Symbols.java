@@ -58,8 +58,9 @@ final class Symbols {
 
   /** Like {@link #findCode}, and adds a reference. Returns {@link #NO_ROW} if the table is full. */
   long acquireCode(ForwardedRequest request) {
-    long code = findCode(request);
-    return code >= 0 ? code : acquireLongSymbol(code);
+    return request.getSymbolLength() <= Long.BYTES
+        ? request.getSymbolWord(0)
+        : acquireLongSymbol(findLongSymbol(request));
   }
 
   void releaseCode(long code) {

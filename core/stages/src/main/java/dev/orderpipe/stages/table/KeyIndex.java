@@ -12,11 +12,11 @@ import java.util.Arrays;
  */
 final class KeyIndex extends Slabs {
   /** On average the buckets are at least half as full as one that splits. */
-  static final int MAX_BYTES_PER_KEY = 26;
+  static final int MAX_BYTES_PER_KEY = 32;
 
   private static final int ENTRY_BITS = 13;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-  private static final int MAX_BUCKET_SIZE = (5 << ENTRY_BITS) / 8;
+  private static final int MAX_BUCKET_SIZE = (1 << ENTRY_BITS) / 2;
   private static final int LARGE_SLAB_BUCKETS = 64;
 
   /** Few searches go further. */
@@ -114,18 +114,15 @@ final class KeyIndex extends Slabs {
     return sum;
   }
 
-  /** Stores the first row with each hash, or ABSENT. It misses one after the end of its bucket. */
-  void findCandidateRows(int[] hashes, long[] entryLocations, int count, int[] candidateRows) {
-    long[][] slabs = getAllSlabs();
-    for (int i = 0; i < count; i++) {
-      long[] slab = slabs[(int) (entryLocations[i] >>> Integer.SIZE)];
-      int offset = (int) entryLocations[i];
-      long entry = slab[offset];
-      while ((int) (entry >>> Integer.SIZE) != hashes[i] && entry != 0) {
-        entry = slab[++offset];
-      }
-      candidateRows[i] = (int) entry - 1;
+  /** Returns the first row with the hash, or ABSENT. It misses one after the end of its bucket. */
+  int findCandidateRow(int hash, long entryLocation) {
+    long[] slab = getAllSlabs()[(int) (entryLocation >>> Integer.SIZE)];
+    int offset = (int) entryLocation;
+    long entry = slab[offset];
+    while (getHash(entry) != hash && entry != 0) {
+      entry = slab[++offset];
     }
+    return getRow(entry);
   }
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */

@@ -127,7 +127,9 @@ public final class LongTable extends Rows {
   /** Adds a row with all its {@code columns}, and returns it. Its key must be absent. */
   public int insertRow(long[] columns) {
     Invariants.check(columns[0] != 0, "column 0 of a key is not 0");
-    int row = allocateRow(hashKey(columns[0]), RowHasher.sumColumns(columns, 0, columnCount));
+    int row = getNextRow();
+    long weightedSum = RowHasher.sumColumns(columns, 0, columnCount);
+    occupyRow(getSlab(row), getOffset(row), row, hashKey(columns[0]), weightedSum);
     System.arraycopy(columns, 0, getSlab(row), getOffset(row), columnCount);
     return row;
   }
@@ -229,18 +231,19 @@ public final class LongTable extends Rows {
     state.contentHash += weightedDifference * RowHasher.computeRowWeight(tableId, row);
   }
 
+  /** Returns the row of a new key, for which {@link #occupyRow} must follow. */
+  int getNextRow() {
+    return firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
+  }
+
   /** See {@link RowCursor#allocateRow}. */
-  int allocateRow(int hash, long weightedSum) {
-    int row = firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
-    long[] slab = getSlab(row);
-    int offset = getOffset(row);
+  void occupyRow(long[] slab, int offset, int row, int hash, long weightedSum) {
     long links = slab[offset + LINKS];
     recordChange(slab, offset, row, weightedSum - links * LINKS_WEIGHT);
     slab[offset + LINKS] = 0;
     firstVacantRow = (int) links - 1;
     index.addRow(hash, row);
     size++;
-    return row;
   }
 
   /** See {@link RowCursor#releaseRow}. */

@@ -1,6 +1,6 @@
 package dev.orderpipe.stages.table;
 
-import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.storage.StoredFileReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +17,6 @@ final class PackedLongReader {
   /** Has room for corrupt lengths, of up to 15 bytes. */
   private final byte[] bytes = new byte[2 * PackedLongWriter.MAX_BLOCK_BYTES];
 
-  private final Buffer buffer = new Buffer(bytes);
   private final StoredFileReader input;
   private int count;
   private int nextIndex;
@@ -31,6 +30,17 @@ final class PackedLongReader {
       readBlock();
     }
     return values[nextIndex++];
+  }
+
+  void readLongs(long[] target, int offset, int length) throws IOException {
+    if (length <= count - nextIndex) {
+      System.arraycopy(values, nextIndex, target, offset, length);
+      nextIndex += length;
+    } else {
+      for (int i = 0; i < length; i++) {
+        target[offset + i] = readLong();
+      }
+    }
   }
 
   /** Throws unless {@code isValid}, a condition on what has been read. */
@@ -52,12 +62,15 @@ final class PackedLongReader {
   }
 
   private void unpackValues() {
+    byte[] bytes = this.bytes;
+    long[] values = this.values;
+    int count = this.count;
     int offset = Math.ceilDiv(count, 2);
     for (int i = 0; i < count; i++) {
       int length = (bytes[i >> 1] >> PackedLongWriter.getLengthShift(i)) & LENGTH_MASK;
       // One shift by 64 bits would have no effect.
       int halfShift = length * (Byte.SIZE / 2);
-      values[i] = buffer.getLong(offset) & ~(-1L << halfShift << halfShift);
+      values[i] = ByteArrays.getLong(bytes, offset) & ~(-1L << halfShift << halfShift);
       offset += length;
     }
   }

@@ -1,6 +1,6 @@
 package dev.orderpipe.stages.table;
 
-import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.storage.StoredFileWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -17,7 +17,6 @@ final class PackedLongWriter {
 
   private final long[] values = new long[MAX_BLOCK_VALUES];
   private final byte[] bytes = new byte[MAX_BLOCK_BYTES];
-  private final Buffer buffer = new Buffer(bytes);
   private final StoredFileWriter output;
   private int count;
 
@@ -36,14 +35,24 @@ final class PackedLongWriter {
     values[count++] = value;
   }
 
+  void writeLongs(long[] source, int offset, int length) throws IOException {
+    if (count + length > MAX_BLOCK_VALUES) {
+      flush();
+    }
+    System.arraycopy(source, offset, values, count, length);
+    count += length;
+  }
+
   /** Writes the buffered values, of which there must be at least one, as a block. */
   void flush() throws IOException {
+    byte[] bytes = this.bytes;
+    long[] values = this.values;
     int offset = Math.ceilDiv(count, 2);
     Arrays.fill(bytes, 0, offset, (byte) 0);
     for (int i = 0; i < count; i++) {
       int length = Long.BYTES - (Long.numberOfLeadingZeros(values[i]) >> 3);
       bytes[i >> 1] |= (byte) (length << getLengthShift(i));
-      buffer.putLong(offset, values[i]);
+      ByteArrays.putLong(bytes, offset, values[i]);
       offset += length;
     }
     output.writeLong(((long) offset << Integer.SIZE) | count);

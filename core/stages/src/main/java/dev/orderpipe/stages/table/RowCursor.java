@@ -71,7 +71,13 @@ public class RowCursor {
    * @param weightedSum the sum of {@link #weighValue} over the values that the caller will write
    */
   protected final void allocateRow(int hash, long weightedSum) {
-    moveTo(table.allocateRow(hash, weightedSum));
+    LongTable rows = table;
+    int newRow = rows.getNextRow();
+    long[] newSlab = rows.getSlab(newRow);
+    row = newRow;
+    slab = newSlab;
+    offset = rows.getOffset(newRow);
+    rows.occupyRow(newSlab, offset, newRow, hash, weightedSum);
   }
 
   /** Removes the row, whose key had {@code hash}, once the caller has set all its columns to 0. */

@@ -43,7 +43,24 @@ public final class RowPrefetcher {
    * LongTable#ABSENT}. The row may have another key, and an absent key may be in the table.
    */
   public int[] findCandidateRows() {
-    index.findCandidateRows(hashes, entryLocations, keyCount, candidateRows);
+    for (int i = 0; i < keyCount; i++) {
+      candidateRows[i] = index.findCandidateRow(hashes[i], entryLocations[i]);
+    }
+    return candidateRows;
+  }
+
+  /**
+   * Like the other overload, for the keys at the first {@code count} of {@code keyIndexes}. It also
+   * stores each result in {@code rowsByKey}, at the index of its key.
+   */
+  public int[] findCandidateRows(int[] keyIndexes, int count, int[] rowsByKey) {
+    KeyIndex keyIndex = index;
+    for (int i = 0; i < count; i++) {
+      int selected = keyIndexes[i];
+      int row = keyIndex.findCandidateRow(hashes[selected], entryLocations[selected]);
+      candidateRows[i] = row;
+      rowsByKey[selected] = row;
+    }
     return candidateRows;
   }
 

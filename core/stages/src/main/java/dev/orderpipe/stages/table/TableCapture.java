@@ -23,6 +23,11 @@ final class TableCapture {
   private final Slabs undoLog;
   private int undoEntryCount;
 
+  /** Changed rows whose bits are not set yet. In one loop, the masks' cache misses overlap. */
+  private final int[] unmarkedRows = new int[RowPrefetcher.MAX_KEY_COUNT];
+
+  private int unmarkedCount;
+
   // The state at the last call of begin.
   private TableSummary summary = TableSummary.EMPTY;
   private int capturedEndRow;
@@ -47,7 +52,10 @@ final class TableCapture {
 
   /** Must precede the change of a row whose stamp is below the epoch's. */
   void recordFirstChange(long[] slab, int offset, int row) {
-    slab[Rows.getMaskOffset(slab, row, shared.getEpochParity())] |= 1L << row;
+    unmarkedRows[unmarkedCount++] = row;
+    if (unmarkedCount == unmarkedRows.length) {
+      markRows(shared.getEpochParity());
+    }
     long stamp = shared.epochStamp;
     if (row >= firstPendingRow && row < capturedEndRow) {
       int location = undoLog.requireUnit(undoEntryCount++);
@@ -69,6 +77,7 @@ final class TableCapture {
     capturedEndRow = rows.getLocation(summary.rowCount());
     maxRowCount = rows.getRequiredUnitCount();
     capturedParity = 1 - shared.getEpochParity();
+    markRows(capturedParity);
     firstLaterStamp = shared.epochStamp;
     undoEntryCount = 0;
     firstPendingRow = 0;
@@ -126,6 +135,16 @@ final class TableCapture {
 
   void end() {
     firstPendingRow = Integer.MAX_VALUE;
+  }
+
+  private void markRows(int parity) {
+    long[][] slabs = rows.getAllSlabs();
+    for (int i = 0; i < unmarkedCount; i++) {
+      int row = unmarkedRows[i];
+      long[] slab = slabs[row >>> Slabs.UNIT_INDEX_BITS];
+      slab[Rows.getMaskOffset(slab, row, parity)] |= 1L << row;
+    }
+    unmarkedCount = 0;
   }
 
   private int getUndoOffset(int location) {

@@ -4,6 +4,7 @@ import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
 import dev.orderpipe.io.Environment;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -141,9 +142,8 @@ final class TableReader {
     long[] slab = table.getSlab(firstRow);
     for (long mask = input.readLong(); mask != 0; mask &= mask - 1) {
       int offset = table.getOffset(firstRow + Long.numberOfTrailingZeros(mask));
-      for (int column = 0; column < table.getColumnCount(); column++) {
-        slab[offset + column] = column < storedColumnCount ? input.readLong() : 0;
-      }
+      input.readLongs(slab, offset, storedColumnCount);
+      Arrays.fill(slab, offset + storedColumnCount, offset + table.getColumnCount(), 0);
     }
   }
 }

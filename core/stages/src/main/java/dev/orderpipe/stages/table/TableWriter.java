@@ -90,9 +90,7 @@ final class TableWriter {
     output.writeLong(savedMask);
     for (long mask = savedMask; mask != 0; mask &= mask - 1) {
       int offset = Long.numberOfTrailingZeros(mask) * (1 + columnCount) + 1;
-      for (int column = 0; column < columnCount; column++) {
-        output.writeLong(segmentRows[offset + column]);
-      }
+      output.writeLongs(segmentRows, offset, columnCount);
     }
   }
 }

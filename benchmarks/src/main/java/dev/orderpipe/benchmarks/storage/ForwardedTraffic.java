@@ -132,7 +132,7 @@ final class ForwardedTraffic {
     ForwardedRequest.append(
         batch,
         type,
-        /* account= */ (int) key,
+        /* account= */ key & Integer.MAX_VALUE,
         key,
         /* keyLow= */ (int) (key >>> Short.SIZE),
         EPOCH_DAY,

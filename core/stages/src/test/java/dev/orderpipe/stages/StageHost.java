@@ -18,11 +18,8 @@ import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.StoredFileWriter;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -107,22 +104,6 @@ public final class StageHost implements Agent, AutoCloseable {
   /** Returns the number of files of the last {@link #reloadFromSnapshot}. */
   public int getSnapshotFileCount() {
     return snapshotFileCount;
-  }
-
-  /** Loads a state from its sequence number, its hash, and the names and contents of its files. */
-  public void importSnapshot(DataInputStream input) throws IOException {
-    long sequence = input.readLong();
-    long stateHash = input.readLong();
-    List<StoredFile> files = new ArrayList<>();
-    for (int count = input.readInt(); count > 0; count--) {
-      try (StoredFileWriter output = store.createWriter(input.readUTF())) {
-        output.write(input.readNBytes(input.readInt()));
-        files.add(output.finish());
-      }
-    }
-    machine.close();
-    loadMachine(files, new StreamPosition(1, sequence, 0, 0, 0));
-    assertEquals(stateHash, machine.getStateHash());
   }
 
   public long getMetric(String name) {

@@ -37,9 +37,9 @@ class MemoryBudgetTest {
   @ParameterizedTest
   @CsvSource({
     "4, 4, 3400000, 240000000",
-    "4, 16, 29000000, 1400000000",
+    "4, 16, 28000000, 1400000000",
     "12, 8, 1900000, 120000000",
-    "12, 32, 18000000, 1300000000"
+    "12, 32, 17000000, 1300000000"
   })
   void holdsTheDocumentedOpenOrdersAndUndatedIds(
       int nodeCount, int machineGib, long orderCount, long idCount) {

@@ -215,7 +215,7 @@ final class Recovery implements Agent {
   void onMemoryShortage(InsufficientMemoryException shortage) {
     if (memoryShortage == null) {
       LOG.error(
-          "{} has {}. Add memory, or raise -Xmx in ORDERPIPE_NODE_OPTIONS; see docs/storage.md",
+          "{} has {}. Add memory, or raise -Xmx in ORDERPIPE_NODE_OPTIONS; see docs/limits.md",
           self,
           shortage.getMessage());
     }

@@ -98,7 +98,7 @@ public final class SimulatedCluster {
     }
   }
 
-  /** Returns the open orders that fit beside the accounts, by the rule of docs/storage.md. */
+  /** Returns the open orders that fit beside the accounts, by the rule of docs/limits.md. */
   private long computeMemoryLimit(int partition) {
     long capacity = spec.getSettings(partition, Role.RISK).replica().tableCapacity().getAsLong();
     long accountRows = config.accountCount() / config.getPartitionCount() + 100_000;

@@ -1,7 +1,5 @@
 package dev.orderpipe.audit;
 
-import dev.orderpipe.migration.StageMigration;
-
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.io.Agent;
@@ -9,7 +7,9 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.migration.StageMigration;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -68,7 +68,9 @@ public final class OfflineStage implements Agent, AutoCloseable {
   /** Replaces the state, after verifying the snapshot's files and its state hash. */
   public void loadCheckpoint(CheckpointId checkpoint) {
     closeMachine();
- StageMigration migration = new StageMigration(role, environment, snapshots.getFileStore(), settings, _ -> this::loadStage);
+    StageMigration migration =
+        new StageMigration(
+            role, environment, snapshots.getFileStore(), settings, _ -> this::loadStage);
     try (Worker worker = environment.createWorker("loader", Environment.Priority.BACKGROUND)) {
       new SnapshotLoader(snapshots, worker, worker, migration, environment.getMetrics())
           .loadSnapshot(
@@ -88,6 +90,9 @@ public final class OfflineStage implements Agent, AutoCloseable {
 
   /** Returns the output batch, which is valid until the next call. */
   BatchReader applyBatch(BatchReader input, long inputDigest) throws IOException {
+    if (!input.isLegacy()) {
+      VersionRange.THIS_BUILD.checkVersion(input.getFormatVersion());
+    }
     do {
       environment.runCycle(this);
     } while (!getApplier().tryApplyBatch(input, inputDigest));

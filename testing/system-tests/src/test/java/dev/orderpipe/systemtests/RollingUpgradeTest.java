@@ -10,7 +10,10 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.nextbuild.NextBuild;
 import dev.orderpipe.nextbuild.NextVersionMachine;
 import dev.orderpipe.node.NodeHooks;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +34,7 @@ class RollingUpgradeTest {
   private volatile boolean isLoadStopped;
 
   @BeforeEach
-  void startCluster(@TempDir Path directory) throws Exception {
+  void formatCluster(@TempDir Path directory) throws Exception {
     newBuildDirectory = directory.resolve("new-build");
     Path services = Files.createDirectories(newBuildDirectory.resolve("META-INF/services"));
     Files.writeString(services.resolve(NodeHooks.class.getName()), NextBuild.class.getName());
@@ -40,7 +43,6 @@ class RollingUpgradeTest {
     for (String host : HOSTS) {
       fixture.runCommand("format", "--host=" + host).assertExitCode(0);
     }
-    fixture.runCommand("up").assertExitCode(0);
   }
 
   @AfterEach
@@ -51,6 +53,7 @@ class RollingUpgradeTest {
 
   @Test
   void upgradesWithARollbackAndRefusesNoRequest() throws Exception {
+    fixture.runCommand("up").assertExitCode(0);
     FutureTask<Long> load = new FutureTask<>(this::sendDeposits);
     Thread.ofPlatform().start(load);
 
@@ -84,6 +87,31 @@ class RollingUpgradeTest {
     startNewBuild("up").awaitResult().assertExitCode(0);
     assertThat(fixture.readJson("account", "1", "--json").get("balance").asText())
         .isEqualTo(depositCount + ".0000");
+  }
+
+  @Test
+  void stopsNothingBesideAStoppedPeerAndLeavesAForegroundNodeToItsManager() throws Exception {
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    NodeConfig risk = fixture.openCluster().selectNode("risk-2");
+    fixture.killNodes(List.of(risk));
+    List<ProcessHandle> processes = fixture.findProcesses();
+
+    assertThat(
+            fixture
+                .runCommand("restart", "--host=" + HOSTS.get(0), "--timeout=1")
+                .assertExitCode(1)
+                .errorOutput())
+        .contains("No further node was stopped");
+    assertThat(fixture.findProcesses()).containsExactlyInAnyOrderElementsOf(processes);
+
+    CommandProcess foregroundNode = fixture.startCommand("node", risk.name());
+    fixture.awaitStatus(ClusterStatus::isHealthy);
+    CommandProcess restart = fixture.startCommand("restart", "--host=" + HOSTS.get(1));
+    foregroundNode.awaitResult();
+    CommandProcess successor = fixture.startCommand("node", risk.name());
+    restart.awaitResult().assertExitCode(0);
+    assertThat(successor.getHandle().isAlive()).isTrue();
+    assertThat(fixture.findProcesses()).as("no supervisor was added").hasSize(NodeId.COUNT);
   }
 
   /** Deposits 1 into account 1 again and again, and returns how often. */

@@ -17,6 +17,8 @@ public final class IoLoop implements Agent {
   /** Holds the bytes of one read or write. */
   final ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
 
+  final ByteBuffer tlsRecords = ByteBuffer.allocateDirect(TlsStream.MAX_RECORD_BYTES);
+
   /** The share of the connections that this loop gets, relative to the other loops. */
   final int weight;
 

@@ -65,7 +65,11 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
     stream =
         tls == null
             ? new PlainStream(channel)
-            : new TlsStream(new PlainStream(channel), tls.createEngine(), this::scheduleTransfer);
+            : new TlsStream(
+                new PlainStream(channel),
+                tls.createEngine(),
+                loop.tlsRecords,
+                this::scheduleTransfer);
   }
 
   /** Thread-safe. */

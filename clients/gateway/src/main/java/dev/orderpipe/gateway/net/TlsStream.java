@@ -13,16 +13,22 @@ import javax.net.ssl.SSLException;
 final class TlsStream implements ByteStream {
   static final int MAX_RECORD_BYTES = 20 << 10;
 
-  private final ByteBuffer receivedRecords = ByteBuffer.allocate(MAX_RECORD_BYTES);
-  private final ByteBuffer unsentRecord = ByteBuffer.allocate(MAX_RECORD_BYTES).flip();
+  // What is left over between calls, which is usually nothing.
+  private final ByteQueue receivedRecords = new ByteQueue();
+  private final ByteQueue unsentRecord = new ByteQueue();
+
+  /** Shared by the streams of one thread. It has {@link #MAX_RECORD_BYTES}. */
+  private final ByteBuffer records;
+
   private final ByteStream socket;
   private final SSLEngine engine;
   private final Runnable taskListener;
   private volatile boolean isBusy;
 
   /** {@code taskListener} is called, on any thread, when the stream has ceased to be busy. */
-  TlsStream(ByteStream socket, SSLEngine engine, Runnable taskListener) {
+  TlsStream(ByteStream socket, SSLEngine engine, ByteBuffer records, Runnable taskListener) {
     this.socket = socket;
+    this.records = records;
     this.taskListener = taskListener;
     this.engine = engine;
   }
@@ -34,30 +40,43 @@ final class TlsStream implements ByteStream {
 
   @Override
   public boolean readBytes(ByteBuffer target) throws IOException {
+    int bufferedBytes = receivedRecords.getSize();
+    receivedRecords.peekBytes(records.clear());
     // Buffered records come first, because the end of the stream may follow them.
-    if (decryptRecords(target)) {
-      return true;
+    boolean hasProgress = (bufferedBytes > 0 || isHandshaking()) && decryptRecords(target);
+    if (!hasProgress) {
+      if (engine.isInboundDone()) {
+        throw new EOFException("the client has closed the TLS session");
+      }
+      if (!records.hasRemaining()) {
+        throw new SSLException("cannot decrypt a record within " + MAX_RECORD_BYTES + " bytes");
+      }
+      socket.readBytes(records);
+      hasProgress = decryptRecords(target);
     }
-    if (engine.isInboundDone()) {
-      throw new EOFException("the client has closed the TLS session");
-    }
-    if (!receivedRecords.hasRemaining()) {
-      throw new SSLException("cannot decrypt a record within " + MAX_RECORD_BYTES + " bytes");
-    }
-    socket.readBytes(receivedRecords);
-    return decryptRecords(target);
+    receivedRecords.removeBytes(bufferedBytes);
+    receivedRecords.appendBytes(records.flip());
+    return hasProgress
+        && (receivedRecords.getSize() > 0 || isBusy || isHandshaking() || engine.isInboundDone());
   }
 
   @Override
   public boolean writeBytes(ByteBuffer source) throws IOException {
-    while (socket.writeBytes(unsentRecord)) {
+    if (unsentRecord.getSize() > 0) {
+      unsentRecord.peekBytes(records.clear());
+      socket.writeBytes(records.flip());
+      unsentRecord.removeBytes(records.position());
+    }
+    while (unsentRecord.getSize() == 0) {
       if (!source.hasRemaining() && engine.getHandshakeStatus() != HandshakeStatus.NEED_WRAP) {
         return true;
       }
-      SSLEngineResult result = engine.wrap(source, unsentRecord.clear());
-      unsentRecord.flip();
+      SSLEngineResult result = engine.wrap(source, records.clear());
       if (result.bytesProduced() == 0 && result.getHandshakeStatus() != HandshakeStatus.FINISHED) {
         throw new SSLException("cannot encrypt a record: " + result.getStatus());
+      }
+      if (!socket.writeBytes(records.flip())) {
+        unsentRecord.appendBytes(records);
       }
     }
     return false;
@@ -76,13 +95,15 @@ final class TlsStream implements ByteStream {
 
   /** Returns whether a record was consumed, or the handshake has a step that needs no input. */
   private boolean decryptRecords(ByteBuffer target) throws SSLException {
-    receivedRecords.flip();
+    records.flip();
     SSLEngineResult result;
     do {
-      result = engine.unwrap(receivedRecords, target);
-    } while (result.getStatus() == Status.OK && result.bytesConsumed() > 0);
-    boolean hasConsumed = receivedRecords.position() > 0;
-    receivedRecords.compact();
+      result = engine.unwrap(records, target);
+    } while (result.getStatus() == Status.OK
+        && result.bytesConsumed() > 0
+        && records.hasRemaining());
+    boolean hasConsumed = records.position() > 0;
+    records.compact();
     if (result.getHandshakeStatus() == HandshakeStatus.NEED_TASK && !isBusy) {
       isBusy = true;
       Thread.startVirtualThread(this::runTasks);
@@ -90,7 +111,11 @@ final class TlsStream implements ByteStream {
     }
     return hasConsumed
         || (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP
-            && !unsentRecord.hasRemaining());
+            && unsentRecord.getSize() == 0);
+  }
+
+  private boolean isHandshaking() {
+    return engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING;
   }
 
   private void runTasks() {

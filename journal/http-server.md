@@ -29,3 +29,8 @@ Its jars are appended to the class path only for the `gateway` command, so the n
 
 FIX keeps its own sockets. With Netty's event loops beside the polling thread, two cores would have three busy threads; see
 [the capacity](gateway-capacity.md).
+
+## Warm-up
+
+A gateway that takes over another's clients is cold. In the first 3 s at 15,000/s on 2 shared cores, the p99 was 2,721 and 2,452 ms.
+After 2 s of private traffic it was 286 and 278 ms; the runs alternated. The start takes those 2 s longer.

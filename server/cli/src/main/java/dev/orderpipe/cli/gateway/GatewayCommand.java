@@ -10,6 +10,7 @@ import dev.orderpipe.gateway.GatewayServer.FrontEnds;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
+import dev.orderpipe.gateway.http.HttpWarmUp;
 import dev.orderpipe.supervisor.GatewayLock;
 import dev.orderpipe.supervisor.storage.PublicFiles;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -55,7 +56,7 @@ public final class GatewayCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       defaultValue = "${env:ORDERPIPE_WARM_UP_SECONDS:-2}",
       description =
-          "Compile the FIX path for this long before connecting. Default: ${DEFAULT-VALUE}.")
+          "Compile each front end for this long before connecting. Default: ${DEFAULT-VALUE}.")
   private int warmUpSeconds;
 
   @Option(
@@ -86,8 +87,8 @@ public final class GatewayCommand implements Callable<Integer> {
     try (Closeable _ = fix == null ? null : fix.stores();
         Closeable _ = lockClients();
         GatewayServer server = new GatewayServer()) {
-      if (fix != null && warmUpSeconds > 0) {
-        warmUpFix(policy);
+      if (warmUpSeconds > 0) {
+        warmUp(frontEnds);
       }
       stopOnShutdown(server, completion);
       String stopCause =
@@ -123,18 +124,24 @@ public final class GatewayCommand implements Callable<Integer> {
     }
   }
 
-  private void warmUpFix(FieldPolicy policy) {
+  private void warmUp(FrontEnds frontEnds) {
     try {
       Path scratchDirectory = Files.createTempDirectory("orderpipe-warm-up-");
       try {
-        FixWarmUp.sendTraffic(policy, Duration.ofSeconds(warmUpSeconds), scratchDirectory);
+        Duration duration = Duration.ofSeconds(warmUpSeconds);
+        if (frontEnds.http() != null) {
+          HttpWarmUp.sendTraffic(duration, scratchDirectory);
+        }
+        if (frontEnds.fix() != null) {
+          FixWarmUp.sendTraffic(frontEnds.fix().fieldPolicy(), duration, scratchDirectory);
+        }
       } finally {
         FileTrees.deleteTree(scratchDirectory);
       }
     } catch (IOException e) {
       spec.commandLine()
           .getErr()
-          .println("warning: the warm-up failed, so the first FIX requests will be slower: " + e);
+          .println("warning: the warm-up failed, so the first requests will be slower: " + e);
     }
   }
 

@@ -81,7 +81,9 @@ abstract class Connection {
     if (channel.read(buffer.clear()) < 0) {
       throw new EOFException("the gateway has closed the connection of account " + account);
     }
-    String text = input.concat(new String(buffer.array(), 0, buffer.position(), ISO_8859_1));
+    String text =
+        input.concat(
+            new String(buffer.array(), buffer.arrayOffset(), buffer.position(), ISO_8859_1));
     int start = 0;
     for (int end = findMessageEnd(text, 0); end >= 0; end = findMessageEnd(text, start)) {
       String message = text.substring(start, end);

@@ -346,7 +346,6 @@
       <version>1.9.3</version>
       <scope>test</scope>
     </dependency>
-    <!-- @ExpectedToFail marks the tests of the README's known issues. -->
   </dependencies>
 
   <build>

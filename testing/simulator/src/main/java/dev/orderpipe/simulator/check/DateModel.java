@@ -16,18 +16,24 @@ final class DateModel {
   /** A past date without requests need not open beside this many dates with requests. */
   private static final int MAX_KEPT_COUNT_FOR_PAST_DATE = 3;
 
+  /** A date further after the latest one keeps its keys, but may lose its decisions. */
+  private static final int MAX_DECISION_LEAD_DAYS = 14;
+
   private final NavigableSet<Integer> usedDays = new TreeSet<>();
 
   /** The used dates that have at some time had two later used dates that had started. */
   private final Set<Integer> droppableDays = new HashSet<>();
 
   private final Set<Integer> droppedDays = new HashSet<>();
+  private final Set<Integer> distantDays = new HashSet<>();
   private int currentDay;
   private int latestDay;
 
   void changeDays(int newCurrentDay, int newLatestDay) {
     currentDay = newCurrentDay;
     latestDay = newLatestDay;
+    distantDays.addAll(
+        usedDays.tailSet(latestDay + MAX_DECISION_LEAD_DAYS, /* inclusive= */ false));
     updateDroppableDays();
   }
 
@@ -57,6 +63,11 @@ final class DateModel {
         ? droppableDays.contains(day)
         : day < currentDay
             && (countLaterDays(day) >= 2 || usedDays.size() >= MAX_KEPT_COUNT_FOR_PAST_DATE);
+  }
+
+  /** Returns whether a retry of {@code day} may get DAY_EXPIRED although the date is kept. */
+  boolean mayLackDecisions(int day) {
+    return distantDays.contains(day);
   }
 
   boolean isDropped(int day) {

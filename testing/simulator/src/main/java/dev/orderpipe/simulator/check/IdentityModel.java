@@ -113,9 +113,8 @@ final class IdentityModel {
         switch (reply.reason) {
           case NOT_FOUND -> decisions.stream().allMatch(this::mayBeExpired);
           case DAY_EXPIRED ->
-              query.day() == UNDATED
-                  ? decisions.stream().anyMatch(this::mayBeExpired)
-                  : dates.mayBeExpired(query.day());
+              decisions.stream().anyMatch(this::mayBeForgotten)
+                  || (query.day() != UNDATED && dates.mayBeExpired(query.day()));
           default -> decisions.stream().anyMatch(decision -> decision.toDuplicate().equals(reply));
         };
     if (!isValid) {
@@ -126,6 +125,10 @@ final class IdentityModel {
   /** Returns whether the key is new. */
   private boolean checkDated(LoggedRequest request, Reply reply) {
     int day = request.day();
+    Decision original = findDatedDecision(Id.of(request), day);
+    if (reply.reason == Reason.DAY_EXPIRED && original != null && dates.mayLackDecisions(day)) {
+      return false;
+    }
     if (reply.reason == Reason.DAY_EXPIRED) {
       expect(dates.mayBeExpired(day), "its date must be kept", request, reply);
       dates.markExpired(day);
@@ -136,7 +139,6 @@ final class IdentityModel {
       expect(reply.reason == Reason.DAY_NOT_STARTED, "its date has not started", request, reply);
       return false;
     }
-    Decision original = findDatedDecision(Id.of(request), day);
     if (original != null && !original.explainsReply(request, reply)) {
       throw createFailure("its key has " + original, request, reply);
     }
@@ -174,7 +176,7 @@ final class IdentityModel {
             .filter(
                 original ->
                     reply.reason == Reason.DAY_EXPIRED
-                        ? mayBeExpired(original) && original.request.hasEqualValues(request)
+                        ? mayBeForgotten(original) && original.request.hasEqualValues(request)
                         : original.explainsReply(request, reply))
             .toList();
     if (explanations.isEmpty()) {
@@ -238,6 +240,10 @@ final class IdentityModel {
   private boolean hasKeptEqual(List<Decision> decisions, LoggedRequest request) {
     return decisions.stream()
         .anyMatch(decision -> !mayBeExpired(decision) && decision.request.hasEqualValues(request));
+  }
+
+  private boolean mayBeForgotten(Decision decision) {
+    return mayBeExpired(decision) || dates.mayLackDecisions(decision.request.day());
   }
 
   private boolean mayBeExpired(Decision decision) {

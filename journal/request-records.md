@@ -15,7 +15,8 @@ had no room, and eight files listed every record type.
 | A unit of 0.000001 for all numbers | A stored quantity or price may not fit it. Further decimals become optional fields, so common requests pay nothing |
 | A 9-bit record length | Not needed: the longest request has 233 bytes. It would also reframe an old log's records of unknown type |
 
-An order with a 2-byte account, a 12-character ID and a 4-character symbol has 30 bytes, against 52. A type is one line of `RecordType`, with its
+An order with a 2-byte account, a 12-character ID and a 4-character symbol has 30 bytes, against 52, and [standard traffic](audit-writer.md) has about 34.
+A type is one line of `RecordType`, with its
 required and optional fields, from which `RequestReader` validates it. [The order stage](order-stage-batches.md) has the cost of decoding.
 
 `RecordType` stays one enum, because a code must be unique. Its schemas are split by sender, and code that handles a whole group tests the sender.

@@ -22,9 +22,9 @@ public enum Reason {
   ID_CONFLICT(6, REJECTED),
   /** The partition holds its maximum number of open orders. */
   TOO_MANY_OPEN_ORDERS(7, REJECTED),
-  /** The request first arrived after its trading day was closed. */
+  /** The order first arrived after its date had ended. */
   DAY_CLOSED(8, REJECTED),
-  /** A field is outside its rules, or the trading day is in the future. The ID stays unused. */
+  /** A field is outside its rules. The ID stays unused. */
   MALFORMED(9, REJECTED),
   /** The session may not send this type of record. */
   NOT_PERMITTED(10, REJECTED),
@@ -34,15 +34,9 @@ public enum Reason {
   VALUE_LIMIT(13, REJECTED),
   /** A query names a request that has not been decided, or no further control exists. */
   NOT_FOUND(14, REJECTED),
-  /**
-   * A fill was added to the exposure and released nothing: its order was not open, or it named no
-   * order day, and an earlier day may have had its order ID too.
-   */
+  /** A fill was added to the exposure and released nothing, because its order was not open. */
   LATE_FILL(15, ACCEPTED),
-  /**
-   * An undated request repeats one of the previous day, which may have been accepted. Nothing was
-   * executed now. A retry with the result's trading day gets that decision.
-   */
+  /** Only in audit rows from before 0.4.0: an undated request repeated one of the previous day. */
   AMBIGUOUS_DAY(16, UNKNOWN),
   /** A cancel's symbol or side is not that of its order, which stays open. */
   ORDER_MISMATCH(17, REJECTED),
@@ -65,11 +59,6 @@ public enum Reason {
   TIMEOUT(33, UNKNOWN),
   /** The session was fenced or closed after the request was transmitted. */
   SESSION_LOST(34, UNKNOWN),
-  /**
-   * The assumed day closed without executing the request, but the next day can still execute an
-   * undated attempt. A retry with the result's trading day gets the decision.
-   */
-  DAY_CHANGED(35, UNKNOWN),
   /** The request's date does not accept requests yet. Nothing was executed or recorded. */
   DAY_NOT_STARTED(36, UNKNOWN),
 

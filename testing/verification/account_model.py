@@ -4,6 +4,12 @@ from generate import MAX_INT64
 from request_fields import Request
 
 
+def matches_date(cancel: Request, order: Request) -> bool:
+    if cancel.order_day:
+        return cancel.order_day == order.trading_day
+    return not 0 < cancel.trading_day < order.trading_day
+
+
 class AccountModel:
     def __init__(self, exists: bool) -> None:
         self.exists = exists
@@ -58,8 +64,7 @@ class AccountModel:
 
     def _apply_cancel(self, cancel: Request) -> str:
         order = self.open_orders.get(cancel.order_id)
-        latest_day = cancel.order_day or cancel.trading_day
-        if order is None or 0 < latest_day < order.trading_day:
+        if order is None or not matches_date(cancel, order):
             return "unknown_order"
         if cancel.symbol not in ("", order.symbol) or cancel.side not in ("", order.side):
             return "order_mismatch"

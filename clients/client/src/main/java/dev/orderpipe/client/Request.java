@@ -96,8 +96,8 @@ public final class Request {
   }
 
   /**
-   * Keeps a cancel from matching an order that is dated after {@code orderDay}; call it after
-   * setting the content.
+   * Makes a cancel match only an order that was sent with {@code orderDay}, unless that is {@link
+   * #UNDATED}; call it after setting the content.
    */
   public Request setOrderDay(int orderDay) {
     if (type != RecordType.CANCEL) {

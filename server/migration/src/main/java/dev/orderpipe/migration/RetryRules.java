@@ -105,7 +105,8 @@ final class RetryRules implements MigratedRequests {
     }
     return switch (request.getType()) {
       case ORDER_STATUS_QUERY -> findQueriedEntry() != null;
-      case CANCEL -> search.keysOrdersBySequence() && findOpenDayOrder() != 0;
+      case CANCEL ->
+          (search.keysOrdersBySequence() || namesOpenDayByNumber()) && findOpenDayOrder() != 0;
       case FILL ->
           findOpenDayOrder() != 0
               && (request.getOrderEpochDay() >= upgrade.lastDay() || !search.isOrderAmbiguous());
@@ -177,6 +178,7 @@ final class RetryRules implements MigratedRequests {
   private boolean needsSearch() {
     return mayBeRetry()
         || search.keysOrdersBySequence()
+        || namesOpenDayByNumber()
         || (request.getType() == RecordType.FILL && mayNameOpenDayOrder());
   }
 
@@ -221,6 +223,9 @@ final class RetryRules implements MigratedRequests {
 
   private @Nullable Entry findQueriedEntry() {
     Entry entry = search.findEntry();
+    if (isDayNumber(request.getEpochDay())) {
+      return entry != null && entry.dayNumber() == request.getEpochDay() ? entry : null;
+    }
     boolean isOfOpenDay = entry != null && entry.dayNumber() == upgrade.dayNumber();
     return entry != null && (isOfDay(entry) || (isOfOpenDay && search.keysOrdersBySequence()))
         ? entry
@@ -233,7 +238,17 @@ final class RetryRules implements MigratedRequests {
 
   private boolean mayNameOpenDayOrder() {
     return search.getDayNumber() == upgrade.dayNumber()
-        && request.getOrderEpochDay() <= upgrade.lastDay();
+        && request.getOrderEpochDay() <= upgrade.lastDay()
+        && (!isDayNumber(request.getOrderEpochDay()) || namesOpenDayByNumber());
+  }
+
+  /** The FIX gateway passes the day number in an old OrderID(37) as the epoch day of that value. */
+  private boolean isDayNumber(int epochDay) {
+    return epochDay != TradingDays.NONE && epochDay <= upgrade.dayNumber();
+  }
+
+  private boolean namesOpenDayByNumber() {
+    return request.getOrderEpochDay() == upgrade.dayNumber();
   }
 
   /** Returns the sequence number of the open day's request that a cancel or fill names, or 0. */

@@ -98,6 +98,23 @@ class RetryRulesTest {
     assertThat(reply.reason()).hasToString(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 0, ok", "6, 1, ok", "5, 0, unknown_order", "1, 1, unknown_order"})
+  void cancelsByAnOldOrderIdOnlyTheOrderOfItsDay(int dayNumber, int dateOffset, String expected)
+      throws IOException {
+    pipeline.setDate(EPOCH_DAY + dateOffset);
+    RequestEncoder cancel =
+        new RequestEncoder()
+            .encodeCancel(
+                ACCOUNT, TextField.of("cancel"), TextField.of("daily"), null, Side.NULL_VAL);
+
+    LoggedPipeline.Reply reply =
+        pipeline.submitRequest(
+            cancel.setEpochDay(EPOCH_DAY + dateOffset).setOrderEpochDay(dayNumber));
+
+    assertThat(reply.reason()).hasToString(expected);
+  }
+
   @Test
   void rejectsTheIdOfAnOldOpenOrderUntilThatExpires() throws IOException {
     pipeline.setDate(EPOCH_DAY + 1);

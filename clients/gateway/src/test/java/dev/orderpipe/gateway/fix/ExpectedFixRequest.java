@@ -64,7 +64,7 @@ record ExpectedFixRequest(char type, FieldList body) {
       return Request.UNDATED;
     }
     int day = Integer.parseInt(orderIds.getFirst().split("-", -1)[0]);
-    return TradingDays.isDate(day) ? day : Request.UNDATED;
+    return TradingDays.isDate(day) ? day : TradingDays.fromEpochDay(day);
   }
 
   private Request readContent() {

@@ -73,8 +73,8 @@ class FixTradingDayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20270107, 20270107", "0, 0", "3, 0"})
-  void anOrderIdBoundsTheDateOfTheCancelledOrder(String day, int expectedOrderDay) {
+  @CsvSource({"20270107, 20270107", "0, 0", "3, 19700104"})
+  void anOrderIdNamesTheDateOfTheCancelledOrder(String day, int expectedOrderDay) {
     connection.sendMessage('F', 2, CANCEL + "|37=" + day + "-1-A");
 
     assertSubmitted(
@@ -112,6 +112,17 @@ class FixTradingDayTest {
     pipeline.answerStatusQuery(OrderStatus.REJECTED, Reason.ID_IN_USE);
 
     connection.expectMessage("150=4", "39=4", "37=NONE");
+  }
+
+  @Test
+  void anOrderIdWithADayNumberIsRepeatedAndNeverCalledUnknown() {
+    connection.sendMessage('H', 2, "37=3-1-A|11=A|55=IBM|54=1");
+    pipeline.answerStatusQuery(createOpenOrder(3, UNDATED));
+    connection.expectMessage("150=I", "39=0", "37=3-1-A");
+
+    connection.sendMessage('H', 3, "37=2-1-A|11=A|55=IBM|54=1");
+    pipeline.answerQuery(19700103, Reason.NOT_FOUND, false);
+    connection.expectMessage("35=j", "58=unknown: day_expired");
   }
 
   @Test

@@ -63,12 +63,17 @@ final class Ledger {
 
   /** After {@code OK}, the order is selected and {@link OpenOrders#cancelOrder} must follow. */
   Reason checkCancel(ForwardedRequest cancel, int keyHash, int candidateRow, long sequence) {
-    if (!selectOrder(cancel, keyHash, candidateRow, sequence)
-        || (cancel.getEpochDay() != 0 && cancel.getEpochDay() < orders.getEpochDay())) {
+    if (!selectOrder(cancel, keyHash, candidateRow, sequence) || !matchesSelectedOrderDay(cancel)) {
       return Reason.UNKNOWN_ORDER;
     }
     boolean isUnconditional = (cancel.getSideCode() | cancel.getSymbolLength()) == 0;
     return isUnconditional || matchesSelectedOrder(cancel) ? Reason.OK : Reason.ORDER_MISMATCH;
+  }
+
+  private boolean matchesSelectedOrderDay(ForwardedRequest cancel) {
+    return cancel.isOrderDay()
+        ? cancel.getEpochDay() == orders.getEpochDay()
+        : cancel.getEpochDay() == 0 || cancel.getEpochDay() >= orders.getEpochDay();
   }
 
   Reason decideMassCancel(long sequence) {

@@ -101,13 +101,18 @@ final class OpenOrderModel {
   }
 
   private static Reason decideCancel(LoggedRequest cancel, @Nullable OpenOrder order) {
-    int latestDay = cancel.orderDay() == UNDATED ? cancel.day() : cancel.orderDay();
-    if (order == null || (latestDay != UNDATED && order.request.day() > latestDay)) {
+    if (order == null || !matchesDate(cancel, order.request.day())) {
       return Reason.UNKNOWN_ORDER;
     }
     return order.request.matchesInstrument(cancel.symbol(), cancel.side())
         ? Reason.OK
         : Reason.ORDER_MISMATCH;
+  }
+
+  private static boolean matchesDate(LoggedRequest cancel, int orderDay) {
+    return cancel.orderDay() == UNDATED
+        ? cancel.day() == UNDATED || orderDay <= cancel.day()
+        : orderDay == cancel.orderDay();
   }
 
   private static Reason decideFill(LoggedRequest fill, @Nullable OpenOrder order) {

@@ -76,7 +76,7 @@ final class Exchange {
   /** {@code content} is set if the request {@link FixRequest#hasContent}. */
   void start(Request content, @Nullable TradingCalendar calendar) {
     request.tradingDay = calendar == null ? 0 : calendar.findDayOfSecond(request.transactSeconds);
-    answer.orderDay = request.orderDay == 0 ? request.tradingDay : request.orderDay;
+    answer.orderDay = request.tradingDay;
     if (!request.hasContent || request.type == RequestType.STATUS_QUERY) {
       continueAfterResults();
     } else if (calendar == null) {
@@ -163,7 +163,9 @@ final class Exchange {
 
   private void onStatus(Result result) {
     outstandingCount--;
-    statusReason = result.getReason();
+    // The cluster does not know which days of an earlier release had orders.
+    boolean isForgotten = result.getReason() == Reason.NOT_FOUND && OrderIds.isDayNumber(statusDay);
+    statusReason = isForgotten ? Reason.DAY_EXPIRED : result.getReason();
     status = result.getOrderState();
     continueAfterResults();
   }

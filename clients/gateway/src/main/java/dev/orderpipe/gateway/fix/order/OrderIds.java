@@ -4,13 +4,25 @@ import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.protocol.TradingDays;
 
-/** OrderID(37) has the form {@code DAY-ACCOUNT-CLORDID}, so it is equal on every gateway. */
+/**
+ * OrderID(37) has the form {@code DAY-ACCOUNT-CLORDID}, so it is equal on every gateway. Releases
+ * before 0.4.0 counted the days from 1. The cluster takes such a number as the epoch day of that
+ * value, which no other order has.
+ */
 final class OrderIds {
+  private static final int MAX_DAY_NUMBER = 9999;
+  private static final int LAST_NUMBERED_DATE = TradingDays.fromEpochDay(MAX_DAY_NUMBER);
+
   private OrderIds() {}
+
+  /** Returns whether {@code day}, a result of {@link #parseDay}, stands for a day number. */
+  static boolean isDayNumber(int day) {
+    return day != TradingDays.NONE && day <= LAST_NUMBERED_DATE;
+  }
 
   static FieldValue appendOrderId(FieldValue target, int day, long account, FieldValue clOrdId) {
     return target
-        .appendNumber(day)
+        .appendNumber(isDayNumber(day) ? TradingDays.toEpochDay(day) : day)
         .appendCharacter('-')
         .appendNumber(account)
         .appendCharacter('-')
@@ -38,8 +50,11 @@ final class OrderIds {
     try {
       if (matches && Long.parseLong(orderId, dayEnd + 1, accountEnd, 10) == account) {
         int day = Integer.parseInt(orderId, 0, dayEnd, 10);
-        // Releases before 0.4.0 counted the days from 1.
-        return TradingDays.isDate(day) ? day : TradingDays.NONE;
+        if (day >= 0 && day <= MAX_DAY_NUMBER) {
+          return TradingDays.fromEpochDay(day);
+        } else if (TradingDays.isDate(day)) {
+          return day;
+        }
       }
     } catch (NumberFormatException _) {
       // Reported below.

@@ -70,7 +70,10 @@ final class ReportBuilder {
             FIX44Tags.OrderID,
             orderExists && !isOrderDayUnknown(request, answer)
                 ? OrderIds.appendOrderId(
-                    scratchText, answer.orderDay, request.account, request.getOrderClOrdId())
+                    scratchText,
+                    request.orderDay == 0 ? answer.orderDay : request.orderDay,
+                    request.account,
+                    request.getOrderClOrdId())
                 : scratchText.appendText(FixRequest.NO_ORDER_ID));
   }
 

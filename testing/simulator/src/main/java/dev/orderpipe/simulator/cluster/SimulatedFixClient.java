@@ -140,7 +140,7 @@ public final class SimulatedFixClient implements Agent {
               message.quantity());
     }
     Connection connection = Draws.drawElement(random, connections);
-    if (!connection.attemptsById.containsKey(message.id())) {
+    if (!connection.attemptsById.containsKey(message.id()) && !connection.gateway.pollClockStep()) {
       messages.add(message);
       connection.attemptsById.put(message.id(), checker.addAttempt(message));
       connection.gateway.sendMessage(message, isResend && random.nextInt(4) != 0);

@@ -40,6 +40,7 @@ final class SimulatedFixGateway implements Protocol.Peer {
   private final SimulatedProcess process;
   private final Protocol connection;
   private int nextNumber = 1;
+  private long clockOffsetMillis;
 
   SimulatedFixGateway(
       SimulatedProcess process,
@@ -76,6 +77,15 @@ final class SimulatedFixGateway implements Protocol.Peer {
 
   SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** The session caches its wall clock briefly, so a message right after a step would end it. */
+  boolean pollClockStep() {
+    long previousMillis = clockOffsetMillis;
+    clockOffsetMillis =
+        process.getClock().getEpochMicros() / 1000
+            - process.getClock().getMonotonicNs() / 1_000_000;
+    return Math.abs(clockOffsetMillis - previousMillis) > 1;
   }
 
   /** SendingTime(52) follows the gateway's clock, or the session would end. */

@@ -28,6 +28,8 @@ import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -47,6 +49,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(name = "RiskBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class RiskBenchmark implements Agent, Callable<Integer> {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int BATCHES_PER_CHECKPOINT = 4_000_000 / BATCH_SIZE;
   private static final InetSocketAddress UNUSED_ADDRESS =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -147,6 +150,9 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
     private long snapshotStartNs;
     private long snapshotNs;
 
+    /** Unlike the elapsed time, it excludes the time in which other threads had the core. */
+    private long maxBatchCpuNs;
+
     TimedStage(Role role, Stage stage, Transport transport) {
       this.role = role;
       this.stage = stage;
@@ -155,6 +161,7 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
     }
 
     BatchReader applyBatch(BatchReader input) throws IOException {
+      long startCpuNs = THREADS.getCurrentThreadCpuTime();
       long startNs = System.nanoTime();
       Invariants.check(applier.tryApplyBatch(input, 0), "no batch waits for the disk");
       Responder responder = stage.responder();
@@ -164,6 +171,7 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
       }
       stage.machine().doWork(startNs);
       batchNs.recordValue(System.nanoTime() - startNs);
+      maxBatchCpuNs = Math.max(maxBatchCpuNs, THREADS.getCurrentThreadCpuTime() - startCpuNs);
       BatchWriter writer = applier.getOutput();
       return output.wrap(writer.getBuffer(), 0, writer.getLength());
     }
@@ -188,19 +196,20 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
     void printTimes(String phase) {
       System.out.printf(
           "stage=%s phase=%s mean_request_ns=%.0f median_request_ns=%d batch_p99_us=%d"
-              + " batch_p999_us=%d batch_max_us=%d snapshot_start_us=%d snapshot_ms=%d"
+              + " batch_max_us=%d batch_max_cpu_us=%d snapshot_start_us=%d snapshot_ms=%d"
               + " newest_file_mb=%d%n",
           role,
           phase,
           batchNs.getMean() / BATCH_SIZE,
           batchNs.getValueAtPercentile(50) / BATCH_SIZE,
           batchNs.getValueAtPercentile(99) / 1000,
-          batchNs.getValueAtPercentile(99.9) / 1000,
           batchNs.getMaxValue() / 1000,
+          maxBatchCpuNs / 1000,
           snapshotStartNs / 1000,
           snapshotNs / 1_000_000,
           snapshot.isEmpty() ? 0 : snapshot.getLast().length() / 1_000_000);
       batchNs.reset();
+      maxBatchCpuNs = 0;
     }
   }
 

@@ -20,12 +20,13 @@ record ClientSession(int id, long number, InetSocketAddress address, ReplyLog re
     return new ClientSession(id, number, address, ReplyLog.readFrom(input));
   }
 
-  void writeTo(DataOutput output) throws IOException {
+  /** Thread-safe. {@code runs} is from {@link ReplyLog#copyRuns}. */
+  void writeTo(DataOutput output, byte[] runs) throws IOException {
     output.writeInt(id);
     output.writeLong(number);
     output.write(Addresses.encode(address));
     output.writeShort(address.getPort());
-    replies.writeTo(output);
+    ReplyLog.writeRuns(output, runs);
   }
 
   long getContentHash() {

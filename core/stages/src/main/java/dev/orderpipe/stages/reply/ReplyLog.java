@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.reply.ReplyRuns;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * The reply runs that one session's client may still need: at most those of the last {@link
@@ -29,9 +30,14 @@ final class ReplyLog {
     return log;
   }
 
-  void writeTo(DataOutput output) throws IOException {
-    output.writeInt(runs.getByteCount());
-    output.write(runs.getBuffer().byteArray(), runs.getStartOffset(), runs.getByteCount());
+  static void writeRuns(DataOutput output, byte[] copiedRuns) throws IOException {
+    output.writeInt(copiedRuns.length);
+    output.write(copiedRuns);
+  }
+
+  byte[] copyRuns() {
+    return Arrays.copyOfRange(
+        runs.getBuffer().byteArray(), runs.getStartOffset(), runs.getEndOffset());
   }
 
   /** For reading only. */

@@ -10,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 
 /** The file of a snapshot that has the reply stage's state beside the pages of its decisions. */
@@ -39,14 +38,12 @@ record ReplyStateFile(long firstKeptSequence, SessionTable sessions) {
    * replies that are still in flight.
    */
   Worker.Task<StoredFile> captureFile(FileStore store) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (DataOutputStream output = new DataOutputStream(bytes)) {
-      output.writeLong(firstKeptSequence);
-      sessions.writeTo(output);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    SessionTable.Capture capture = sessions.captureSessions();
     return () -> {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      DataOutputStream data = new DataOutputStream(bytes);
+      data.writeLong(firstKeptSequence);
+      capture.writeTo(data);
       try (StoredFileWriter output = store.createWriter(NAME)) {
         output.write(bytes.toByteArray());
         return output.finish();

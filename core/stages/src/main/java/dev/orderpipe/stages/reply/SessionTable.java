@@ -6,11 +6,33 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions by ID, with an order-independent hash of them and their replies. */
 final class SessionTable {
+  /** The sessions at a checkpoint, which a worker may write while the table changes. */
+  static final class Capture {
+    private final ClientSession[] sessions;
+    private final byte[][] replies;
+
+    private Capture(ClientSession[] sessions, byte[][] replies) {
+      this.sessions = sessions;
+      this.replies = replies;
+    }
+
+    /** Writes what {@link #readFrom} reads. */
+    void writeTo(DataOutput output) throws IOException {
+      for (int i = 0; i < sessions.length; i++) {
+        output.writeBoolean(true);
+        sessions[i].writeTo(output, replies[i]);
+      }
+      output.writeBoolean(false);
+    }
+  }
+
   private final @Nullable ClientSession[] sessions = new ClientSession[Sessions.COUNT];
+  private final BitSet openIds = new BitSet(Sessions.COUNT);
   private final BitSet changedSessionIds = new BitSet(Sessions.COUNT);
   private long contentHash;
 
@@ -25,14 +47,17 @@ final class SessionTable {
     }
   }
 
-  void writeTo(DataOutput output) throws IOException {
-    for (ClientSession session : sessions) {
-      if (session != null) {
-        output.writeBoolean(true);
-        session.writeTo(output);
-      }
+  /** Copies only the replies, because the code of a checkpoint mostly runs in the interpreter. */
+  Capture captureSessions() {
+    int count = openIds.cardinality();
+    Capture capture = new Capture(new ClientSession[count], new byte[count][]);
+    for (int i = 0, id = -1; i < count; i++) {
+      id = openIds.nextSetBit(id + 1);
+      ClientSession session = Objects.requireNonNull(sessions[id]);
+      capture.sessions[i] = session;
+      capture.replies[i] = session.replies().copyRuns();
     }
-    output.writeBoolean(false);
+    return capture;
   }
 
   long getContentHash() {
@@ -47,6 +72,7 @@ final class SessionTable {
   void openSession(ClientSession session) {
     closeSession(session.id());
     sessions[session.id()] = session;
+    openIds.set(session.id());
     changedSessionIds.set(session.id());
     contentHash += session.getContentHash();
   }
@@ -56,6 +82,7 @@ final class SessionTable {
     if (session != null) {
       contentHash -= session.getContentHash();
       sessions[sessionId] = null;
+      openIds.clear(sessionId);
     }
   }
 

@@ -20,8 +20,14 @@ class Slabs {
   static final int UNIT_INDEX_BITS = 17;
   private static final int UNIT_INDEX_MASK = (1 << UNIT_INDEX_BITS) - 1;
 
-  /** In small slabs. They last for over 50 ms at 2,000,000 requests/s. */
-  private static final int MAX_SPARE_COUNT = 64;
+  /** Spares are a quarter of the units, up to so many small slabs. */
+  private static final int MAX_SMALL_SPARE_COUNT = 64;
+
+  /** In a large table they are an eighth, up to so many large slabs: about 0.5 s of growth. */
+  private static final int MAX_LARGE_SPARE_COUNT = 4;
+
+  /** Limits how long one job for spares delays those of other tables. */
+  private static final int MAX_SMALL_SLABS_PER_JOB = 32;
 
   private final int smallSlabUnits;
   private final int largeSlabUnits;
@@ -105,10 +111,15 @@ class Slabs {
    */
   final int countMissingSpares(int expectedUnitCount) {
     int unitCount = Math.max(requiredUnitCount, expectedUnitCount);
-    int spareCount = Math.clamp(unitCount / 4, smallSlabUnits, MAX_SPARE_COUNT * smallSlabUnits);
-    return countUnits(slabCount) >= unitCount + spareCount - spareCount / 4
-        ? 0
-        : countSlabs(unitCount + spareCount) - slabCount;
+    int spareCount =
+        Math.max(
+            Math.clamp(unitCount / 4, smallSlabUnits, MAX_SMALL_SPARE_COUNT * smallSlabUnits),
+            Math.min(unitCount / 8, MAX_LARGE_SPARE_COUNT * largeSlabUnits));
+    if (countUnits(slabCount) >= unitCount + spareCount - spareCount / 4) {
+      return 0;
+    }
+    int maxCount = Math.clamp(SMALL_SLAB_COUNT - slabCount, 1, MAX_SMALL_SLABS_PER_JOB);
+    return Math.min(maxCount, countSlabs(unitCount + spareCount) - slabCount);
   }
 
   /** Thread-safe. When the heap grows, a slab can take milliseconds on a virtual machine. */

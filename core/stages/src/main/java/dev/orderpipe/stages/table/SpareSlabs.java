@@ -12,6 +12,7 @@ final class SpareSlabs {
 
   private final Worker worker;
   private final List<Consumer> consumers = new ArrayList<>();
+  private int nextIndex;
   private boolean isAllocating;
   private boolean isClosed;
 
@@ -23,10 +24,11 @@ final class SpareSlabs {
     consumers.addAll(added);
   }
 
-  /** Starts allocating for the first consumer that lacks spares, unless a job is running. */
+  /** Starts allocating for the next consumer that lacks spares, unless a job is running. */
   void replenishSlabs() {
     for (int i = 0; i < consumers.size() && !isAllocating && !isClosed; i++) {
-      Consumer consumer = consumers.get(i);
+      Consumer consumer = consumers.get(nextIndex);
+      nextIndex = nextIndex + 1 == consumers.size() ? 0 : nextIndex + 1;
       int count = consumer.slabs().countMissingSpares(consumer.expectedUnitCount().getAsInt());
       if (count > 0) {
         allocateSlabs(consumer.slabs(), count);

@@ -79,3 +79,6 @@ HTTP stays on the JDK's server. On 2 cores it held 5,000/s. In the first contend
 
 Jazzer ran 173,737 inputs of `scripts/fuzz fix` in 150 s and 261,343 of `http` in 100 s, without a failure. Of 48 rewritten JSON
 bodies and client files (byte order marks, encodings, syntax errors), 29 gave the same result, 19 were rejected, and none was misread.
+
+Later, [the store](fix-session-store.md) let a session outlive its connection, and [our own codec](gateway-capacity.md) replaced
+Philadelphia's, of which only the constants remain.

@@ -1,0 +1,38 @@
+# The gateway's capacity
+
+## Problem
+
+On 2 cores, `202164c2` served 1,000 FIX sessions at 30,000 requests/s. One thread did everything, so more cores changed nothing. The
+targets are 100,000/s at a p99 of 3 ms, 1.7 times that on 4 cores, and 50,000/s for 10,000 sessions and for HTTP.
+
+## The limit
+
+With many sessions, each request is one read and one write, and on loopback the write also delivers the packet. A loop that did
+only that took 10.5 us per request on the busy development machine, of which 7.7 were in the kernel. The old gateway took about 17 us
+there. Two cores have 20 us per request at 100,000/s, so both must be used, and evenly.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| Sessions sharded over event loops | Every request and result crosses a thread anyway, because there is one cluster session. A reconnect must also move its socket to its session's loop |
+| Netty's loops beside the polling thread | On 2 cores either one loop makes all system calls, which fills its core, or three busy threads wait for time slices of 3 ms |
+| All logic on the polling thread, and the system calls divided by weight | Chosen. The polling thread has a quarter of the sockets on 2 cores, and a tenth on 4. The first socket is its own, so a single session has no hand-off |
+
+The first two were not built. Sessions, stores, the quota and the order layer need no locks.
+
+## The polling thread
+
+Its CPU time per request, in an overload, on 2 shared cores:
+
+| Change | us |
+|---|--:|
+| The quota alone, on the old request path | 13.1 |
+| I/O threads, the store, and the order layer without day searches | 8.3 |
+| Fields parsed and encoded in place instead of by Philadelphia; tags as array indexes; a cached wall clock | 4.9 |
+
+These are single runs beside other work, the first with ZGC and the others with the serial collector. What remains is flat: no method
+has over 4%, and most samples are cache misses on a session's objects. A FIX request allocates nothing. An HTTP request allocates 9 KB.
+
+Three periodic costs grew with the sessions, and were bounded: the timers run in slices of 32 connections, the clients' files are
+watched instead of read ten times a second, and a cycle handles at most 8 KB of input before it polls the cluster.

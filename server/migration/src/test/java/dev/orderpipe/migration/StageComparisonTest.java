@@ -43,7 +43,7 @@ class StageComparisonTest {
         migrated.closeDay();
       }
       List<RequestEncoder> requests = Stream.generate(history::drawRequest).limit(random.nextInt(1, 30)).toList();
-      long account = random.nextInt(GeneratedHistory.ACCOUNT_COUNT) + 1;
+      long account = random.nextLong(GeneratedHistory.ACCOUNT_COUNT) + 1;
 
       assertThat(migrated.submitRequests(requests)).as("batch %d", index).isEqualTo(release.submitRequests(requests));
       assertThat(migrated.queryAccount(account)).isEqualTo(release.queryAccount(account));

@@ -3,6 +3,7 @@ package dev.orderpipe.benchmarks.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Signals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,6 @@ final class GatewayProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    Signals.killProcess(process);
   }
 }

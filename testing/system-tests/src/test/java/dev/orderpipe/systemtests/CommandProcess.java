@@ -8,6 +8,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.process.JavaCommands;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.supervisor.support.Signals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,6 @@ final class CommandProcess implements AutoCloseable {
   /** Sends SIGKILL, and waits for the exit. */
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    Signals.killProcess(process);
   }
 }

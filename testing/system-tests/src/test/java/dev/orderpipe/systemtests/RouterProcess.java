@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.examples.router.Router;
 import dev.orderpipe.subscriber.FeedPosition;
 import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.supervisor.support.Signals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ final class RouterProcess implements AutoCloseable {
 
   /** Sends SIGKILL, and waits for the exit. */
   void killProcess() {
-    process.destroyForcibly().onExit().join();
+    Signals.killProcess(process);
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.orderpipe.supervisor.node.NodeWarmUp;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import dev.orderpipe.supervisor.support.Polling;
+import dev.orderpipe.supervisor.support.Signals;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,7 +110,7 @@ public final class TemporaryCluster implements AutoCloseable {
             .map(ChildProcess::process)
             .toList();
     processes.forEach(Process::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
+    processes.forEach(Signals::killProcess);
   }
 
   public synchronized long getPid(NodeConfig node) {

@@ -18,4 +18,12 @@ public final class Signals {
       throw new IOException("'" + command + "' exited with code " + exitCode);
     }
   }
+
+  /** Sends SIGKILL, and waits for the exit. */
+  public static void killProcess(Process process) {
+    // For a process that has exited, onExit waits for any thread that now has its ID.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
 }

@@ -57,6 +57,10 @@ public final class MemoryBudget {
   /** The least that a risk replica's tables get. */
   private static final long MIN_SHARE_BYTES = 64 * MIB;
 
+  /** The {@link #getOpenOrderCapacity} below which a risk replica refuses to start. */
+  public static final long MIN_OPEN_ORDER_CAPACITY =
+      MIN_SHARE_BYTES / RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
+
   /** The rest is for the kernel and the page cache. */
   private static final int USABLE_MACHINE_PERCENT = 90;
 

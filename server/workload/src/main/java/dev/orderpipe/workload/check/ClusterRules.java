@@ -8,10 +8,13 @@ package dev.orderpipe.workload.check;
  */
 public record ClusterRules(
     int partitionCount, long accountCount, long maxOpenOrders, long minAccountLimit) {
-  /** Fits the memory below which a risk replica refuses to start. */
-  private static final long MIN_ACCOUNT_LIMIT = 100_000;
+  /**
+   * The open orders that every risk replica that starts can hold. Funded accounts take up to half
+   * of that memory, at the size of two orders each.
+   */
+  public static final long MIN_OPEN_ORDER_CAPACITY = 200_000;
 
   public ClusterRules(int partitionCount, long accountCount, long maxOpenOrders) {
-    this(partitionCount, accountCount, maxOpenOrders, MIN_ACCOUNT_LIMIT);
+    this(partitionCount, accountCount, maxOpenOrders, MIN_OPEN_ORDER_CAPACITY / 4);
   }
 }

@@ -14,9 +14,6 @@ final class PartitionLimits {
     UNKNOWN
   }
 
-  /** Fits the memory below which a risk replica refuses to start, beside as many accounts. */
-  private static final long MIN_MEMORY_LIMIT = 200_000;
-
   /** Cancels, mass cancels and fills may exceed the limit of undated IDs by this fraction. */
   private static final int UNDATED_RESERVE_DIVISOR = 16;
 
@@ -51,7 +48,7 @@ final class PartitionLimits {
       throw createViolation(
           "the limit of open orders is %d, expected %d".formatted(limit, expectedOpenOrderLimit));
     }
-    long minValidLimit = Math.min(rules.maxOpenOrders(), MIN_MEMORY_LIMIT);
+    long minValidLimit = Math.min(rules.maxOpenOrders(), ClusterRules.MIN_OPEN_ORDER_CAPACITY / 2);
     if (limit < minValidLimit) {
       throw createViolation(
           "the limit of open orders is %d, expected at least %d".formatted(limit, minValidLimit));

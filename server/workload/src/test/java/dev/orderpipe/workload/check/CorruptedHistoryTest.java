@@ -137,7 +137,10 @@ class CorruptedHistoryTest {
 
   @Test
   void findsDepositThatWasAppliedTwice() {
-    run.cluster.submit(run.getRequest(findUniqueRequest(RequestType.DEPOSIT, Reason.OK)), ReferenceCluster.FIRST_DAY + 1, false);
+    run.cluster.submit(
+        run.getRequest(findUniqueRequest(RequestType.DEPOSIT, Reason.OK)),
+        ReferenceCluster.FIRST_DAY + 1,
+        false);
 
     assertViolation(Kind.WRONG_ACCOUNT_STATE);
   }
@@ -163,24 +166,33 @@ class CorruptedHistoryTest {
   @Test
   void countsRejectionsByAnUnverifiedLimitAsUnchecked() {
     RecordedRun limitedRun = new RecordedRun(1, 1, Long.MAX_VALUE);
-    int number = limitedRun.findNumber(candidate -> limitedRun.getRequest(candidate).getType() == RequestType.ORDER && limitedRun.submit(candidate).getReason() == Reason.OK);
+    int number =
+        limitedRun.findNumber(
+            candidate ->
+                limitedRun.getRequest(candidate).getType() == RequestType.ORDER
+                    && limitedRun.submit(candidate).getReason() == Reason.OK);
     GeneratedRequest order = limitedRun.getRequest(number);
     ModelChecker model =
-        new ModelChecker(limitedRun.workload, limitedRun.days, new ClusterRules(1, 30, Long.MAX_VALUE), limitedRun.cluster.controls);
+        new ModelChecker(
+            limitedRun.workload,
+            limitedRun.days,
+            new ClusterRules(1, 30, Long.MAX_VALUE),
+            limitedRun.cluster.controls);
     model.setInitialState(
         (int) order.getAccount(), 1, new AccountSnapshot(Long.MAX_VALUE, 0, 0, 300_000));
     model.getLimits(0).observeOpenOrderLimit(300_000);
 
-    model.checkDecision(order, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
+    model.checkDecision(
+        order, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
 
     assertThat(model.getUncheckedCount()).isOne();
   }
 
   @Test
   void findsALimitOfOpenOrdersThatNoMemoryExplains() {
-    run.checker.observeOpenOrderLimit(0, 200_000);
-    assertThatThrownBy(() -> run.checker.observeOpenOrderLimit(0, 199_999))
-        .hasMessageContaining("expected at least 200000");
+    run.checker.observeOpenOrderLimit(0, 100_000);
+    assertThatThrownBy(() -> run.checker.observeOpenOrderLimit(0, 99_999))
+        .hasMessageContaining("expected at least 100000");
     assertThatThrownBy(() -> new RecordedRun(1, 1, 50).checker.observeOpenOrderLimit(0, 49))
         .hasMessageContaining("expected at least 50");
   }

@@ -5,7 +5,9 @@ import static dev.orderpipe.simulator.format.SampleWriter.BALANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.Request;
+import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.check.ClusterRules;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,12 @@ class MemoryLimitTest {
         .isEqualTo(Reason.OK);
     cluster.waitUntil("risk-1 has rejoined", () -> cluster.getStatus("risk-1").caughtUp());
     assertThat(cluster.sumMetric("replica_corrupt_snapshots_total")).isZero();
+  }
+
+  @Test
+  void benchDemandsNoMoreThanTheSmallestMemoryHolds() {
+    assertThat(ClusterRules.MIN_OPEN_ORDER_CAPACITY)
+        .isLessThanOrEqualTo(MemoryBudget.MIN_OPEN_ORDER_CAPACITY);
   }
 
   private static SampleCluster startWithFourOpenOrders() throws IOException {

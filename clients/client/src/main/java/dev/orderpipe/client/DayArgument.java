@@ -16,7 +16,7 @@ final class DayArgument {
   int convertDay(int tradingDay) {
     if (tradingDay != lastTradingDay) {
       if (tradingDay != TradingDays.NONE && !TradingDays.isDate(tradingDay)) {
-        throw Arguments.createError(name, TradingDays.RULE + ", or 0 for none", tradingDay);
+        throw Arguments.createError(name, TradingDays.OPTIONAL_RULE, tradingDay);
       }
       lastEpochDay = TradingDays.toEpochDay(tradingDay);
       lastTradingDay = tradingDay;

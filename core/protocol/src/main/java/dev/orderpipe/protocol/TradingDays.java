@@ -13,6 +13,10 @@ public final class TradingDays {
   public static final int MAX_EPOCH_DAY = 0xffff;
   public static final String RULE = "a date from 19700102 to 21490606, such as 20270110";
 
+  /** Without a date, the retry of a request that an earlier release has forgotten would execute. */
+  public static final String OPTIONAL_RULE =
+      RULE + ", or 0 for none (instead of a day number, retry with a date before the upgrade)";
+
   private static final int FIRST = 1970_01_02;
   private static final int LAST = 2149_06_06;
 

@@ -56,6 +56,7 @@ class RetryRulesTest {
     "4,   , false,    5, id_conflict",
     "1,   , false, 1000, day_expired",
     "1,  1, true,  1000, day_expired",
+    "1, -1, false, 1000, day_expired",
     "7, -1, false, 1000, day_expired",
     "7,  0, true,  1000, ok"
   })

@@ -24,7 +24,7 @@ public final class FieldParser {
     long day = parseIntegerOrZero(text);
     if (!TradingDays.isDate(day) && !text.equals("0")) {
       throw new IllegalArgumentException(
-          name + " must be " + TradingDays.RULE + ", or 0, but is '" + text + "'");
+          name + " must be " + TradingDays.OPTIONAL_RULE + ", but is '" + text + "'");
     }
     return (int) day;
   }

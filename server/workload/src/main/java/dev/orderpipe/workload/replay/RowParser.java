@@ -1,8 +1,8 @@
 package dev.orderpipe.workload.replay;
 
-import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestType;
 import java.io.IOException;
@@ -114,7 +114,7 @@ final class RowParser {
   private int parseDay(Column column) throws MalformedFileException {
     long day = cells.parseInteger(column, Long.MIN_VALUE, Long.MAX_VALUE);
     if (day != Request.UNDATED && !TradingDays.isDate(day)) {
-      throw cells.createError(column, TradingDays.RULE + ", or 0 for none");
+      throw cells.createError(column, TradingDays.OPTIONAL_RULE);
     }
     return (int) day;
   }

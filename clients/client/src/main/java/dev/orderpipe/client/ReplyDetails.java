@@ -1,9 +1,9 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.CancelDecisions;
@@ -29,10 +29,11 @@ final class ReplyDetails {
     RecordType type = RecordType.fromCode(BatchLayout.getRecordType(buffer, recordOffset));
     switch (type) {
       case DECISION -> {
-        result.setOrderDay(TradingDays.fromEpochDay(CancelDecisions.getOrderEpochDay(buffer, offset)));
+        result.setOrderDay(
+            TradingDays.fromEpochDay(CancelDecisions.getOrderEpochDay(buffer, offset)));
         result.setFillTotals(
-              CancelDecisions.getFilledQuantity(buffer, offset),
-              CancelDecisions.getFilledValue(buffer, offset));
+            CancelDecisions.getFilledQuantity(buffer, offset),
+            CancelDecisions.getFilledValue(buffer, offset));
       }
       case ACCOUNT_STATE -> {
         account.wrap(buffer, offset, length, VERSION);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.client.SessionRefusedException.Kind;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.simulatedio.KnownIssue;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
 class OpenGuardTest {
@@ -338,7 +338,9 @@ class OpenGuardTest {
   }
 
   @Test
-  @KnownIssue(cause = "a paused survivor looks like a process that has exited", failure = "the survivor is available")
+  @KnownIssue(
+      cause = "a paused survivor looks like a process that has exited",
+      failure = "the survivor is available")
   void aFencedProcessDoesNotFenceAPausedSurvivor() throws IOException {
     Contenders contenders = startContendersInSeparatePartitions();
     fenceNewerContender();

@@ -3,12 +3,12 @@ package dev.orderpipe.client;
 import static dev.orderpipe.client.OverloadDetector.MIN_REFUSING_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.simulatedio.KnownIssue;
 import java.time.Duration;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 class OverloadDetectorTest {
   private final OverloadDetector detector = new OverloadDetector(Duration.ofNanos(1000));
@@ -53,10 +53,14 @@ class OverloadDetectorTest {
 
   /** The cluster serves a tenth of the load for half of the delay limit, and then recovers. */
   @Test
-  @KnownIssue(cause = "until it ends, it equals an overload in which a new request would wait too long", failure = "refuses during the slowdown")
+  @KnownIssue(
+      cause = "until it ends, it equals an overload in which a new request would wait too long",
+      failure = "refuses during the slowdown")
   void severeSlowdownWithinTheDelayLimitRefusesNothing() {
     for (int timeNs = 0; timeNs < 500; timeNs++) {
-      assertThat(detector.checkOverload(timeNs, timeNs * 9L / 10, timeNs * 9 / 10)).as("refuses during the slowdown").isFalse();
+      assertThat(detector.checkOverload(timeNs, timeNs * 9L / 10, timeNs * 9 / 10))
+          .as("refuses during the slowdown")
+          .isFalse();
     }
   }
 

@@ -8,9 +8,9 @@ import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 /** Witnesses that return after their entry has left the cache. */
 class WitnessComparisonTest extends GroupScenario {
@@ -34,11 +34,15 @@ class WitnessComparisonTest extends GroupScenario {
   }
 
   @Test
-  @KnownIssue(cause = "No sequencer has the digest of a trimmed entry", failure = "detects the trimmed entry")
+  @KnownIssue(
+      cause = "No sequencer has the digest of a trimmed entry",
+      failure = "detects the trimmed entry")
   void rejectsADifferentEntryThatWasTrimmed() throws IOException {
     reopenLongLog(/* snapshotInterval= */ 20);
 
-    assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1)).as("detects the trimmed entry").isTrue();
+    assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1))
+        .as("detects the trimmed entry")
+        .isTrue();
   }
 
   private void reopenLongLog(int snapshotInterval) throws IOException {

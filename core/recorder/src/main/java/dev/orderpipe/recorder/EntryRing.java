@@ -1,7 +1,6 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.consensus.store.Entry;
-import dev.orderpipe.feed.decisions.DecisionQueue;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.format.DecisionCodec;
 import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
@@ -76,9 +75,7 @@ final class EntryRing {
     VarHandle.storeStoreFence();
     addPages(positions[getSlot(endNumber)] + length);
 
-    int recordCount =
-        DecisionCodec.countDecisions(
-            decisions, decisionOffset, decisionBytes);
+    int recordCount = DecisionCodec.countDecisions(decisions, decisionOffset, decisionBytes);
     header
         .index(entry.getIndex())
         .view(entry.getView())
@@ -92,8 +89,7 @@ final class EntryRing {
         putBytes(positions[getSlot(number)], header.buffer(), 0, DecidedEntry.HEADER_BYTES);
     position =
         putBytes(position, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
-    positions[getSlot(number + 1)] =
-        putBytes(position, decisions, decisionOffset, decisionBytes);
+    positions[getSlot(number + 1)] = putBytes(position, decisions, decisionOffset, decisionBytes);
     firstSequences[getSlot(number)] = firstSequence;
     lastSequences[getSlot(number)] = firstSequence + recordCount - 1;
     endNumber = number + 1;
@@ -153,7 +149,12 @@ final class EntryRing {
     for (int copiedBytes = 0, count; copiedBytes < length; copiedBytes += count) {
       int offset = (int) ((start + copiedBytes) % PAGE_BYTES);
       count = Math.min(length - copiedBytes, PAGE_BYTES - offset);
-      System.arraycopy(getPage(start + copiedBytes), offset, target.getArray(), targetOffset + copiedBytes, count);
+      System.arraycopy(
+          getPage(start + copiedBytes),
+          offset,
+          target.getArray(),
+          targetOffset + copiedBytes,
+          count);
     }
     if (isOverwritten(number)) {
       target.trim(0, length);

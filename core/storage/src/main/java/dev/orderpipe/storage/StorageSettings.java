@@ -16,7 +16,6 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   private static final int MAX_RUN_BITS = 20;
   private static final int MAX_DECISION_PAGE_BITS = 22;
 
-
   public StorageSettings {
     checkRange("runBits", runBits, MIN_BITS, MAX_RUN_BITS);
     checkRange("decisionPageBits", decisionPageBits, MIN_BITS, MAX_DECISION_PAGE_BITS);
@@ -26,6 +25,4 @@ public record StorageSettings(int runBits, int decisionPageBits, long indexMemor
   public static StorageSettings createDefault(long indexMemoryCapBytes) {
     return new StorageSettings(MAX_RUN_BITS, MAX_DECISION_PAGE_BITS, indexMemoryCapBytes);
   }
-
-
 }

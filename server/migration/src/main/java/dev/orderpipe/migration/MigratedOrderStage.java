@@ -1,24 +1,24 @@
 package dev.orderpipe.migration;
 
-import dev.orderpipe.replica.stage.Stage;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.storage.FileStore;
-import java.util.ArrayList;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.migration.order.LegacyOrderStage;
-import java.util.List;
-import dev.orderpipe.protocol.record.BatchLayout;
-import java.io.IOException;
-import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.stages.order.OrderStateMachine;
-import java.util.function.Consumer;
-
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.replica.stage.Stage;
+import dev.orderpipe.replica.stage.StateMachine;
+import dev.orderpipe.stages.order.OrderStateMachine;
+import dev.orderpipe.storage.CorruptFileException;
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StoredFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The order stage of a migrated cluster. It keeps the release's index beside its own, because an
  * entry shows neither its request's type nor its date, and an archived one not even its key.

@@ -1,13 +1,11 @@
 package dev.orderpipe.migration;
 
-import dev.orderpipe.replica.stage.StreamPosition;
-import dev.orderpipe.migration.stage.LegacyApplier;
-
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.migration.record.LegacyRecordType;
 import dev.orderpipe.migration.record.MigrationDecoder;
+import dev.orderpipe.migration.stage.LegacyApplier;
 import dev.orderpipe.migration.stage.LegacyStage;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Role;
@@ -19,6 +17,7 @@ import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.replica.stage.Prefetcher;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
+import dev.orderpipe.replica.stage.StreamPosition;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
@@ -50,7 +49,8 @@ final class MigratingStage implements StateMachine {
   }
 
   /** {@code isKept} tells whether the converted stage owns {@code machine}. */
-  record LegacyState(LegacyStage machine, LegacyApplier applier, Converter converter, boolean isKept) {
+  record LegacyState(
+      LegacyStage machine, LegacyApplier applier, Converter converter, boolean isKept) {
     LegacyState(LegacyStage machine, Converter converter, boolean isKept) {
       this(machine, new LegacyApplier(machine), converter, isKept);
     }
@@ -109,8 +109,8 @@ final class MigratingStage implements StateMachine {
   }
 
   @Override
-  public StreamPosition applyLegacyBatch(BatchReader input, BatchWriter output, StreamPosition previous)
-      throws IOException {
+  public StreamPosition applyLegacyBatch(
+      BatchReader input, BatchWriter output, StreamPosition previous) throws IOException {
     LegacyState state = Objects.requireNonNull(legacy);
     StreamPosition next = state.applier().applyBatch(input, output, previous);
     if (input.getSessionId() == Sessions.SEQUENCER
@@ -185,7 +185,10 @@ final class MigratingStage implements StateMachine {
   }
 
   private void startConversion(LegacyState state, BatchReader input) {
-long dayStartSequence = input.getBuffer().getLong(input.getBodyOffset() + MigrationDecoder.dayStartSequenceEncodingOffset());
+    long dayStartSequence =
+        input
+            .getBuffer()
+            .getLong(input.getBodyOffset() + MigrationDecoder.dayStartSequenceEncodingOffset());
     long sequence = input.getSequence();
     long startNs = environment.getClock().getMonotonicNs();
     legacy = null;

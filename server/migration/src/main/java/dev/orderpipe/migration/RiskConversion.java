@@ -1,20 +1,20 @@
 package dev.orderpipe.migration;
 
-import java.util.List;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.migration.risk.LegacyRiskStage;
+import dev.orderpipe.migration.risk.RiskStateVisitor;
+import dev.orderpipe.protocol.record.CancelDecisions;
+import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.stages.risk.RiskSnapshotBuilder;
+import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
-import dev.orderpipe.migration.risk.LegacyRiskStage;
-import dev.orderpipe.io.Invariants;
-import dev.orderpipe.storage.FileStore;
-import dev.orderpipe.io.Environment;
-import dev.orderpipe.migration.risk.RiskStateVisitor;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-import dev.orderpipe.stages.risk.RiskSnapshotBuilder;
-import dev.orderpipe.protocol.record.CancelDecisions;
-import dev.orderpipe.protocol.record.Side;
-import dev.orderpipe.protocol.record.KillScope;
 /** Writes the state of a {@link LegacyRiskStage} as a snapshot of this build. */
 final class RiskConversion implements RiskStateVisitor {
   private final Environment environment;
@@ -34,22 +34,33 @@ final class RiskConversion implements RiskStateVisitor {
 
   /** Empties {@code legacy}, and returns files that are pinned once. Blocking. */
   static List<StoredFile> writeSnapshot(
-      Environment environment, FileStore store, LegacyRiskStage legacy, long sequence, long dayStartSequence)
+      Environment environment,
+      FileStore store,
+      LegacyRiskStage legacy,
+      long sequence,
+      long dayStartSequence)
       throws IOException {
     boolean hasSequenceKeys = dayStartSequence == 0;
     boolean hasAllTotals = legacy.hasAllFillTotals() && !hasSequenceKeys;
     RiskConversion conversion = new RiskConversion(environment, store, hasSequenceKeys);
     legacy.drainState(conversion);
     // A close discarded all totals.
-    conversion.getBuilder().setFillTotalsIncompleteThrough(hasAllTotals ? dayStartSequence : sequence);
+    conversion
+        .getBuilder()
+        .setFillTotalsIncompleteThrough(hasAllTotals ? dayStartSequence : sequence);
     return conversion.getBuilder().writeSnapshot(conversion.maxAccountRows);
   }
 
   @Override
   public void visitSettings(
-      int partition, int partitionCount, long accountCount, long maxOpenOrders, long maxAccountRows) {
+      int partition,
+      int partitionCount,
+      long accountCount,
+      long maxOpenOrders,
+      long maxAccountRows) {
     builder =
-        new RiskSnapshotBuilder(environment, store, partition, partitionCount, accountCount, maxOpenOrders);
+        new RiskSnapshotBuilder(
+            environment, store, partition, partitionCount, accountCount, maxOpenOrders);
     this.maxAccountRows = maxAccountRows;
   }
 
@@ -59,7 +70,8 @@ final class RiskConversion implements RiskStateVisitor {
   }
 
   @Override
-  public void visitControl(KillScope scope, long target, boolean isEngaged, long maxQuantity, long maxValue) {
+  public void visitControl(
+      KillScope scope, long target, boolean isEngaged, long maxQuantity, long maxValue) {
     if (isEngaged) {
       getBuilder().engageKillSwitch(scope, target);
     }
@@ -75,7 +87,13 @@ final class RiskConversion implements RiskStateVisitor {
 
   @Override
   public void visitOpenOrder(
-      OrderId id, long sequence, Side side, String symbol, long price, long openQuantity, Totals fills) {
+      OrderId id,
+      long sequence,
+      Side side,
+      String symbol,
+      long price,
+      long openQuantity,
+      Totals fills) {
     getBuilder()
         .addOpenOrder(
             id.account(),
@@ -95,15 +113,30 @@ final class RiskConversion implements RiskStateVisitor {
     Invariants.check(hasSequenceKeys, "both stages know of an order of release 0.1.0");
     getBuilder()
         .addOpenOrderByValue(
-            account, SequenceKeys.getKeyHigh(sequence), SequenceKeys.KEY_LOW, sequence, openValue, getQuantity(fills), fills.value());
+            account,
+            SequenceKeys.getKeyHigh(sequence),
+            SequenceKeys.KEY_LOW,
+            sequence,
+            openValue,
+            getQuantity(fills),
+            fills.value());
   }
 
-  /** The totals do not name their order's sequence number, so with such keys none could be found. */
+  /**
+   * The totals do not name their order's sequence number, so with such keys none could be found.
+   */
   @Override
-  public void visitClosedOrder(OrderId id, long firstFillSequence, Totals fills, boolean isComplete) {
+  public void visitClosedOrder(
+      OrderId id, long firstFillSequence, Totals fills, boolean isComplete) {
     if (!hasSequenceKeys) {
       getBuilder()
-          .addClosedOrderTotals(id.keyHigh(), id.keyLow(), firstFillSequence, fills.quantity(), fills.value(), isComplete);
+          .addClosedOrderTotals(
+              id.keyHigh(),
+              id.keyLow(),
+              firstFillSequence,
+              fills.quantity(),
+              fills.value(),
+              isComplete);
     }
   }
 

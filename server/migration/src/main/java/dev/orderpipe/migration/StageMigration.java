@@ -1,21 +1,23 @@
 package dev.orderpipe.migration;
 
-import java.util.List;
-import dev.orderpipe.storage.StoredFile;
-import dev.orderpipe.migration.risk.LegacyRiskStage;
-import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.storage.StorageSettings;
-import dev.orderpipe.replica.snapshot.StagePreloader;
-import dev.orderpipe.protocol.Role;
-import java.io.IOException;
-import dev.orderpipe.replica.stage.Stage;
+import dev.orderpipe.migration.MigratingStage.LegacyState;
 import dev.orderpipe.migration.order.LegacyOrderStage;
 import dev.orderpipe.migration.reply.LegacyReplyStage;
-
+import dev.orderpipe.migration.risk.LegacyRiskStage;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.replica.snapshot.StagePreloader;
+import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.stages.reply.ReplySnapshotBuilder;
-import dev.orderpipe.migration.MigratingStage.LegacyState;
-/** Lets the loader of a stage also open the snapshots of releases 0.1.0 to 0.3.0, and their logs. */
+import dev.orderpipe.storage.FileStore;
+import dev.orderpipe.storage.StorageSettings;
+import dev.orderpipe.storage.StoredFile;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Lets the loader of a stage also open the snapshots of releases 0.1.0 to 0.3.0, and their logs.
+ */
 public final class StageMigration implements StagePreloader {
   /** After the migration, the legacy index gets this fraction of the memory of the new one. */
   private static final int INDEX_MEMORY_DIVISOR = 4;
@@ -28,7 +30,11 @@ public final class StageMigration implements StagePreloader {
 
   /** {@code preloader} loads the stage of this build. One thread at a time uses it. */
   public StageMigration(
-      Role role, Environment environment, FileStore store, StorageSettings settings, StagePreloader preloader) {
+      Role role,
+      Environment environment,
+      FileStore store,
+      StorageSettings settings,
+      StagePreloader preloader) {
     this.role = role;
     this.environment = environment;
     this.store = store;
@@ -54,7 +60,8 @@ public final class StageMigration implements StagePreloader {
                     || LegacyReplyStage.isOwnFile(file));
   }
 
-  private synchronized Stage loadStage(Stage.Loader loader, List<StoredFile> files) throws IOException {
+  private synchronized Stage loadStage(Stage.Loader loader, List<StoredFile> files)
+      throws IOException {
     if (files.isEmpty()) {
       return MigratingStage.wrapInitial(environment, this::loadLegacy, loader.load(files));
     }
@@ -67,7 +74,9 @@ public final class StageMigration implements StagePreloader {
     }
     StorageSettings legacySettings =
         new StorageSettings(
-            settings.runBits(), settings.decisionPageBits(), settings.indexMemoryCapBytes() / INDEX_MEMORY_DIVISOR);
+            settings.runBits(),
+            settings.decisionPageBits(),
+            settings.indexMemoryCapBytes() / INDEX_MEMORY_DIVISOR);
     LegacyOrderStage legacy = new LegacyOrderStage(environment, store, legacySettings, legacyFiles);
     try {
       return MigratedOrderStage.createFromSnapshot(store, loader.load(files), legacy);
@@ -91,18 +100,24 @@ public final class StageMigration implements StagePreloader {
         yield new LegacyState(
             legacy,
             (sequence, dayStartSequence) ->
-                loadConverted(RiskConversion.writeSnapshot(environment, store, legacy, sequence, dayStartSequence)),
+                loadConverted(
+                    RiskConversion.writeSnapshot(
+                        environment, store, legacy, sequence, dayStartSequence)),
             /* isKept= */ false);
       }
       case REPLY -> {
         LegacyReplyStage legacy = new LegacyReplyStage(environment, store, settings, files);
-        yield new LegacyState(legacy, (sequence, _) -> loadConverted(convertDecisions(legacy, sequence)), /* isKept= */ false);
+        yield new LegacyState(
+            legacy,
+            (sequence, _) -> loadConverted(convertDecisions(legacy, sequence)),
+            /* isKept= */ false);
       }
       case SEQUENCER -> throw new IllegalStateException(role + " is not a stage");
     };
   }
 
-  private List<StoredFile> convertDecisions(LegacyReplyStage legacy, long lastSequence) throws IOException {
+  private List<StoredFile> convertDecisions(LegacyReplyStage legacy, long lastSequence)
+      throws IOException {
     ReplySnapshotBuilder builder = new ReplySnapshotBuilder(store, settings);
     // No request waits for the disk, but all wait for this.
     store.setWritesUrgent(true);

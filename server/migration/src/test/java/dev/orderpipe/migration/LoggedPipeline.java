@@ -1,29 +1,31 @@
 package dev.orderpipe.migration;
 
-import dev.orderpipe.protocol.record.AccountStateDecoder;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.ControlRecordEncoder;
+import dev.orderpipe.migration.record.ConfigureEncoder;
+import dev.orderpipe.migration.record.EndOfDayEncoder;
+import dev.orderpipe.migration.record.LegacyRecordType;
+import dev.orderpipe.migration.record.MigrationEncoder;
+import dev.orderpipe.migration.record.OutputRecords;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.AccountStateDecoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestEncoder;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.StageOutputs;
 import java.io.IOException;
-import dev.orderpipe.protocol.Limits;
-import dev.orderpipe.migration.record.LegacyRecordType;
-import dev.orderpipe.protocol.record.RequestReader;
-import dev.orderpipe.protocol.record.RequestEncoder;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.control.state.ControlRecord;
-import dev.orderpipe.migration.record.MigrationEncoder;
-import dev.orderpipe.protocol.Reason;
-import java.util.List;
-import dev.orderpipe.protocol.record.BatchReader;
 import java.util.ArrayList;
-import dev.orderpipe.control.state.ControlRecordEncoder;
-import dev.orderpipe.migration.record.OutputRecords;
-import dev.orderpipe.protocol.record.BatchLayout;
+import java.util.List;
 
-import dev.orderpipe.migration.record.EndOfDayEncoder;
-import dev.orderpipe.migration.record.ConfigureEncoder;
-/** Logs requests and commands in the format of release 0.3.0, and after a migration in this build's. */
+/**
+ * Logs requests and commands in the format of release 0.3.0, and after a migration in this build's.
+ */
 final class LoggedPipeline {
   static final int EPOCH_DAY = 20_828;
 
@@ -58,7 +60,10 @@ final class LoggedPipeline {
   /** Takes two sequence numbers, as does {@link #skipMigration}. */
   void migrate() throws IOException {
     beginBatch(Sessions.SEQUENCER);
-    new MigrationEncoder().wrap(batch.getBuffer(), batch.getBodyOffset()).lastDay(EPOCH_DAY).lastAssumedDay(EPOCH_DAY);
+    new MigrationEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .lastDay(EPOCH_DAY)
+        .lastAssumedDay(EPOCH_DAY);
     OutputRecords.endRecord(batch, LegacyRecordType.MIGRATION);
     stages.applyBatch(batch);
     isLegacy = false;
@@ -111,7 +116,10 @@ final class LoggedPipeline {
     }
     List<Reply> replies = new ArrayList<>();
     for (BatchReader records = stages.applyBatch(batch).getLast(); records.next(); ) {
-      replies.add(new Reply(Reason.fromCode(StageOutputs.getReplyReason(records)), StageOutputs.getOriginalSequence(records)));
+      replies.add(
+          new Reply(
+              Reason.fromCode(StageOutputs.getReplyReason(records)),
+              StageOutputs.getOriginalSequence(records)));
     }
     return replies;
   }
@@ -126,7 +134,9 @@ final class LoggedPipeline {
     Buffer buffer = answer.getBuffer();
     int offset = answer.getBodyOffset();
     if (isLegacy) {
-      var state = new dev.orderpipe.migration.record.AccountStateDecoder().wrap(buffer, offset, answer.getBodyLength(), 0);
+      var state =
+          new dev.orderpipe.migration.record.AccountStateDecoder()
+              .wrap(buffer, offset, answer.getBodyLength(), 0);
       return List.of(state.balance(), state.exposure(), (long) state.openOrderCount());
     }
     var state = new AccountStateDecoder().wrap(buffer, offset, answer.getBodyLength(), 0);
@@ -141,7 +151,9 @@ final class LoggedPipeline {
 
   private void beginBatch(int sessionId) {
     batch.beginBatch(
-        isLegacy ? LegacyRecordType.FORMAT_VERSION : BatchLayout.FORMAT_VERSION, stages.getNextSequence(), /* timestampMicros= */ 0);
+        isLegacy ? LegacyRecordType.FORMAT_VERSION : BatchLayout.FORMAT_VERSION,
+        stages.getNextSequence(),
+        /* timestampMicros= */ 0);
     batch.beginRun(sessionId, /* firstRequestNumber= */ 0, /* oldestUnanswered= */ 0);
   }
 }

@@ -1,18 +1,20 @@
 package dev.orderpipe.migration;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import java.util.random.RandomGenerator;
-import java.util.List;
-import dev.orderpipe.protocol.record.RequestEncoder;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Compares this build's stages with the frozen ones, after a migration at any point of a history. */
+import dev.orderpipe.protocol.record.RequestEncoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares this build's stages with the frozen ones, after a migration at any point of a history.
+ */
 class StageComparisonTest {
   private static final int BATCH_COUNT = 120;
 
@@ -42,10 +44,13 @@ class StageComparisonTest {
         release.closeDay();
         migrated.closeDay();
       }
-      List<RequestEncoder> requests = Stream.generate(history::drawRequest).limit(random.nextInt(1, 30)).toList();
+      List<RequestEncoder> requests =
+          Stream.generate(history::drawRequest).limit(random.nextInt(1, 30)).toList();
       long account = random.nextLong(GeneratedHistory.ACCOUNT_COUNT) + 1;
 
-      assertThat(migrated.submitRequests(requests)).as("batch %d", index).isEqualTo(release.submitRequests(requests));
+      assertThat(migrated.submitRequests(requests))
+          .as("batch %d", index)
+          .isEqualTo(release.submitRequests(requests));
       assertThat(migrated.queryAccount(account)).isEqualTo(release.queryAccount(account));
     }
   }

@@ -1,9 +1,8 @@
 package dev.orderpipe.node;
 
-import dev.orderpipe.migration.StageMigration;
-
 import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.migration.StageMigration;
 import dev.orderpipe.migration.sequencer.SequencerMigration;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -85,7 +84,13 @@ record ServiceFactory(
     ReplicaContext context =
         new ReplicaContext(
             self, settings.replica(), environment, transport, snapshots, hooks.getApplyObserver());
-    StagePreloader preloader = new StageMigration(self.role(), environment, snapshots.getFileStore(), settings.storage(), createPreloader(context));
+    StagePreloader preloader =
+        new StageMigration(
+            self.role(),
+            environment,
+            snapshots.getFileStore(),
+            settings.storage(),
+            createPreloader(context));
     return new ReplicaService(
         context,
         localFiles -> {

@@ -1,6 +1,5 @@
 package dev.orderpipe.warmup;
 
-import java.util.UUID;
 import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -135,12 +135,15 @@ final class SyntheticTraffic implements Agent {
     }
     long orderNumber = drawEarlierNumber() & -2;
     return createRequestForOrder(
-        getAccount(orderNumber), formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH), selectDay(orderNumber, currentDay));
+        getAccount(orderNumber),
+        formatId(orderNumber, orderId, Limits.MAX_ID_LENGTH),
+        selectDay(orderNumber, currentDay));
   }
 
   private Request createRequestForOrder(long account, AsciiText order, int orderDay) {
     return switch (random.nextInt(64)) {
-      case 0, 1, 2, 3 -> request.setFill(account, id, order, /* quantity= */ 1, /* price= */ 100, orderDay);
+      case 0, 1, 2, 3 ->
+          request.setFill(account, id, order, /* quantity= */ 1, /* price= */ 100, orderDay);
       case 4 -> request.setWithdrawal(account, id, /* amount= */ 100);
       case 5 -> request.setSettlement(account, id, /* amount= */ 100);
       case 6 -> request.setMassCancel(account, id);

@@ -29,7 +29,8 @@ final class SimulatedClock implements Clock {
 
   @Override
   public long getEpochMicros() {
-    return START_EPOCH_MICROS + (scheduler.getNowNs() + scheduler.getWallClockOffsetNs() + wallClockOffsetNs) / 1000;
+    return START_EPOCH_MICROS
+        + (scheduler.getNowNs() + scheduler.getWallClockOffsetNs() + wallClockOffsetNs) / 1000;
   }
 
   void setSkew(Duration wallClockOffset, double rate) {

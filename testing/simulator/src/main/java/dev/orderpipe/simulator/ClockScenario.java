@@ -50,7 +50,8 @@ final class ClockScenario implements Scenario {
     SimulatedCluster cluster =
         new SimulatedCluster(
             simulation,
-            ClusterSpec.createWithSchedule(SCHEDULE).withIdReuse(/* newUndatedIdCapacity= */ 100_000),
+            ClusterSpec.createWithSchedule(SCHEDULE)
+                .withIdReuse(/* newUndatedIdCapacity= */ 100_000),
             GatewaySettings.DEFAULT,
             Scenario.drawLoadPlan(random, /* rate= */ 50));
     skewClock(Draws.drawElement(random, cluster.getGroup(0, Role.SEQUENCER)), random);

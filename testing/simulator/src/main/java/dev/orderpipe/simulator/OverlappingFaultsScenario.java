@@ -34,7 +34,10 @@ record OverlappingFaultsScenario(Consumer<SimulatedCluster> schedule, int spareC
     Duration refillDelay = Duration.ofMillis(Draws.drawLogUniform(random, 1, 500));
     ClusterSpec spec = ClusterSpec.drawTiny(random).withSpares(spareCount, refillDelay);
     return new SimulatedCluster(
-        simulation, random.nextInt(3) == 0 ? spec.withIdReuse(Draws.drawLogUniform(random, 50, 5000)) : spec, gatewaySettings, plan.withSharedSockets(plan.seed() % 2 == 0));
+        simulation,
+        random.nextInt(3) == 0 ? spec.withIdReuse(Draws.drawLogUniform(random, 50, 5000)) : spec,
+        gatewaySettings,
+        plan.withSharedSockets(plan.seed() % 2 == 0));
   }
 
   @Override

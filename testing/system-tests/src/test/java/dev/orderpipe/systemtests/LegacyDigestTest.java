@@ -1,29 +1,29 @@
 package dev.orderpipe.systemtests;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.orderpipe.audit.OfflinePipeline;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.control.state.StableCheckpoint;
-import dev.orderpipe.audit.WorkDirectory;
-import java.util.TreeMap;
-import dev.orderpipe.protocol.Role;
-import java.nio.file.Path;
-import java.util.Map;
-import dev.orderpipe.supervisor.support.FileTrees;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.orderpipe.audit.LoggedRecords;
-import dev.orderpipe.replica.snapshot.CheckpointId;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.ArrayList;
-import dev.orderpipe.control.state.StageDigests;
+import dev.orderpipe.audit.OfflinePipeline;
+import dev.orderpipe.audit.WorkDirectory;
+import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.control.state.ControlRecord;
-
-import dev.orderpipe.consensus.store.Entry;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.orderpipe.control.state.StableCheckpoint;
+import dev.orderpipe.control.state.StageDigests;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.replica.snapshot.CheckpointId;
+import dev.orderpipe.supervisor.support.FileTrees;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Proves that the frozen machines are those of the releases, which hashed all state and output. */
 class LegacyDigestTest {
@@ -36,7 +36,8 @@ class LegacyDigestTest {
     ClusterDirectory cluster = RecordedRelease.unpack(releaseName, directory).getCluster();
     try (WorkDirectory work = new WorkDirectory();
         OfflinePipeline stages = new OfflinePipeline(cluster.readConfig())) {
-      List<Path> segments = FileTrees.listFiles(cluster.getDataRoot().resolve("sequencer-1"), "*.segment");
+      List<Path> segments =
+          FileTrees.listFiles(cluster.getDataRoot().resolve("sequencer-1"), "*.segment");
       LogAudit.readEntries(work.createDisk(segments), this::addEntry);
       for (Role role : Role.STAGES) {
         stages.addStage(role, work.createDisk(List.of()), CheckpointId.INITIAL);
@@ -47,7 +48,8 @@ class LegacyDigestTest {
         stages.applyEntry(readBatch(entry), entry.getDigest());
         StageDigests digests = loggedDigests.remove(entry.getIndex());
         if (digests != null) {
-          StableCheckpoint checkpoint = new StableCheckpoint(entry.getIndex(), entry.getDigest(), digests);
+          StableCheckpoint checkpoint =
+              new StableCheckpoint(entry.getIndex(), entry.getDigest(), digests);
           assertThat(stages.isAt(checkpoint)).as("%s", checkpoint).isTrue();
         }
       }
@@ -60,12 +62,14 @@ class LegacyDigestTest {
     BatchReader batch = readBatch(entry);
     if (batch.next()
         && batch.getSessionId() == Sessions.SEQUENCER
-        && LoggedRecords.findControlRecord(batch) instanceof ControlRecord.CheckpointStable stable) {
+        && LoggedRecords.findControlRecord(batch)
+            instanceof ControlRecord.CheckpointStable stable) {
       loggedDigests.put(stable.checkpointIndex(), stable.digests());
     }
   }
 
   private static BatchReader readBatch(Entry entry) {
-    return new BatchReader().wrap(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+    return new BatchReader()
+        .wrap(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
   }
 }

@@ -1,13 +1,13 @@
 package dev.orderpipe.systemtests;
 
+import dev.orderpipe.systemtests.RecordedRelease.Row;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Comparator;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-import dev.orderpipe.systemtests.RecordedRelease.Row;
 /** The accounts that follow from the accepted requests of a {@link RecordedRelease}. */
 final class RecordedLedger {
   /** An order that is still open with {@code quantity}. */
@@ -72,6 +72,8 @@ final class RecordedLedger {
   }
 
   private static @Nullable OpenOrder reduceOrder(OpenOrder order, long quantity) {
-    return quantity >= order.quantity() ? null : new OpenOrder(order.row(), order.quantity() - quantity);
+    return quantity >= order.quantity()
+        ? null
+        : new OpenOrder(order.row(), order.quantity() - quantity);
   }
 }

@@ -1,21 +1,21 @@
 package dev.orderpipe.systemtests;
 
-import java.util.List;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import dev.orderpipe.client.Request;
-import java.util.Locale;
-import java.util.Iterator;
-import dev.orderpipe.protocol.record.Side;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import org.apache.commons.csv.CSVRecord;
-import java.time.Instant;
-
 import static dev.orderpipe.systemtests.CsvRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.record.Side;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import org.apache.commons.csv.CSVRecord;
 
 /** An unpacked fixture of {@code record-release}. */
 record RecordedRelease(Path directory) {
@@ -66,7 +66,8 @@ record RecordedRelease(Path directory) {
                 getQuantity(),
                 getMoney("price"));
         case "cancel" -> request.setCancel(getAccount(), getId(), orderId);
-        case "fill" -> request.setFill(getAccount(), getId(), orderId, getQuantity(), getMoney("price"));
+        case "fill" ->
+            request.setFill(getAccount(), getId(), orderId, getQuantity(), getMoney("price"));
         case "deposit" -> request.setDeposit(getAccount(), getId(), getMoney("amount"));
         case "withdrawal" -> request.setWithdrawal(getAccount(), getId(), getMoney("amount"));
         case "settlement" -> request.setSettlement(getAccount(), getId(), getMoney("amount"));
@@ -76,7 +77,8 @@ record RecordedRelease(Path directory) {
   }
 
   static RecordedRelease unpack(String name, Path directory) throws Exception {
-    Path archive = Path.of(RecordedRelease.class.getResource("/releases/" + name + ".tar.gz").toURI());
+    Path archive =
+        Path.of(RecordedRelease.class.getResource("/releases/" + name + ".tar.gz").toURI());
     ProcessBuilder tar = new ProcessBuilder("tar", "-xzf", archive.toString());
     assertThat(tar.directory(directory.toFile()).start().waitFor()).isZero();
     return new RecordedRelease(directory);
@@ -88,7 +90,8 @@ record RecordedRelease(Path directory) {
 
   /** Returns a time shortly after the SIGKILL. */
   Instant readTime() throws IOException {
-    return Instant.ofEpochSecond(Long.parseLong(Files.readString(directory.resolve("recorded-at.txt")).strip()));
+    return Instant.ofEpochSecond(
+        Long.parseLong(Files.readString(directory.resolve("recorded-at.txt")).strip()));
   }
 
   /** Returns all requests in the order in which they were sent. */
@@ -97,11 +100,16 @@ record RecordedRelease(Path directory) {
     for (String prefix : PREFIXES) {
       Path file = directory.resolve("requests-" + prefix + ".csv");
       if (Files.exists(file)) {
-        Iterator<CSVRecord> results = readRows(directory.resolve("results-" + prefix + ".csv")).iterator();
+        Iterator<CSVRecord> results =
+            readRows(directory.resolve("results-" + prefix + ".csv")).iterator();
         for (CSVRecord request : readRows(file)) {
           CSVRecord result = results.next();
           String sequence = result.get("sequence");
-          rows.add(new Row(request, result.get("reason"), sequence.isEmpty() ? 0 : Long.parseLong(sequence)));
+          rows.add(
+              new Row(
+                  request,
+                  result.get("reason"),
+                  sequence.isEmpty() ? 0 : Long.parseLong(sequence)));
         }
       }
     }

@@ -80,7 +80,8 @@ class RequestCommandsTest {
 
     fixture.runCommand("end-of-day").assertExitCode(0);
     assertAccount(1, "5.0000", "0.0000");
-    assertThat(replayFile(requests)).isEqualTo(original.stream().map(ResultRow::toDuplicate).toList());
+    assertThat(replayFile(requests))
+        .isEqualTo(original.stream().map(ResultRow::toDuplicate).toList());
     assertThat(submitRequest("deposit --account 1 --id D-1 --amount 5 --trading-day 0", 0).output())
         .contains("duplicate=true", "trading_day=0");
     assertAccount(1, "5.0000", "0.0000");
@@ -102,7 +103,10 @@ class RequestCommandsTest {
 
     int today = readTradingDay();
     submitRequest(deposit + today, 0);
-    submitRequest("order --account 10 --id A --symbol x/y --side buy --quantity 2 --price 2 --trading-day " + today, 0);
+    submitRequest(
+        "order --account 10 --id A --symbol x/y --side buy --quantity 2 --price 2 --trading-day "
+            + today,
+        0);
     String fill = "fill --account 10 --id A --order-id A --quantity 1 --price 1";
     assertThat(submitRequest(fill, 0).output()).contains("order_day_required");
     assertThat(submitRequest(fill + " --order-day " + today, 0).output()).contains("reason=ok");

@@ -71,8 +71,7 @@ class WholeDayTest {
   /** Sends the requests and expects all to be accepted. */
   private List<CSVRecord> replayForEachAccount(String... requests) throws Exception {
     List<String> lines = new ArrayList<>();
-    lines.add(
-        "time_us,gateway,account,type,id,symbol,side,quantity,price,amount,order_id");
+    lines.add("time_us,gateway,account,type,id,symbol,side,quantity,price,amount,order_id");
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
       for (String request : requests) {
         lines.add("0,1," + account + "," + request);

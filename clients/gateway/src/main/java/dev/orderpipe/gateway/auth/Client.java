@@ -32,10 +32,7 @@ public record Client(String name, String passwordHash, Permissions permissions) 
         privileges.add(privilege);
       }
     }
-    return new Client(
-        name,
-        fields.getString(PASSWORD_HASH),
-        new Permissions(accounts, privileges));
+    return new Client(name, fields.getString(PASSWORD_HASH), new Permissions(accounts, privileges));
   }
 
   String formatJson() {

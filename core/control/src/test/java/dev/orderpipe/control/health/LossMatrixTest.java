@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.record.EjectionCause;
+import dev.orderpipe.simulatedio.KnownIssue;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 /** Feeds the matrix the datagram rates of a loaded cluster. Receivers 12 and up are gateways. */
 class LossMatrixTest {
@@ -140,7 +140,9 @@ class LossMatrixTest {
   }
 
   @Test
-  @KnownIssue(cause = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md", failure = "expected: 0 but was: [1-9]$")
+  @KnownIssue(
+      cause = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md",
+      failure = "expected: 0 but was: [1-9]$")
   void toleratesEveryPeriodOfGeneralLoss() {
     assertThat(countPeriodsWithAFault(/* periodCount= */ 6000)).isZero();
   }

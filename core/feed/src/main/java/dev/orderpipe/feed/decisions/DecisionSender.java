@@ -74,7 +74,8 @@ public final class DecisionSender implements Agent, MessageHandler {
   public void addBatch(BatchWriter output, long digest) {
     replies.wrap(output.getBuffer(), 0, output.getLength());
     while (replies.next()) {
-      ring.appendDecision(digest, StageOutputs.getReplyReason(replies), StageOutputs.getOriginalSequence(replies));
+      ring.appendDecision(
+          digest, StageOutputs.getReplyReason(replies), StageOutputs.getOriginalSequence(replies));
     }
     ring.endBatch(digest);
   }

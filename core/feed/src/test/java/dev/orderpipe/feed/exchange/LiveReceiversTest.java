@@ -14,6 +14,7 @@ import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.TransportSettings;
+import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 @Timeout(60)
 class LiveReceiversTest {
@@ -234,7 +234,9 @@ class LiveReceiversTest {
   }
 
   @Test
-  @KnownIssue(cause = "Such a position is equal in both histories", failure = "Expecting code to raise a throwable")
+  @KnownIssue(
+      cause = "Such a position is equal in both histories",
+      failure = "Expecting code to raise a throwable")
   void rejectsALostPositionWithoutADigest() throws IOException {
     resumeReader(receivedSequence, FeedReader.UNKNOWN_DIGEST);
     sequencers.forEach(sequencer -> sequencer.forkSequence = 1);

@@ -1,6 +1,5 @@
 package dev.orderpipe.migration.record;
 
-
 /** The 32-bit account numbers of the risk stage. */
 public final class AccountNumbers {
   /** Stands for every logged number that no account can have. */

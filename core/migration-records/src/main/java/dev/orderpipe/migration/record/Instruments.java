@@ -1,6 +1,5 @@
 package dev.orderpipe.migration.record;
 
-
 /**
  * Packs a symbol and a side into {@link #BITS} bits: 6 per character, then 2 for the side. A part
  * that is absent is 0.

@@ -1,7 +1,5 @@
 package dev.orderpipe.migration.record;
 
-
-
 /** What has become of an order. */
 public enum OrderStatus {
   OPEN(1),

@@ -55,7 +55,9 @@ final class SlotMessageCodec {
     }
   }
 
-  /** Returns null unless {@code input} starts with a message, to which a later version may append. */
+  /**
+   * Returns null unless {@code input} starts with a message, to which a later version may append.
+   */
   static @Nullable SlotMessage readMessage(ByteBuffer input) {
     try {
       return readFields(input.get(), input);

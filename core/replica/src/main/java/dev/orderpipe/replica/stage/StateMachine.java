@@ -55,11 +55,11 @@ public interface StateMachine extends Agent, AutoCloseable {
   void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes);
 
   /**
-   * Like {@link #applyBatch}, for a batch of an earlier release. Returns the position after it, with the
-   * digests that the release computed, and leaves {@code input} on its last record.
+   * Like {@link #applyBatch}, for a batch of an earlier release. Returns the position after it,
+   * with the digests that the release computed, and leaves {@code input} on its last record.
    */
-  default StreamPosition applyLegacyBatch(BatchReader input, BatchWriter output, StreamPosition previous)
-      throws IOException {
+  default StreamPosition applyLegacyBatch(
+      BatchReader input, BatchWriter output, StreamPosition previous) throws IOException {
     throw new IllegalStateException("sequence " + input.getFirstSequence() + " needs a migration");
   }
 

@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.storage.index.LookupBatch;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
@@ -19,10 +18,10 @@ import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Prefetcher;
 import dev.orderpipe.storage.block.ReadMode;
+import dev.orderpipe.storage.index.LookupBatch;
 import dev.orderpipe.storage.index.RequestIndex;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -64,7 +63,8 @@ final class RequestPrefetcher implements Prefetcher {
   private boolean hasPlan;
 
   RequestPrefetcher(
-      OrderStageState state, IdentityRules rules,
+      OrderStageState state,
+      IdentityRules rules,
       RequestIndex index,
       ReadBudgets budgets,
       Transport transport,
@@ -165,9 +165,7 @@ final class RequestPrefetcher implements Prefetcher {
     for (int i = 0; i < count; i++) {
       outbox
           .getBuffer()
-          .putLong(
-              offset + i * Long.BYTES,
-              lookups.getOldEntry(first + i).getSequence());
+          .putLong(offset + i * Long.BYTES, lookups.getOldEntry(first + i).getSequence());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.order;
 
-
 /** SipHash-1-3 with a 128-bit result. Unlike the available libraries, it does not allocate. */
 final class SipHash128 {
   private static final int FINALIZATION_ROUNDS = 3;

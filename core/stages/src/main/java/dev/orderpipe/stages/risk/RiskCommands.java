@@ -35,7 +35,8 @@ final class RiskCommands {
     killSwitch.wrap(buffer, input.getBodyOffset(), KillSwitchDecoder.BLOCK_LENGTH, VERSION);
     boolean isEngaged = killSwitch.engaged() != 0;
     return killSwitch.scope() == KillScope.CLIENT
-        ? state.clientSwitches.decideSwitch(buffer, KillSwitchClient.getNameOffset(input), isEngaged)
+        ? state.clientSwitches.decideSwitch(
+            buffer, KillSwitchClient.getNameOffset(input), isEngaged)
         : state.controls.decideKillSwitch(killSwitch.scope(), killSwitch.target(), isEngaged);
   }
 
@@ -53,7 +54,8 @@ final class RiskCommands {
   }
 
   void applyConfigure(BatchReader input) {
-    configure.wrap(input.getBuffer(), input.getBodyOffset(), ConfigureDecoder.BLOCK_LENGTH, VERSION);
+    configure.wrap(
+        input.getBuffer(), input.getBodyOffset(), ConfigureDecoder.BLOCK_LENGTH, VERSION);
     settings.partition.set(configure.partition());
     settings.partitionCount.set(configure.partitionCount());
     settings.accountCount.set(configure.accountCount());

@@ -63,8 +63,8 @@ class Rows extends Slabs {
   }
 
   /**
-   * Reads the stamp and the first 8 columns of the first {@code count} of {@code rows}, or of row 0 for a negative one, so
-   * that their cache misses overlap. The caller must store the result.
+   * Reads the stamp and the first 8 columns of the first {@code count} of {@code rows}, or of row 0
+   * for a negative one, so that their cache misses overlap. The caller must store the result.
    */
   final long loadRows(int[] rows, int count) {
     long[][] slabs = getAllSlabs();

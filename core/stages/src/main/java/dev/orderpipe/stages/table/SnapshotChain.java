@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The pinned files of the tables' newest snapshot, oldest first: the fewest that include all {@link
- * Stripes}. A file holds its checkpoint number, its stripes, the number of tables, and each table's part. Tables that a file lacks are empty. All methods
- * block, and one thread at a time calls them. See journal/incremental-snapshots.md.
+ * Stripes}. A file holds its checkpoint number, its stripes, the number of tables, and each table's
+ * part. Tables that a file lacks are empty. All methods block, and one thread at a time calls them.
+ * See journal/incremental-snapshots.md.
  */
 final class SnapshotChain {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotChain.class);

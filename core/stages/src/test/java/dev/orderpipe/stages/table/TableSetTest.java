@@ -235,7 +235,7 @@ class TableSetTest {
     List<Long> hashes = new ArrayList<>();
     for (int bits = 0; bits < 16; bits++) {
       long[] columns = {1L + (bits & 1), 0, 0};
-      columns[1 + ((bits >> 1) & 1)] = 1L + ((bits >> 2) & 1);
+      columns[1 + ((bits >> 1) & 1)] = 1 + ((bits >> 2) & 1L);
       List<long[]> rows = List.of(columns, new long[] {3, 0, 0});
       ModelledTable other = new ModelledTable(process, store);
       (bits < 8 ? rows : rows.reversed()).forEach(other.getTable()::insertRow);

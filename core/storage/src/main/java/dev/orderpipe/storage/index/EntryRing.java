@@ -63,8 +63,6 @@ final class EntryRing {
     MemoryPages.discardPages(links);
   }
 
-
-
   private ByteBuffer slice(ByteBuffer buffer, int elementBytes, long position, int count) {
     return buffer.slice(getIndexOfPosition(position) * elementBytes, count * elementBytes);
   }

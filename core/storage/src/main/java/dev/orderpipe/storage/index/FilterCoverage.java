@@ -32,8 +32,8 @@ final class FilterCoverage {
   }
 
   /**
-   * Returns the next task for its table's {@code locators}, or null if there is none. It must precede
-   * any merge step, which would take segments from a locator that is still to be added.
+   * Returns the next task for its table's {@code locators}, or null if there is none. It must
+   * precede any merge step, which would take segments from a locator that is still to be added.
    */
   Worker.@Nullable Task<Range> createStep(LocatorSet locators) {
     int firstRun = locators.getRunCount() >>> RunFilter.LEVEL << RunFilter.LEVEL;
@@ -44,7 +44,9 @@ final class FilterCoverage {
         return new Range(firstRun, firstRun);
       };
     }
-    return !covered.equals(NO_RUNS) && covered.end() < locators.getRunCount() ? createAddition(locators) : null;
+    return !covered.equals(NO_RUNS) && covered.end() < locators.getRunCount()
+        ? createAddition(locators)
+        : null;
   }
 
   void completeStep(Range covered) {

@@ -16,8 +16,6 @@ record IndexContext(
     LookupResolver stampedResolver,
     LookupResolver unstampedResolver) {
 
-
-
   LookupResolver getResolver(ReadPool.Purpose purpose) {
     return purpose == ReadPool.Purpose.STAMPED ? stampedResolver : unstampedResolver;
   }

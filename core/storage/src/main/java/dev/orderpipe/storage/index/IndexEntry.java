@@ -1,6 +1,5 @@
 package dev.orderpipe.storage.index;
 
-import dev.orderpipe.protocol.BatchDigest;
 
 /** The encoding of an entry, which is the same in memory and in tail files. */
 final class IndexEntry {

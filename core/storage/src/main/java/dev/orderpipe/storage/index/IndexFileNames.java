@@ -20,7 +20,6 @@ record IndexFileNames(int tableId) {
         .toList();
   }
 
-
   String getRunPrefix() {
     return getPrefix("run");
   }
@@ -28,7 +27,6 @@ record IndexFileNames(int tableId) {
   String getTailPrefix() {
     return getPrefix("tail");
   }
-
 
   /** A segment's number is its locator's first run number plus its index in the locator. */
   String getSegmentPrefix(int level) {

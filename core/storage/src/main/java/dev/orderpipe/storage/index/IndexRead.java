@@ -1,14 +1,14 @@
 package dev.orderpipe.storage.index;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.orderpipe.storage.block.Block;
 import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.ReadMode;
 import dev.orderpipe.storage.block.ReadPool;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Searches the files for one key: the candidate runs, and those that evicted segments name. */
 final class IndexRead implements ReadPool.Read {
@@ -27,7 +27,8 @@ final class IndexRead implements ReadPool.Read {
     blockFormat = new RunBlock(layout);
   }
 
-  void setTarget(FoundEntry key, FoundEntries target, Candidates candidates, List<BlockFile> runFiles) {
+  void setTarget(
+      FoundEntry key, FoundEntries target, Candidates candidates, List<BlockFile> runFiles) {
     this.candidates.copyFrom(candidates);
     this.runFiles = runFiles;
     this.target = target;

@@ -47,7 +47,8 @@ final class LookupResolver {
       IndexTable table, LookupBatch batch, KeyColumns keys, int match, boolean isPrefetch) {
     int index = keys.startedCount + match;
     cachedEntry.setKey(keys.tableId, keys.keyHighs[index], keys.keyLows[index]);
-    long address = table.getRecentEntries().findCachedEntry(cachedEntry.keyHigh, cachedEntry.keyLow);
+    long address =
+        table.getRecentEntries().findCachedEntry(cachedEntry.keyHigh, cachedEntry.keyLow);
     if (address != RecentEntries.ABSENT) {
       IndexEntry.readValues(address, cachedEntry);
       batch.getFoundEntries().addCopy(cachedEntry);
@@ -59,6 +60,7 @@ final class LookupResolver {
             cachedEntry, batch.getFoundEntries(), search.getCandidates(match), table.getRunFiles());
     batch
         .getReadListener()
-        .onReadStarted(keys.ownerIds[index], isPrefetch ? reads.startPrefetch() : reads.startRead());
+        .onReadStarted(
+            keys.ownerIds[index], isPrefetch ? reads.startPrefetch() : reads.startRead());
   }
 }

@@ -54,7 +54,9 @@ final class RecentEntries {
     return nextPosition;
   }
 
-  /** Loads the buckets of {@code count} keys into the processor's cache, with overlapping misses. */
+  /**
+   * Loads the buckets of {@code count} keys into the processor's cache, with overlapping misses.
+   */
   void touchBuckets(long[] keyHighs, int count) {
     long address = bucketsAddress;
     int shift = bucketShift;

@@ -84,7 +84,6 @@ final class RunBlock {
     }
   }
 
-
   private static int getTagFlag(long entryAddress) {
     return Long.signum(IndexEntry.getTags(entryAddress)) & 1;
   }

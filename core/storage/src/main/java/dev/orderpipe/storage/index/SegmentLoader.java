@@ -37,7 +37,8 @@ final class SegmentLoader {
     try {
       for (int tableId : IndexFileNames.listTableIds(snapshot).reversed()) {
         for (int level = 0; level <= Locator.MAX_LEVEL; level++) {
-          preloadSeries(new FileSeries(snapshot, new IndexFileNames(tableId).getSegmentPrefix(level)));
+          preloadSeries(
+              new FileSeries(snapshot, new IndexFileNames(tableId).getSegmentPrefix(level)));
         }
       }
     } catch (IOException e) {

@@ -48,7 +48,6 @@ final class SegmentPool {
     return usedBufferCount >= maxBufferCount;
   }
 
-
   ByteBuffer takeBuffer() {
     if (freeBuffers.isEmpty()) {
       ByteBuffer memory =

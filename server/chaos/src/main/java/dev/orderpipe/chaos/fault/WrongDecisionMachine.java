@@ -11,8 +11,8 @@ import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** For fault testing: makes a stage cause a wrong rejection whenever a trigger fires. */
 public final class WrongDecisionMachine implements StateMachine {

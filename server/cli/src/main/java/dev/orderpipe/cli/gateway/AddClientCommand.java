@@ -60,9 +60,7 @@ public final class AddClientCommand implements Callable<Integer> {
           new Permissions(
               AccountSet.parse(accounts),
               Stream.of(Privilege.values()).filter(this::isAllowed).collect(Collectors.toSet()));
-      spec.commandLine()
-          .getOut()
-          .println(new ClientRegistry(path).addClient(name, permissions));
+      spec.commandLine().getOut().println(new ClientRegistry(path).addClient(name, permissions));
       return 0;
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);

@@ -1,6 +1,5 @@
 package dev.orderpipe.migration.index;
 
-
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.migration.block.FileScope;
 import dev.orderpipe.migration.block.FileSeries;

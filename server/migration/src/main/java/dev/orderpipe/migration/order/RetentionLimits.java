@@ -1,6 +1,5 @@
 package dev.orderpipe.migration.order;
 
-
 /**
  * The bounds of what {@link EarlierRequests} keeps. Decisions depend on them, so only tests change
  * them.

@@ -1,8 +1,5 @@
 package dev.orderpipe.migration.reply;
 
-import dev.orderpipe.protocol.record.StageOutputs;
-import dev.orderpipe.migration.record.ReplyDecoder;
-
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.migration.block.StoreRuntime;
 import dev.orderpipe.migration.record.DecisionDecoder;
@@ -12,6 +9,7 @@ import dev.orderpipe.migration.record.OrderStateDecoder;
 import dev.orderpipe.migration.record.OrderStateEncoder;
 import dev.orderpipe.migration.record.OrderStatus;
 import dev.orderpipe.migration.record.OutputRecords;
+import dev.orderpipe.migration.record.ReplyDecoder;
 import dev.orderpipe.migration.record.ReplyEncoder;
 import dev.orderpipe.migration.record.RetryDecoder;
 import dev.orderpipe.migration.record.SessionClosedDecoder;
@@ -21,6 +19,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;

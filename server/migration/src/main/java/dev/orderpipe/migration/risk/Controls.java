@@ -183,7 +183,7 @@ final class Controls {
       long key = table.getKey(row);
       if (isListed(row)) {
         visitor.visitControl(
-dev.orderpipe.protocol.record.KillScope.get(getScope(key).value()),
+            dev.orderpipe.protocol.record.KillScope.get(getScope(key).value()),
             key > 0 ? key : FIRM_KEY - key,
             isKilled(row),
             table.getValue(row, MAX_QUANTITY),

@@ -1,6 +1,5 @@
 package dev.orderpipe.migration.risk;
 
-import dev.orderpipe.protocol.record.Side;
 import static dev.orderpipe.migration.risk.LongTable.ABSENT;
 import static dev.orderpipe.migration.risk.RiskSettings.Column.MAX_OPEN_ORDERS;
 import static dev.orderpipe.migration.risk.RiskSettings.Column.MIGRATED_ORDER_SWEEP_ROW;
@@ -11,6 +10,7 @@ import dev.orderpipe.migration.record.AccountNumbers;
 import dev.orderpipe.migration.record.FieldRules;
 import dev.orderpipe.migration.record.Instruments;
 import dev.orderpipe.migration.record.OrderFields;
+import dev.orderpipe.protocol.record.Side;
 
 /**
  * The open orders by key, with a cursor on the one that {@link #selectOrder} found last. An order
@@ -219,7 +219,7 @@ final class OpenOrders {
           key.readRow(orders, row);
           if (isOpenOrder(key.getAccount(), getSequence())) {
             RiskStateVisitor.Totals totals = fills.removeTotals(key, getSequence());
- visitor.visitOpenOrder(
+            visitor.visitOpenOrder(
                 key.getOrderId(),
                 getSequence(),
                 Side.get(Instruments.getSideCode(getInstrument())),
@@ -234,8 +234,12 @@ final class OpenOrders {
           long account = migratedOrders.getValue(row, MIGRATED_ACCOUNT);
           long sequence = migratedOrders.getKey(row);
           if (isOpenOrder(account, sequence)) {
-boolean hasFill = migratedOrders.getValue(row, MIGRATED_RELEASED_VALUE) != 0;
- visitor.visitOpenValue(account, sequence, migratedOrders.getValue(row, MIGRATED_VALUE), hasFill ? RiskStateVisitor.Totals.UNKNOWN : RiskStateVisitor.Totals.NONE);
+            boolean hasFill = migratedOrders.getValue(row, MIGRATED_RELEASED_VALUE) != 0;
+            visitor.visitOpenValue(
+                account,
+                sequence,
+                migratedOrders.getValue(row, MIGRATED_VALUE),
+                hasFill ? RiskStateVisitor.Totals.UNKNOWN : RiskStateVisitor.Totals.NONE);
           }
         });
   }

@@ -1,7 +1,7 @@
 package dev.orderpipe.migration.risk;
 
-import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.Side;
 
 /** Receives the state of a {@link LegacyRiskStage}, in the order of these methods. */
 public interface RiskStateVisitor {

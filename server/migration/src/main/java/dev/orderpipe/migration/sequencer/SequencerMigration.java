@@ -7,7 +7,6 @@ import dev.orderpipe.migration.record.LegacyRecordType;
 import dev.orderpipe.migration.record.LegacyRecordValidator;
 import dev.orderpipe.migration.record.MigrationEncoder;
 import dev.orderpipe.migration.record.OutputRecords;
-import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import dev.orderpipe.protocol.record.BatchReader;

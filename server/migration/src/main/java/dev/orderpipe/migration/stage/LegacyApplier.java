@@ -1,11 +1,11 @@
 package dev.orderpipe.migration.stage;
 
+import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.replica.stage.StreamPosition;
-import dev.orderpipe.protocol.BatchDigest;
 import java.io.IOException;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.Limits;
 
 /** Applies batches to a {@link LegacyStage}, and chains the digests as a release did. */
 public final class LegacyApplier {
@@ -22,7 +22,8 @@ public final class LegacyApplier {
   /** Implements {@link StateMachine#applyLegacyBatch}. */
   public StreamPosition applyBatch(BatchReader input, BatchWriter output, StreamPosition previous)
       throws IOException {
-    legacyOutput.beginBatch(input.getFormatVersion(), input.getFirstSequence(), input.getTimestampMicros());
+    legacyOutput.beginBatch(
+        input.getFormatVersion(), input.getFirstSequence(), input.getTimestampMicros());
     long digest = previous.stageDigest();
     while (input.next()) {
       if (input.isFirstInRun()) {
@@ -37,7 +38,13 @@ public final class LegacyApplier {
     long inputDigest = input.getStreamDigest();
     long outputDigest =
         BatchDigest.chain(
-            previous.outputDigest(), index, inputDigest, digest, legacyOutput.getBuffer(), 0, legacyOutput.getLength());
+            previous.outputDigest(),
+            index,
+            inputDigest,
+            digest,
+            legacyOutput.getBuffer(),
+            0,
+            legacyOutput.getLength());
     return new StreamPosition(index, input.getSequence(), inputDigest, digest, outputDigest);
   }
 

@@ -6,7 +6,6 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

@@ -14,7 +14,8 @@ public interface DecisionLookup {
       (request, _) -> {
         throw new UncheckedIOException(
             new IOException(
-                request + " had no answer until its date was dropped, so the run cannot be checked"));
+                request
+                    + " had no answer until its date was dropped, so the run cannot be checked"));
       };
 
   /** Returns the decision that a retry would have got, or null if the request was not executed. */

@@ -1,6 +1,5 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;

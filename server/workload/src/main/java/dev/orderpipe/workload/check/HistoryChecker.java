@@ -1,21 +1,20 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.workload.generator.RequestDays;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.function.Supplier;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.AnswerCounts;
 import dev.orderpipe.workload.history.History;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayQueue;
 
@@ -25,8 +24,8 @@ import org.agrona.collections.LongArrayQueue;
  * meanwhile. Single-threaded.
  *
  * <p>Call {@link #setInitialState} for each account, {@link #collectAnswers} and {@link
- * #checkCollectedAnswers} until {@link History#isComplete}, then a {@link #createFinalAudit final audit} and
- * {@link #checkRefusal}, and {@link #finishCheck}.
+ * #checkCollectedAnswers} until {@link History#isComplete}, then a {@link #createFinalAudit final
+ * audit} and {@link #checkRefusal}, and {@link #finishCheck}.
  */
 public final class HistoryChecker {
   /** Receives each answer once, in the order of the request numbers. */
@@ -70,7 +69,13 @@ public final class HistoryChecker {
   private long lastReservedCount;
 
   /** {@code controls} has one log per partition. */
-  public HistoryChecker(Workload workload, RequestDays days, History history, ClusterRules rules, List<ControlLog> controls, DecisionLookup lostDecisions) {
+  public HistoryChecker(
+      Workload workload,
+      RequestDays days,
+      History history,
+      ClusterRules rules,
+      List<ControlLog> controls,
+      DecisionLookup lostDecisions) {
     this.days = days;
     this.controls = controls;
     this.lostDecisions = lostDecisions;
@@ -198,7 +203,9 @@ public final class HistoryChecker {
     }
     int day = days.getTradingDay(request);
     unservedDays.putIfAbsent(new PartitionDay(getPartition(), day, answer.getReason()), nextNumber);
-    if (answer.getReason() == Reason.DAY_EXPIRED && answer.isResubmitted() && !retries.hasDecision(request)) {
+    if (answer.getReason() == Reason.DAY_EXPIRED
+        && answer.isResubmitted()
+        && !retries.hasDecision(request)) {
       Answer decision = lostDecisions.findDecision(request, day);
       if (decision != null) {
         history.recordAnswer(nextNumber, decision);
@@ -209,7 +216,9 @@ public final class HistoryChecker {
 
   private void checkUnservedDay(PartitionDay answered, long number) {
     ControlLog log = controls.get(answered.partition);
-    if (!(answered.reason == Reason.DAY_EXPIRED ? log.mayHaveDropped(answered.day) : log.hasDayBefore(answered.day))) {
+    if (!(answered.reason == Reason.DAY_EXPIRED
+        ? log.mayHaveDropped(answered.day)
+        : log.hasDayBefore(answered.day))) {
       throw new PromiseViolationException(
           Kind.INCONSISTENT_RETRY,
           "%s got %s, but its date %d accepted requests during the whole run"

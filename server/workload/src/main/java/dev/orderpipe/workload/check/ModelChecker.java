@@ -1,15 +1,15 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.workload.generator.RequestDays;
-import java.util.List;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Compares decisions, taken in sequence order, and final account states with those of the model.
@@ -32,7 +32,11 @@ final class ModelChecker {
     Arrays.setAll(accounts, _ -> new ModelAccount());
     partitions = new PartitionModel[rules.partitionCount()];
     boolean seesAllAccounts = accountRange.getCount() >= rules.accountCount();
-    Arrays.setAll(partitions, index -> new PartitionModel(workload, days, controls.get(index), new PartitionLimits(rules, seesAllAccounts)));
+    Arrays.setAll(
+        partitions,
+        index ->
+            new PartitionModel(
+                workload, days, controls.get(index), new PartitionLimits(rules, seesAllAccounts)));
   }
 
   void setInitialState(int account, long sequence, AccountSnapshot state) {

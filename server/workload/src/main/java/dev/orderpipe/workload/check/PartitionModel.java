@@ -218,7 +218,9 @@ final class PartitionModel {
       GeneratedRequest order = earlyOrders.get(index).request;
       if (openQuantities[index] > 0) {
         openOrder(
-            order.getKey(), earlyOrders.get(index).account, openQuantities[index] * order.getPrice());
+            order.getKey(),
+            earlyOrders.get(index).account,
+            openQuantities[index] * order.getPrice());
         openOrders.addPartialFill(order.getKey(), order.getQuantity() - openQuantities[index]);
       }
     }

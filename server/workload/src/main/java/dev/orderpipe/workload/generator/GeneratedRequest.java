@@ -127,7 +127,9 @@ public final class GeneratedRequest {
   }
 
   public String getSymbol() {
-    return (workload.drawVariant(orderKey) & OPTION_SYMBOL_BIT) != 0 ? OPTION_SYMBOL : SYMBOLS[workload.draw(Draw.SYMBOL, orderKey, SYMBOLS.length)];
+    return (workload.drawVariant(orderKey) & OPTION_SYMBOL_BIT) != 0
+        ? OPTION_SYMBOL
+        : SYMBOLS[workload.draw(Draw.SYMBOL, orderKey, SYMBOLS.length)];
   }
 
   /** Returns the symbol that a cancel expects its order to have. */
@@ -196,7 +198,6 @@ public final class GeneratedRequest {
   @Override
   public String toString() {
     return "request %d (%s, gateway %d, account %d, ID %s)"
-        .formatted(
-            number, getType(), getGatewayId(), getAccount(), formatId());
+        .formatted(number, getType(), getGatewayId(), getAccount(), formatId());
   }
 }

@@ -31,7 +31,9 @@ public final class RequestDays {
         && daysByBlock.get(getBlock(request.getOrderKey())) != UNASSIGNED;
   }
 
-  /** Gives the ID of {@code request}, and that of its order, {@code currentDay} if it has no day. */
+  /**
+   * Gives the ID of {@code request}, and that of its order, {@code currentDay} if it has no day.
+   */
   public void assignDays(GeneratedRequest request, int currentDay) {
     assignDay(request.getKey(), currentDay);
     assignDay(request.getOrderKey(), currentDay);

@@ -36,15 +36,24 @@ public record Traffic(
   }
 
   public Traffic(RequestMix mix, int hotAccountPercent, int longIdPercent, Bursts bursts) {
-    this(mix, hotAccountPercent, longIdPercent, bursts, Storms.NONE, /* coldRetries= */ false, /* undatedPercent= */ 0);
+    this(
+        mix,
+        hotAccountPercent,
+        longIdPercent,
+        bursts,
+        Storms.NONE,
+        /* coldRetries= */ false,
+        /* undatedPercent= */ 0);
   }
 
   public Traffic withMix(RequestMix newMix) {
-    return new Traffic(newMix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, undatedPercent);
+    return new Traffic(
+        newMix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, undatedPercent);
   }
 
   public Traffic withStorms(Storms newStorms) {
-    return new Traffic(mix, hotAccountPercent, longIdPercent, bursts, newStorms, coldRetries, undatedPercent);
+    return new Traffic(
+        mix, hotAccountPercent, longIdPercent, bursts, newStorms, coldRetries, undatedPercent);
   }
 
   public Traffic withUndatedPercent(int percent) {
@@ -56,15 +65,23 @@ public record Traffic(
   }
 
   Traffic withLongIdPercent(int percent) {
-    return new Traffic(mix, hotAccountPercent, percent, bursts, storms, coldRetries, undatedPercent);
+    return new Traffic(
+        mix, hotAccountPercent, percent, bursts, storms, coldRetries, undatedPercent);
   }
 
   Traffic withBursts(Bursts newBursts) {
-    return new Traffic(mix, hotAccountPercent, longIdPercent, newBursts, storms, coldRetries, undatedPercent);
+    return new Traffic(
+        mix, hotAccountPercent, longIdPercent, newBursts, storms, coldRetries, undatedPercent);
   }
 
   Traffic withColdRetries() {
     return new Traffic(
-        mix, hotAccountPercent, longIdPercent, bursts, storms, /* coldRetries= */ true, undatedPercent);
+        mix,
+        hotAccountPercent,
+        longIdPercent,
+        bursts,
+        storms,
+        /* coldRetries= */ true,
+        undatedPercent);
   }
 }

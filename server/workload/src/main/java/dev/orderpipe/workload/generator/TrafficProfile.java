@@ -58,8 +58,10 @@ public enum TrafficProfile {
       case COLD_RETRIES ->
           standard.withMix(new RequestMix(42, 36, 2, 20, 100, 3_000_000)).withColdRetries();
       case ALL_TYPES ->
-          standard.withMix(
-              new RequestMix(46, 40, 2, 1, 100, 3_000_000, new BackOfficeMix(8, 1, 2, 100))).withUndatedPercent(10);
+          standard
+              .withMix(
+                  new RequestMix(46, 40, 2, 1, 100, 3_000_000, new BackOfficeMix(8, 1, 2, 100)))
+              .withUndatedPercent(10);
       case SILENCE, SIMULTANEOUS_BURSTS ->
           standard.withBursts(new Bursts(1000, 1, 10, /* aligned= */ true));
     };

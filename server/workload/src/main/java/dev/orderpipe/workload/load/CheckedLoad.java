@@ -1,15 +1,15 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.workload.check.ControlLog;
-import dev.orderpipe.workload.check.DecisionLookup;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.workload.check.AccountSnapshot;
 import dev.orderpipe.workload.check.ClusterRules;
+import dev.orderpipe.workload.check.ControlLog;
+import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.FinalStateAudit;
 import dev.orderpipe.workload.check.HistoryChecker;
 import dev.orderpipe.workload.check.RefusalSample;
@@ -49,7 +49,12 @@ final class CheckedLoad {
   private final RequestFactory factory;
   private final HistoryChecker.AnswerListener latencyListener = this::recordLatency;
 
-  CheckedLoad(LoadState state, ClusterConfig config, LatencyRecorder latencies, List<ControlLog> controls, DecisionLookup lostDecisions) {
+  CheckedLoad(
+      LoadState state,
+      ClusterConfig config,
+      LatencyRecorder latencies,
+      List<ControlLog> controls,
+      DecisionLookup lostDecisions) {
     this.state = state;
     this.latencies = latencies;
     coldLatencies = state.workload().getColdGatewayId() == 0 ? null : latencies.createEmptyCopy();
@@ -62,7 +67,9 @@ final class CheckedLoad {
     ClusterRules rules =
         new ClusterRules(
             config.getPartitionCount(), config.accountCount(), config.limits().maxOpenOrders());
-    checker = new HistoryChecker(state.workload(), state.days(), state.history(), rules, controls, lostDecisions);
+    checker =
+        new HistoryChecker(
+            state.workload(), state.days(), state.history(), rules, controls, lostDecisions);
     finalStates = checker.createFinalAudit();
   }
 
@@ -74,18 +81,20 @@ final class CheckedLoad {
   List<BulkRequests> createSetup(GatewayGroup gateways) {
     return List.of(
         new BulkRequests(
-            gateways, () -> 1, _ -> createSeedQuery(), (_, result) -> {
- checkSeedIsUnused(result);
- state.days().assignFirstDay(gateways.findCurrentDay(accounts.first()));
-}),
- new BulkRequests(gateways, () -> 1, _ -> factory.createSeedMarker(), (_, _) -> {}),
+            gateways,
+            () -> 1,
+            _ -> createSeedQuery(),
+            (_, result) -> {
+              checkSeedIsUnused(result);
+              state.days().assignFirstDay(gateways.findCurrentDay(accounts.first()));
+            }),
+        new BulkRequests(gateways, () -> 1, _ -> factory.createSeedMarker(), (_, _) -> {}),
         sendPerAccount(gateways, factory::createFunding, CheckedLoad::checkFunding),
         sendPerAccount(
             gateways,
             factory::createAccountQuery,
             (result, account) ->
-                checker.setInitialState(
-                    account, result.getSequence(), toSnapshot(result))));
+                checker.setInitialState(account, result.getSequence(), toSnapshot(result))));
   }
 
   /**
@@ -150,8 +159,10 @@ final class CheckedLoad {
 
   /** The model takes an account without a balance for one that the limit of accounts excludes. */
   private static void checkFunding(Result result, int account) {
-    if (!List.of(Reason.OK, Reason.OVERFLOW, Reason.TOO_MANY_ACCOUNTS).contains(result.getReason())) {
-      throw new UncheckedIOException(new IOException("the funding of account " + account + " got " + result));
+    if (!List.of(Reason.OK, Reason.OVERFLOW, Reason.TOO_MANY_ACCOUNTS)
+        .contains(result.getReason())) {
+      throw new UncheckedIOException(
+          new IOException("the funding of account " + account + " got " + result));
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.workload.check.ControlLog;
-import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.workload.check.ControlLog;
+import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.latency.LatencyRecorder;
@@ -40,16 +40,21 @@ public final class LoadAgent implements Agent {
       Environment environment,
       List<ClusterAccess> accesses,
       GatewaySettings settings,
-      LoadPlan plan, Range accounts, List<ControlLog> controls, DecisionLookup lostDecisions)
+      LoadPlan plan,
+      Range accounts,
+      List<ControlLog> controls,
+      DecisionLookup lostDecisions)
       throws IOException {
     ClusterConfig config = accesses.getFirst().config();
     gateways = new GatewayGroup(environment, accesses, settings, plan.tick(), plan.sharesSockets());
-    state =
-        LoadState.create(
-            plan, new Range(1, accesses.size()), accounts);
+    state = LoadState.create(plan, new Range(1, accesses.size()), accounts);
     load =
         new CheckedLoad(
-            state, config, new LatencyRecorder(plan.warmUpSeconds(), plan.timeout(), _ -> {}), controls, lostDecisions);
+            state,
+            config,
+            new LatencyRecorder(plan.warmUpSeconds(), plan.timeout(), _ -> {}),
+            controls,
+            lostDecisions);
     steps.addAll(load.createSetup(gateways));
   }
 
@@ -112,8 +117,8 @@ public final class LoadAgent implements Agent {
       return false;
     } else if (isAuditStarted) {
       if (!load.tryFinishAudit()) {
- return false;
-}
+        return false;
+      }
       result = load.finishRun();
     } else {
       isAuditStarted = true;

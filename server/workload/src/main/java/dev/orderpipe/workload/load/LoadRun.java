@@ -1,17 +1,16 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.workload.check.DecisionLookup;
-import dev.orderpipe.client.Gateway;
-import java.util.function.BooleanSupplier;
 import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.latency.LatencyRecorder;
 import dev.orderpipe.workload.latency.SecondHistogram;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,8 @@ public final class LoadRun {
   public LoadResult execute() throws IOException {
     ClusterConfig config = directory.readConfig();
     CalendarObserver calendars = new CalendarObserver(config.getPartitionCount());
-    CheckedLoad load = new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
+    CheckedLoad load =
+        new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
     try {
       checkPreconditions(load);
       connectGateways();
@@ -172,7 +173,7 @@ public final class LoadRun {
     ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
     long answeredCount = 0;
     while (!load.hasCollectedAllAnswers()) {
- observeCalendars(calendars);
+      observeCalendars(calendars);
       if (clock.getMonotonicNs() >= measurementStartNs) {
         measurementStartNs = Long.MAX_VALUE;
         listener.onMeasurementStart();
@@ -198,12 +199,15 @@ public final class LoadRun {
 
   /** Takes the gateways in turn, because any one of them may be fenced or cut off. */
   private void observeCalendars(CalendarObserver calendars) throws IOException {
-    List<Gateway> gateways = loops.get((int) (observationCount % loops.size())).getGateways().getAll();
-    calendars.observeCalendars(gateways.get((int) (observationCount++ / loops.size() % gateways.size())));
+    List<Gateway> gateways =
+        loops.get((int) (observationCount % loops.size())).getGateways().getAll();
+    calendars.observeCalendars(
+        gateways.get((int) (observationCount++ / loops.size() % gateways.size())));
   }
 
   /** Requires that no sender runs in the background. */
-  private void pollCalendarsUntil(BooleanSupplier condition, CalendarObserver calendars) throws IOException {
+  private void pollCalendarsUntil(BooleanSupplier condition, CalendarObserver calendars)
+      throws IOException {
     ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
     while (!condition.getAsBoolean()) {
       if (progress.hasTimedOut(0)) {

@@ -1,10 +1,9 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.protocol.Outcome;
-import java.util.List;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
@@ -12,8 +11,8 @@ import dev.orderpipe.workload.send.GatewayGroup;
 import dev.orderpipe.workload.send.RequestSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -173,7 +172,9 @@ final class LoadSender implements RequestSource {
       int index = getConfirmationCount(tag) - 1;
       // A fenced session executes nothing more, so any gateway may confirm for it.
       Gateway gateway =
-          index < 0 || allGateways.get(index).isFenced() ? availableGateway : allGateways.get(index);
+          index < 0 || allGateways.get(index).isFenced()
+              ? availableGateway
+              : allGateways.get(index);
       if (gateway.submit(factory.createRequest(generated.moveTo(tag & NUMBER_MASK)), tag) != null) {
         unknownRequests.addLong(tag);
         return;

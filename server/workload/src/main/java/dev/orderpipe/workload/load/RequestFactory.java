@@ -1,10 +1,10 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
 
@@ -50,7 +50,8 @@ final class RequestFactory {
                   id,
                   orderIds.moveTo(source.getOrderKey()),
                   source.getFillQuantity(),
-                  source.getFillPrice(), days.getOrderDay(source));
+                  source.getFillPrice(),
+                  days.getOrderDay(source));
           case DEPOSIT -> request.setDeposit(account, id, source.getAmount());
           case WITHDRAWAL -> request.setWithdrawal(account, id, source.getAmount());
           case SETTLEMENT -> request.setSettlement(account, id, source.getAmount());
@@ -62,18 +63,23 @@ final class RequestFactory {
   }
 
   Request createDecisionQuery(GeneratedRequest source) {
-    return request.setDecisionQuery(source.getAccount(), ids.moveTo(source.getKey())).setTradingDay(days.getTradingDay(source));
+    return request
+        .setDecisionQuery(source.getAccount(), ids.moveTo(source.getKey()))
+        .setTradingDay(days.getTradingDay(source));
   }
 
   Request createFunding(int account) {
-    return request.setDeposit(account, fundingId, workload.getFunding(account)).setTradingDay(days.getFirstDay());
+    return request
+        .setDeposit(account, fundingId, workload.getFunding(account))
+        .setTradingDay(days.getFirstDay());
   }
 
   /** Returns a request without effect, whose ID is kept as long as any other ID of the run. */
   Request createSeedMarker() {
     return request
         .setCancel(workload.getAccounts().first(), markerId, markerId)
-        .setTradingDay(workload.getTraffic().undatedPercent() > 0 ? Request.UNDATED : days.getFirstDay());
+        .setTradingDay(
+            workload.getTraffic().undatedPercent() > 0 ? Request.UNDATED : days.getFirstDay());
   }
 
   Request createSeedMarkerQuery() {

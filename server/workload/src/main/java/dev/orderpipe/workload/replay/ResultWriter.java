@@ -1,7 +1,5 @@
 package dev.orderpipe.workload.replay;
 
-import dev.orderpipe.client.Request;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.history.Answer;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;

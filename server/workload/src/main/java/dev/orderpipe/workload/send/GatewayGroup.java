@@ -106,7 +106,10 @@ public final class GatewayGroup implements Agent, AutoCloseable {
 
   /** Returns the latest {@link Gateway#getCurrentDay} of all gateways. */
   public int findCurrentDay(long account) {
-    return gateways.stream().mapToInt(gateway -> gateway.getCurrentDay(account)).max().orElseThrow();
+    return gateways.stream()
+        .mapToInt(gateway -> gateway.getCurrentDay(account))
+        .max()
+        .orElseThrow();
   }
 
   /** See {@link Gateway#finishConnect}. */

@@ -1,18 +1,12 @@
 package dev.orderpipe.workload.check;
 
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestType;
-import dev.orderpipe.workload.generator.BackOfficeMix;
-import dev.orderpipe.workload.generator.GeneratedRequest;
-import dev.orderpipe.workload.generator.RequestMix;
-import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.history.Answer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,7 +54,8 @@ class BackOfficeHistoryTest {
     recordAnswers(
         number -> {
           int day = run.assignTradingDay(number);
-          return run.cluster.submit(run.getRequest(number), day == 0 ? run.cluster.getTradingDay() : day, false);
+          return run.cluster.submit(
+              run.getRequest(number), day == 0 ? run.cluster.getTradingDay() : day, false);
         });
 
     assertThatThrownBy(run::checkHistory).hasMessageContaining("INCONSISTENT_RETRY");
@@ -69,7 +64,8 @@ class BackOfficeHistoryTest {
   @Test
   void findsDayExpiredForAnUndatedRequest() {
     recordAnswers(run::submit);
-    run.answers[run.findNumber(number -> run.getRequest(number).isUndated())].setResult(Reason.DAY_EXPIRED, 0, false, false);
+    run.answers[run.findNumber(number -> run.getRequest(number).isUndated())].setResult(
+        Reason.DAY_EXPIRED, 0, false, false);
 
     assertThatThrownBy(run::checkHistory).hasMessageContaining("it is undated");
   }
@@ -78,7 +74,8 @@ class BackOfficeHistoryTest {
   void acceptsThatOrdersOfTheNextDateOutlastAnEndOfDay() {
     run.recordAnswers(
         number -> {
-          run.days.assignDays(run.getRequest(number), ReferenceCluster.FIRST_DAY + (number < 3000 ? 0 : 1));
+          run.days.assignDays(
+              run.getRequest(number), ReferenceCluster.FIRST_DAY + (number < 3000 ? 0 : 1));
           switch (number) {
             case 4000, 5000, 7000 -> run.cluster.expireOrders();
             case 6000 -> run.cluster.changeDay(ReferenceCluster.FIRST_DAY + 1);

@@ -1,11 +1,11 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.workload.RequestType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.history.Answer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -74,12 +74,18 @@ class CorrectHistoryTest {
     run.lostDecisions = run.cluster::findDecision;
 
     assertThat(run.checkHistory().uncheckedCount()).isZero();
-    assertThatThrownBy(recordLostDecision()::checkHistory).hasMessageContaining("cannot be checked");
+    assertThatThrownBy(recordLostDecision()::checkHistory)
+        .hasMessageContaining("cannot be checked");
   }
 
   private static RecordedRun recordLostDecision() {
     RecordedRun run = new RecordedRun(1, 1, Long.MAX_VALUE);
-    int deposit = run.findNumber(number -> number > 5000 && run.getRequest(number).getType() == RequestType.DEPOSIT && run.getRequest(number).getRepeatableIndex() < 0);
+    int deposit =
+        run.findNumber(
+            number ->
+                number > 5000
+                    && run.getRequest(number).getType() == RequestType.DEPOSIT
+                    && run.getRequest(number).getRepeatableIndex() < 0);
     run.recordAnswers(
         number -> {
           Answer answer = run.submit(number);

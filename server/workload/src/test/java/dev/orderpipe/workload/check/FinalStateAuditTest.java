@@ -1,17 +1,14 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.workload.generator.RequestDays;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.History;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +25,13 @@ class FinalStateAuditTest {
   FinalStateAuditTest() {
     Workload workload = new Workload(1, Traffic.STANDARD, new Range(1, 1), new Range(1, 30));
     HistoryChecker checker =
-        new HistoryChecker(workload, new RequestDays(workload, 1), new History(1, 1), new ClusterRules(1, 30, 10), List.of(controls), DecisionLookup.NONE);
+        new HistoryChecker(
+            workload,
+            new RequestDays(workload, 1),
+            new History(1, 1),
+            new ClusterRules(1, 30, 10),
+            List.of(controls),
+            DecisionLookup.NONE);
     checker.setInitialState(ACCOUNT, INITIAL_SEQUENCE, WITH_ORDERS);
     audit = checker.createFinalAudit();
   }
@@ -48,9 +51,13 @@ class FinalStateAuditTest {
   @ParameterizedTest
   @CsvSource({
     // endOfDaySequence, balance, exposure, openOrderCount
-    "9, 100, 0, 0", "21, 100, 0, 0", "19, 100, 40, 2", "19, 99, 0, 0"
+    "9, 100, 0, 0",
+    "21, 100, 0, 0",
+    "19, 100, 40, 2",
+    "19, 99, 0, 0"
   })
-  void findsAWrongStateAtSequence20(long endOfDaySequence, long balance, long exposure, long openOrderCount) {
+  void findsAWrongStateAtSequence20(
+      long endOfDaySequence, long balance, long exposure, long openOrderCount) {
     controls.addEndOfDay(endOfDaySequence);
     controls.advanceKnownSequence(21);
     audit.checkAccount(ACCOUNT, 20, new AccountSnapshot(balance, exposure, 0, openOrderCount));

@@ -42,7 +42,8 @@ class LimitHistoryTest {
   }
 
   private static RecordedRun recordAtAccountLimit(long minAccountLimit) {
-    ClusterRules rules = new ClusterRules(1, RecordedRun.ACCOUNT_COUNT, Long.MAX_VALUE, minAccountLimit);
+    ClusterRules rules =
+        new ClusterRules(1, RecordedRun.ACCOUNT_COUNT, Long.MAX_VALUE, minAccountLimit);
     RecordedRun run = new RecordedRun(1, rules, RecordedRun.ALL_TYPES, FUNDED_COUNT);
     run.recordAnswers(run::submit);
     return run;

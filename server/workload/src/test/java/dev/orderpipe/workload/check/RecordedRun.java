@@ -1,18 +1,17 @@
 package dev.orderpipe.workload.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.orderpipe.workload.generator.BackOfficeMix;
-import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.RequestMix;
 import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.History;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -45,16 +44,28 @@ final class RecordedRun {
   }
 
   RecordedRun(long seed, int partitionCount, long maxOpenOrders, Traffic traffic) {
-    this(seed, new ClusterRules(partitionCount, ACCOUNT_COUNT, maxOpenOrders), traffic, ACCOUNT_COUNT);
+    this(
+        seed,
+        new ClusterRules(partitionCount, ACCOUNT_COUNT, maxOpenOrders),
+        traffic,
+        ACCOUNT_COUNT);
   }
 
   RecordedRun(long seed, ClusterRules rules, Traffic traffic, int fundedCount) {
     workload = new Workload(seed, traffic, new Range(1, 4), new Range(1, ACCOUNT_COUNT));
     days = new RequestDays(workload, REQUEST_COUNT);
     cluster = new ReferenceCluster(workload, days, rules, fundedCount);
-    checker = new HistoryChecker(workload, days, history, rules, cluster.controls, (request, day) -> lostDecisions.findDecision(request, day));
+    checker =
+        new HistoryChecker(
+            workload,
+            days,
+            history,
+            rules,
+            cluster.controls,
+            (request, day) -> lostDecisions.findDecision(request, day));
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
-      checker.setInitialState(account, cluster.takeQuerySequence(account), cluster.queryAccount(account));
+      checker.setInitialState(
+          account, cluster.takeQuerySequence(account), cluster.queryAccount(account));
     }
   }
 
@@ -98,12 +109,12 @@ final class RecordedRun {
     RefusalSample refusals = checker.getRefusalSample();
     for (int index = 0; index < refusals.size(); index++) {
       int number = (int) refusals.getNumber(index);
-      checker.checkRefusal(
-          number, cluster.queryDecision(getRequest(number)));
+      checker.checkRefusal(number, cluster.queryDecision(getRequest(number)));
     }
     FinalStateAudit audit = checker.createFinalAudit();
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
-      audit.checkAccount(account, cluster.takeQuerySequence(account), cluster.queryAccount(account));
+      audit.checkAccount(
+          account, cluster.takeQuerySequence(account), cluster.queryAccount(account));
     }
     assertThat(audit.tryFinishAudit()).isTrue();
     return checker.finishCheck();

@@ -1,23 +1,20 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.workload.RequestType;
-import dev.orderpipe.workload.generator.RequestDays;
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import java.math.BigInteger;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A correct cluster that knows only what a real one does: field values and string IDs. */
 final class ReferenceCluster {
@@ -70,7 +67,8 @@ final class ReferenceCluster {
 
   void changeDay(int newDay) {
     tradingDay = newDay;
-    openOrders.replaceAll((_, order) -> new Order(order.day, 0, order.symbol, order.quantity, order.price));
+    openOrders.replaceAll(
+        (_, order) -> new Order(order.day, 0, order.symbol, order.quantity, order.price));
     for (int partition = 0; partition < sequences.length; partition++) {
       controls.get(partition).addDayChange(takeSequence(partition), newDay);
     }
@@ -121,8 +119,11 @@ final class ReferenceCluster {
     Identity identity = getIdentity(request, day);
     boolean duplicate = decisions.containsKey(identity);
     if (day == 0 && !duplicate) {
-      boolean mayUseReserve = Set.of(RequestType.CANCEL, RequestType.MASS_CANCEL, RequestType.FILL).contains(request.getType());
-      if (undatedIdCounts[partition] >= undatedIdLimit + (mayUseReserve ? undatedIdLimit / 16 : 0)) {
+      boolean mayUseReserve =
+          Set.of(RequestType.CANCEL, RequestType.MASS_CANCEL, RequestType.FILL)
+              .contains(request.getType());
+      if (undatedIdCounts[partition]
+          >= undatedIdLimit + (mayUseReserve ? undatedIdLimit / 16 : 0)) {
         return answer.setResult(Reason.DAY_REQUIRED, sequence, false, resubmitted);
       }
       undatedIdCounts[partition]++;
@@ -130,7 +131,9 @@ final class ReferenceCluster {
     Decision decision =
         decisions.computeIfAbsent(
             identity,
-            _ -> new Decision(getFields(request), request.getClient(), decide(request, day), sequence));
+            _ ->
+                new Decision(
+                    getFields(request), request.getClient(), decide(request, day), sequence));
     return decision.matches(request)
         ? answer.setResult(decision.reason(), decision.sequence(), duplicate, resubmitted)
         : answer.setResult(Reason.ID_CONFLICT, sequence, false, resubmitted);
@@ -155,7 +158,8 @@ final class ReferenceCluster {
     if (account > rules.accountCount()) {
       return Reason.UNKNOWN_ACCOUNT;
     }
-    if (!balances.containsKey(account) && Set.of(RequestType.DEPOSIT, RequestType.FILL).contains(request.getType())) {
+    if (!balances.containsKey(account)
+        && Set.of(RequestType.DEPOSIT, RequestType.FILL).contains(request.getType())) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     AccountSnapshot state = queryAccount(account);
@@ -205,12 +209,18 @@ final class ReferenceCluster {
     if (order != null && order.quantity() > fill.getFillQuantity()) {
       openOrders.put(
           identity,
-          new Order(order.day, order.acceptedDay, order.symbol(), order.quantity() - fill.getFillQuantity(), order.price()));
+          new Order(
+              order.day,
+              order.acceptedDay,
+              order.symbol(),
+              order.quantity() - fill.getFillQuantity(),
+              order.price()));
     }
     return order == null ? Reason.LATE_FILL : Reason.OK;
   }
 
-  private Reason decideOrder(GeneratedRequest order, int day, OrderId identity, AccountSnapshot account) {
+  private Reason decideOrder(
+      GeneratedRequest order, int day, OrderId identity, AccountSnapshot account) {
     BigInteger value =
         BigInteger.valueOf(order.getQuantity()).multiply(BigInteger.valueOf(order.getPrice()));
     if (value.bitLength() >= Long.SIZE) {
@@ -226,7 +236,9 @@ final class ReferenceCluster {
         >= rules.maxOpenOrders()) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    openOrders.put(identity, new Order(day, tradingDay, order.getSymbol(), order.getQuantity(), order.getPrice()));
+    openOrders.put(
+        identity,
+        new Order(day, tradingDay, order.getSymbol(), order.getQuantity(), order.getPrice()));
     return Reason.OK;
   }
 

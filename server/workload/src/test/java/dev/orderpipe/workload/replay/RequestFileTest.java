@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.orderpipe.client.AsciiText;
+import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import dev.orderpipe.simulatedio.KnownIssue;
 
 class RequestFileTest {
   private static final String HEADER =
@@ -128,7 +128,9 @@ class RequestFileTest {
   }
 
   @Test
-  @KnownIssue(cause = "Such a line has as many cells as a request, so it is not skipped", failure = "line 1: the row has too many cells for a title")
+  @KnownIssue(
+      cause = "Such a line has as many cells as a request, so it is not skipped",
+      failure = "line 1: the row has too many cells for a title")
   void skipsTitleWithFourCommas() throws IOException {
     readsSpreadsheetVariantLikeTheCleanFile(
         "Accounts 17, 18, 19, 20, 21;;;\n" + CLEAN.replace(',', ';'));

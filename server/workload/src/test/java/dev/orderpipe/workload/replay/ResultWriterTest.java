@@ -8,8 +8,6 @@ import dev.orderpipe.workload.history.Answer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ResultWriterTest {
   @Test

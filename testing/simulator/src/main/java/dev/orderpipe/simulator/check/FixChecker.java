@@ -195,7 +195,9 @@ public final class FixChecker {
   /** A cancel's report has no OrderID if its order is closed and no longer kept. */
   private static boolean namesAcceptedOrder(Report report) {
     String status = report.fields.getOrDefault(ORD_STATUS, "");
-    boolean isForgotten = report.attempt.message.type() == FixMessage.CANCEL && "NONE".equals(report.fields.get(ORDER_ID));
+    boolean isForgotten =
+        report.attempt.message.type() == FixMessage.CANCEL
+            && "NONE".equals(report.fields.get(ORDER_ID));
     return OPEN_STATUSES.contains(status) || (CLOSED_STATUSES.contains(status) && !isForgotten);
   }
 

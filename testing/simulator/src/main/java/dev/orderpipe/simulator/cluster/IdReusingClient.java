@@ -20,8 +20,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Sends what the checked load never does: IDs that recur across types and dates, retries with
- * another date or none, flagged resends, fills with a wrong or no order day, and dates taken from an
- * arbitrary clock, as FIX takes them. The {@code RequestChecker} checks the decisions.
+ * another date or none, flagged resends, fills with a wrong or no order day, and dates taken from
+ * an arbitrary clock, as FIX takes them. The {@code RequestChecker} checks the decisions.
  */
 final class IdReusingClient implements Agent {
   private enum Type {
@@ -33,13 +33,22 @@ final class IdReusingClient implements Agent {
     DECISION_QUERY
   }
 
-  private record Content(Type type, long account, String id, String orderId, int orderDay, int quantity) {}
+  private record Content(
+      Type type, long account, String id, String orderId, int orderDay, int quantity) {}
 
   private record Attempt(Content content, int day) {}
 
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final List<Type> TYPE_MIX =
-      List.of(Type.ORDER, Type.ORDER, Type.ORDER, Type.CANCEL, Type.FILL, Type.FILL, Type.DEPOSIT, Type.DECISION_QUERY);
+      List.of(
+          Type.ORDER,
+          Type.ORDER,
+          Type.ORDER,
+          Type.CANCEL,
+          Type.FILL,
+          Type.FILL,
+          Type.DEPOSIT,
+          Type.DECISION_QUERY);
   private static final int MAX_CLOCK_ERROR_SECONDS = 10 * 86_400;
 
   private final List<Attempt> attempts = new ArrayList<>();
@@ -50,7 +59,8 @@ final class IdReusingClient implements Agent {
   private final Gateway gateway;
   private long nextSendNs;
 
-  IdReusingClient(SimulatedProcess process, ClusterAccess access, Range accounts) throws IOException {
+  IdReusingClient(SimulatedProcess process, ClusterAccess access, Range accounts)
+      throws IOException {
     this.process = process;
     this.accounts = accounts;
     random = process.getRandom();
@@ -95,7 +105,13 @@ final class IdReusingClient implements Agent {
           default -> order.day;
         };
     return new Attempt(
-        new Content(type, account, reusesId ? drawEarlierAttempt().content.id : newId, order.content.id, orderDay, random.nextInt(1, 4)),
+        new Content(
+            type,
+            account,
+            reusesId ? drawEarlierAttempt().content.id : newId,
+            order.content.id,
+            orderDay,
+            random.nextInt(1, 4)),
         drawDay(account));
   }
 
@@ -119,7 +135,8 @@ final class IdReusingClient implements Agent {
     }
     long clockSeconds =
         TimeUnit.MICROSECONDS.toSeconds(process.getClock().getEpochMicros())
-            + (random.nextBoolean() ? 1L : -1L) * Draws.drawLogUniform(random, 1, MAX_CLOCK_ERROR_SECONDS);
+            + (random.nextBoolean() ? 1L : -1L)
+                * Draws.drawLogUniform(random, 1, MAX_CLOCK_ERROR_SECONDS);
     return switch (random.nextInt(8)) {
       case 0, 1 -> Request.UNDATED;
       case 2 -> calendar.findDayOfSecond(clockSeconds);
@@ -133,9 +150,24 @@ final class IdReusingClient implements Agent {
     long account = content.account;
     Request created =
         switch (content.type) {
-          case ORDER -> request.setOrder(account, content.id, "IBM", Side.BUY, content.quantity, /* price= */ 1);
-          case CANCEL -> request.setCancel(account, content.id, content.orderId, random.nextInt(4) == 0 ? "IBM" : null, null);
-          case FILL -> request.setFill(account, content.id, content.orderId, content.quantity, /* price= */ 1, content.orderDay);
+          case ORDER ->
+              request.setOrder(
+                  account, content.id, "IBM", Side.BUY, content.quantity, /* price= */ 1);
+          case CANCEL ->
+              request.setCancel(
+                  account,
+                  content.id,
+                  content.orderId,
+                  random.nextInt(4) == 0 ? "IBM" : null,
+                  null);
+          case FILL ->
+              request.setFill(
+                  account,
+                  content.id,
+                  content.orderId,
+                  content.quantity,
+                  /* price= */ 1,
+                  content.orderDay);
           case DEPOSIT -> request.setDeposit(account, content.id, 1000L * content.quantity);
           case MASS_CANCEL -> request.setMassCancel(account, content.id);
           case DECISION_QUERY -> request.setDecisionQuery(account, content.id);

@@ -57,7 +57,8 @@ public final class Prober implements Agent {
   public void expireOrders(int partition) {
     TradingCalendar calendar = gateway.getCalendar(partition);
     int number = calendar == null ? 1 : calendar.getEndOfDayCount() + 1;
-    submitRequest(request.setEndOfDay(number, "simulator", "fault schedule").setPartition(partition));
+    submitRequest(
+        request.setEndOfDay(number, "simulator", "fault schedule").setPartition(partition));
     process.wakeUp();
   }
 

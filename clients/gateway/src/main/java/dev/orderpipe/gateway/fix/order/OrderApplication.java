@@ -12,7 +12,9 @@ import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Submits the requests of all sessions in their order of arrival, and sends one report for each. */
+/**
+ * Submits the requests of all sessions in their order of arrival, and sends one report for each.
+ */
 public final class OrderApplication implements Application {
   private static final int MAX_IDLE_EXCHANGES = 8192;
 

@@ -11,5 +11,6 @@ public interface Application {
    * @param client who authenticated the connection, with the current permissions
    * @param request to be finished by the application, unless this method throws
    */
-  void onMessage(InboundMessage message, Client client, PendingRequest request, SessionOutput output);
+  void onMessage(
+      InboundMessage message, Client client, PendingRequest request, SessionOutput output);
 }

@@ -22,7 +22,8 @@ final class AcceptingPipeline implements Pipeline {
   private long acceptedCount;
 
   AcceptingPipeline(Instant now) {
-    int today = TradingDays.fromEpochDay((int) LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay());
+    int today =
+        TradingDays.fromEpochDay((int) LocalDate.ofInstant(now, ZoneOffset.UTC).toEpochDay());
     int tomorrow = TradingDays.fromEpochDay(TradingDays.toEpochDay(today) + 1);
     calendar = TradingCalendar.createUtc(today, tomorrow);
   }
@@ -32,7 +33,9 @@ final class AcceptingPipeline implements Pipeline {
     while (!listeners.isEmpty()) {
       listeners
           .remove()
-          .onResult(Result.create(Reason.OK, 0, calendar.getCurrentDay(), ++acceptedCount, /* duplicate= */ false));
+          .onResult(
+              Result.create(
+                  Reason.OK, 0, calendar.getCurrentDay(), ++acceptedCount, /* duplicate= */ false));
     }
     return acceptedCount;
   }

@@ -35,3 +35,5 @@ cause, but that is not proved. These runs include the wait for warm peers, whose
 On a single machine with 3 busy cores and 10,000/s, nothing was refused, but the maximum was 344 ms, against 80 ms without a
 restart. Killing four nodes at once, without starting any, delayed requests by 272 ms, and killing them 5 s apart by nothing
 measurable. So the cause is probably the kernel's work at their exit, and a single machine now stops them one after another.
+That gain is unproved: the next run, beside a load average of 65 on 32 cores, refused nothing but had a maximum of 749 ms. Such
+a small machine has no warm-up, so `restart` does not wait for warm peers there.

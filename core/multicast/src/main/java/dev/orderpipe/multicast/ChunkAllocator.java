@@ -73,6 +73,10 @@ final class ChunkAllocator {
     addFreeChunk(chunk);
   }
 
+  long getReferencedBytes() {
+    return (long) referencedChunkCount * chunkBytes;
+  }
+
   boolean needsSpareChunk() {
     return freeChunks.size() < Math.min(SPARE_CHUNK_COUNT, maxChunkCount - referencedChunkCount);
   }

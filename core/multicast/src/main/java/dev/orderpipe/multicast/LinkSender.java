@@ -17,6 +17,7 @@ import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Sends one replica's copy of a stream of batches to all members of the next group, and never waits
@@ -24,6 +25,8 @@ import java.util.Arrays;
  * receiver's as its {@link CopyMode} says.
  */
 public final class LinkSender implements Agent, MessageHandler {
+  public static final String RING_BYTES_METRIC = "link_ring_bytes";
+
   private static final long RING_RELEASE_DELAY_NS = 30_000_000_000L;
 
   private final Buffer message;
@@ -45,6 +48,7 @@ public final class LinkSender implements Agent, MessageHandler {
   private final BatchWindow ring;
   private final ChunkPreallocator preallocator;
   private final Retransmitter retransmitter;
+  private final AtomicLong ringBytesGauge;
 
   private boolean isStarted;
   private long epoch;
@@ -61,6 +65,7 @@ public final class LinkSender implements Agent, MessageHandler {
     this.settings = settings;
     this.transport = transport;
     clock = environment.getClock();
+    ringBytesGauge = environment.getMetrics().register(RING_BYTES_METRIC);
     Arrays.setAll(schedules, _ -> new CopySchedule());
     message = new Buffer(transport.getMaxNodeMessageLength());
     allocator = new ChunkAllocator(settings.ringBytes());
@@ -209,6 +214,7 @@ public final class LinkSender implements Agent, MessageHandler {
       }
     }
     preallocator.replenishChunks();
+    ringBytesGauge.setRelease(allocator.getReferencedBytes());
     return 1;
   }
 

@@ -167,15 +167,15 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
 
   /**
    * Numbers the nodes of {@code cluster.toml}, so that a restarted node gets the same core. With a
-   * core for each, the risk replicas come last, and so share one with the background threads: they
-   * make the fewest system calls. With too few cores, two nodes share each. They are two stages
-   * apart, so consecutive stages still overlap. Several hosts on loopback addresses are one
-   * machine, and are not pinned.
+   * core per node, the order and risk replicas come first, and so share cores to free one for the
+   * background threads: they make the fewest system calls. With fewer cores, two nodes share each.
+   * They are two stages apart, so consecutive stages still overlap. Several hosts on loopback
+   * addresses are one machine, and are not pinned.
    */
   private int selectOwnCore(ClusterConfig cluster, NodeConfig node, int nodeCount) {
     List<InetSocketAddress> addresses = new ArrayList<>(listLocalAddresses(cluster, node));
     if (nodeCount <= coreCount) {
-      addresses.sort(Comparator.comparing(address -> isRiskAddress(cluster, address)));
+      addresses.sort(Comparator.comparing(address -> !isOrderOrRiskAddress(cluster, address)));
     }
     int nodeIndex = addresses.indexOf(node.address());
     int pinnedCoreCount =
@@ -192,10 +192,12 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         : PollingSettings.NO_CORE;
   }
 
-  private static boolean isRiskAddress(ClusterConfig cluster, InetSocketAddress address) {
+  private static boolean isOrderOrRiskAddress(ClusterConfig cluster, InetSocketAddress address) {
     return cluster.partitions().stream()
         .map(partition -> partition.nodeAddresses().indexOf(address))
-        .anyMatch(index -> index >= 0 && NodeId.ALL.get(index).role() == Role.RISK);
+        .filter(index -> index >= 0)
+        .map(index -> NodeId.ALL.get(index).role())
+        .anyMatch(role -> role == Role.ORDER || role == Role.RISK);
   }
 
   private static List<InetSocketAddress> listLocalAddresses(

@@ -61,7 +61,7 @@ class HostInspectorTest {
 
     assertThat(nodes)
         .map(node -> server.selectProfile(config, node).polling().ownCoreIndex())
-        .containsExactly(0, 1, 3, 2);
+        .containsExactly(2, 0, 1, 3);
     assertThat(nodes)
         .map(
             node -> new HostInspector(2, true).selectProfile(config, node).polling().ownCoreIndex())

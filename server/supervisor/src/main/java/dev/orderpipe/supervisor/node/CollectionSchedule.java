@@ -54,9 +54,11 @@ final class CollectionSchedule {
 
   /**
    * Checks the heap at least once per turn. The heaps of a group grow together, so its slots check
-   * at different times, which separates their collections out of turn.
+   * at different times, which separates their collections out of turn. {@code ringBytes} does not
+   * count as growth, because the memory budget covers it and none of it is garbage.
    */
-  static void start(NodeId node, TuningProfile profile, long memoryBytesPerNode) {
+  static void start(
+      NodeId node, TuningProfile profile, long memoryBytesPerNode, LongSupplier ringBytes) {
     boolean hasSpareMemory = memoryBytesPerNode >= MIN_AMPLE_MEMORY_BYTES;
     boolean defers = hasSpareMemory && profile.name() == ProfileName.DEDICATED;
     boolean isSequencer = node.role() == Role.SEQUENCER;
@@ -65,7 +67,7 @@ final class CollectionSchedule {
         new CollectionSchedule(
             node,
             hasSpareMemory && !isSequencer ? RelocationReserve::commitReserve : () -> {},
-            CollectionSchedule::collectGarbage,
+            () -> collectGarbage() - ringBytes.getAsLong(),
             defers ? minGrowthBytes : 0);
     long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
     long intervalMs = isSequencer ? SEQUENCER_CHECK_INTERVAL_MS : TURN_MS;
@@ -74,7 +76,9 @@ final class CollectionSchedule {
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("collection-schedule").daemon().factory())
             .scheduleAtFixedRate(
-                () -> schedule.collectIfDue(System.currentTimeMillis(), getUsedBytes()),
+                () ->
+                    schedule.collectIfDue(
+                        System.currentTimeMillis(), getUsedBytes() - ringBytes.getAsLong()),
                 delayMs,
                 intervalMs,
                 TimeUnit.MILLISECONDS);

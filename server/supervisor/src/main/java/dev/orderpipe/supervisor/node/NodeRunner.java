@@ -2,6 +2,7 @@ package dev.orderpipe.supervisor.node;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeIdentity;
@@ -76,7 +77,10 @@ public final class NodeRunner {
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         environment.recordLongCycles();
         CollectionSchedule.start(
-            node.id(), profile, memory.machineBytes() / Math.max(1, countLocalNodes()));
+            node.id(),
+            profile,
+            memory.machineBytes() / Math.max(1, countLocalNodes()),
+            environment.getMetrics().register(LinkSender.RING_BYTES_METRIC)::get);
         startLogging(mode);
 
         if (node.id().role() == Role.SEQUENCER || cluster.config().compression()) {

@@ -32,7 +32,10 @@ class SequencerCollectionTest {
               Duration.ZERO,
               List.of());
       CollectionSchedule.start(
-          NodeId.of(Role.SEQUENCER, 0), profile, /* memoryBytesPerNode= */ 4L << 30);
+          NodeId.of(Role.SEQUENCER, 0),
+          profile,
+          /* memoryBytesPerNode= */ 4L << 30,
+          /* ringBytes= */ () -> 0);
       Polling.waitUntil(Duration.ofSeconds(20), () -> garbage.refersTo(null));
     }
   }

@@ -10,16 +10,11 @@ import java.util.List;
  * @param polling the one processor of this node's polling thread
  * @param background those of its other threads
  * @param overflow those of a thread that starves on {@code background}
+ * @param isIsolated whether {@code background} excludes the processors of all polling threads
+ * @param isExclusive whether no other thread uses {@code polling}
  */
-record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, Isolation isolation) {
-  /** Which of the machine's polling threads have a core that no other thread uses. */
-  enum Isolation {
-    NONE,
-    /** Those with the highest indexes share the background cores. */
-    PARTIAL,
-    FULL
-  }
-
+record CoreAssignment(
+    BitSet polling, BitSet background, BitSet overflow, boolean isIsolated, boolean isExclusive) {
   /** The background work of this many nodes fits one core at moderate rates. */
   private static final int NODES_PER_BACKGROUND_CORE = 4;
 
@@ -33,7 +28,8 @@ record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, Isolat
           createMask(List.of(processors[settings.ownCoreIndex() % processors.length])),
           overflow,
           overflow,
-          Isolation.NONE);
+          /* isIsolated= */ false,
+          /* isExclusive= */ false);
     }
 
     // Polling threads take the last processors, because some kernels pack other programs' threads
@@ -45,17 +41,16 @@ record CoreAssignment(BitSet polling, BitSet background, BitSet overflow, Isolat
     int backgroundCount =
         Math.max(
             processors.size() - threadCount, Math.max(1, threadCount / NODES_PER_BACKGROUND_CORE));
+    // If that leaves too few processors, the threads with the lowest indexes form pairs.
+    int pairCount = backgroundCount + threadCount - processors.size();
+    int index = settings.ownCoreIndex();
+    int pollingIndex = Math.max(index / 2, index - pairCount);
     return new CoreAssignment(
-        createMask(
-            List.of(
-                processors.get((backgroundCount + settings.ownCoreIndex()) % processors.size()))),
+        createMask(List.of(processors.get(backgroundCount + pollingIndex))),
         createMask(processors.subList(0, backgroundCount)),
         overflow,
-        backgroundCount + threadCount > processors.size() ? Isolation.PARTIAL : Isolation.FULL);
-  }
-
-  boolean hasExclusivePollingCore() {
-    return isolation != Isolation.NONE && !polling.intersects(background);
+        /* isIsolated= */ true,
+        /* isExclusive= */ index >= 2 * pairCount);
   }
 
   private static BitSet createMask(List<Integer> processors) {

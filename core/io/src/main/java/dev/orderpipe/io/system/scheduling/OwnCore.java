@@ -3,7 +3,6 @@ package dev.orderpipe.io.system.scheduling;
 import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
 
 import dev.orderpipe.io.Environment.Priority;
-import dev.orderpipe.io.system.scheduling.CoreAssignment.Isolation;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -11,21 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The core of a polling thread. Linux lets a thread that has got a core keep it until the next
- * timer tick, up to 4 ms later. So where the machine has a core per node, polling threads spin on
- * exclusive cores, and all other threads use the remaining ones. A polling thread without an
- * exclusive core blocks between cycles, because only a thread that wakes up preempts others. Then
- * those have a lower priority, and a spinner keeps the core from halting. See journal/own-core.md.
+ * timer tick, up to 4 ms later. So where the machine has a core per node, all other threads are
+ * isolated from the polling threads' cores. On a smaller one, workers run in Linux's idle class. A
+ * polling thread spins only on an exclusive core. Otherwise it blocks between cycles, and a spinner
+ * in the idle class keeps the core from halting. See journal/own-core.md.
  */
 public final class OwnCore implements AutoCloseable {
-  // On a background core that a polling thread shares. Linux's idle class would let a preempted
-  // compiler hold the JVM's locks for too long.
-  private static final int WORKER_NICE_VALUE = 10;
-  private static final int COMPILER_NICE_VALUE = 15;
+  /** Below the workers, but high enough to release the JVM's locks soon. */
+  private static final int COMPILER_NICE_VALUE = 5;
 
   // The share of time for which a thread may wait for a core before it is promoted.
-  private static final double MAX_WORKER_WAIT_SHARE = 0.35;
+  private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
   private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
-  private static final double MAX_COMPILER_WAIT_SHARE = 0.9;
 
   /** The workers that started before the claim, by thread ID. */
   private final Map<Integer, Priority> workerPriorities = new ConcurrentHashMap<>();
@@ -36,6 +32,7 @@ public final class OwnCore implements AutoCloseable {
   private final boolean usesIdleClass;
   private final StarvationGuard guard;
   private @Nullable CoreSpinner spinner;
+  private volatile int pollingThreadId = -1;
   private volatile boolean claimed;
 
   public OwnCore(PollingSettings settings, BooleanSupplier allowsSpinning) {
@@ -45,12 +42,13 @@ public final class OwnCore implements AutoCloseable {
         CoreAssignment.create(
             settings, ThreadAffinity.getInitialMask(), DiskAffinity.getDiskProcessors());
     // A worker that cannot leave the idle class would stall a saturated node for seconds.
-    usesIdleClass = cores.isolation() == Isolation.NONE && ThreadScheduling.canRaisePriority();
+    usesIdleClass = !cores.isIsolated() && ThreadScheduling.canRaisePriority();
     guard = new StarvationGuard(this::promoteThread, this::demoteThread);
   }
 
   /** Pins the calling thread, and moves or demotes the threads that could delay it. */
   public void claimCore() {
+    pollingThreadId = ThreadIds.getCurrentId();
     claimed = true;
     for (int id : ThreadIds.listIds()) {
       String name = ThreadIds.readName(id);
@@ -61,15 +59,15 @@ public final class OwnCore implements AutoCloseable {
         // The condition leaves the disk's spinner on its core.
         restrictThread(id, workerPriorities.get(id));
       }
-      if (cores.isolation() == Isolation.PARTIAL && name.contains("CompilerThre")) {
+      if (cores.isIsolated() && name.contains("CompilerThre")) {
         ThreadScheduling.setNiceValue(id, COMPILER_NICE_VALUE);
-        guard.watchThread(id, MAX_COMPILER_WAIT_SHARE);
       }
     }
     ThreadAffinity.setMask(CURRENT_THREAD, cores.polling());
-    if (!cores.hasExclusivePollingCore()) {
-      if (cores.isolation() == Isolation.PARTIAL) {
-        ThreadScheduling.requestShortTimeSlice(CURRENT_THREAD);
+    if (!cores.isExclusive()) {
+      if (cores.isIsolated()) {
+        // A pair's core would otherwise limit the rate.
+        guard.watchThread(pollingThreadId, MAX_ISOLATED_WAIT_SHARE);
       }
       // The new thread inherits the pinning.
       spinner =
@@ -83,7 +81,7 @@ public final class OwnCore implements AutoCloseable {
 
   /** Returns whether no other thread uses the polling thread's core, so that it can spin. */
   public boolean isExclusive() {
-    return claimed && cores.hasExclusivePollingCore();
+    return claimed && cores.isExclusive();
   }
 
   /** Undoes the pinning that the calling thread may have inherited. */
@@ -123,13 +121,11 @@ public final class OwnCore implements AutoCloseable {
       return;
     }
     boolean isBackground = workerPriority == Priority.BACKGROUND;
-    if (cores.isolation() != Isolation.NONE) {
+    if (cores.isIsolated()) {
       if (!isBackground) {
         ThreadScheduling.requestShortTimeSlice(threadId);
-      } else if (cores.isolation() == Isolation.PARTIAL) {
-        ThreadScheduling.setNiceValue(threadId, WORKER_NICE_VALUE);
       }
-      guard.watchThread(threadId, MAX_WORKER_WAIT_SHARE);
+      guard.watchThread(threadId, MAX_ISOLATED_WAIT_SHARE);
     } else if (usesIdleClass && isBackground) {
       demoteThread(threadId);
       guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE);
@@ -140,7 +136,8 @@ public final class OwnCore implements AutoCloseable {
     if (usesIdleClass) {
       ThreadScheduling.enterIdleClass(threadId);
     } else {
-      ThreadAffinity.setMask(threadId, cores.background());
+      ThreadAffinity.setMask(
+          threadId, threadId == pollingThreadId ? cores.polling() : cores.background());
     }
   }
 

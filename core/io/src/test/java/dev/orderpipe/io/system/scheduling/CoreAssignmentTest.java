@@ -12,22 +12,24 @@ class CoreAssignmentTest {
       useHeadersInDisplayName = true,
       textBlock =
           """
-          allowed,  disk, spinsForDisk, index, threadCount, polling, background, isolation
-          0123,     3,    false,        0,     4,           1,       0,          PARTIAL
-          0123,     3,    false,        1,     4,           2,       0,          PARTIAL
-          0123,     3,    false,        2,     4,           3,       0,          PARTIAL
-          0123,     3,    false,        3,     4,           0,       0,          PARTIAL
-          0123,     0,    false,        2,     4,           0,       1,          PARTIAL
-          012345,   '',   false,        2,     4,           4,       01,         FULL
-          01,       '',   false,        0,     1,           1,       0,          FULL
-          0,        '',   false,        0,     1,           0,       0,          NONE
-          01,       1,    false,        1,     2,           1,       01,         NONE
-          01,       1,    false,        1,     4,           1,       01,         NONE
-          01234567, 7,    false,        5,     12,          5,       0123456,    NONE
-          01234567, 7,    true,         0,     4,           3,       012,        FULL
-          01234567, 5,    true,         2,     4,           6,       012,        FULL
-          01234567, '',   true,         3,     4,           7,       0123,       FULL
-          01234567, 4567, true,         3,     4,           7,       0123,       FULL
+          allowed,  disk, spinsForDisk, index, threadCount, polling, background, isIsolated, isExclusive
+          0123,     3,    false,        0,     4,           1,       0,          true,       false
+          0123,     3,    false,        1,     4,           1,       0,          true,       false
+          0123,     3,    false,        2,     4,           2,       0,          true,       true
+          0123,     3,    false,        3,     4,           3,       0,          true,       true
+          0123,     0,    false,        3,     4,           0,       1,          true,       true
+          01234567, '',   false,        3,     8,           3,       01,         true,       false
+          01234567, '',   false,        4,     8,           4,       01,         true,       true
+          012345,   '',   false,        2,     4,           4,       01,         true,       true
+          01,       '',   false,        0,     1,           1,       0,          true,       true
+          0,        '',   false,        0,     1,           0,       0,          false,      false
+          01,       1,    false,        1,     2,           1,       01,         false,      false
+          01,       1,    false,        1,     4,           1,       01,         false,      false
+          01234567, 7,    false,        5,     12,          5,       0123456,    false,      false
+          01234567, 7,    true,         0,     4,           3,       012,        true,       true
+          01234567, 5,    true,         2,     4,           6,       012,        true,       true
+          01234567, '',   true,         3,     4,           7,       0123,       true,       true
+          01234567, 4567, true,         3,     4,           7,       0123,       true,       true
           """)
   void dividesTheProcessors(
       String allowed,
@@ -37,7 +39,8 @@ class CoreAssignmentTest {
       int threadCount,
       String polling,
       String background,
-      CoreAssignment.Isolation isolation) {
+      boolean isIsolated,
+      boolean isExclusive) {
     PollingSettings settings =
         new PollingSettings(true, 1000, spinsForDisk).withOwnCore(index, threadCount);
 
@@ -45,7 +48,8 @@ class CoreAssignmentTest {
 
     assertThat(cores.polling()).isEqualTo(parseMask(polling));
     assertThat(cores.background()).isEqualTo(parseMask(background));
-    assertThat(cores.isolation()).isEqualTo(isolation);
+    assertThat(cores.isIsolated()).isEqualTo(isIsolated);
+    assertThat(cores.isExclusive()).isEqualTo(isExclusive);
   }
 
   private static BitSet parseMask(String digits) {

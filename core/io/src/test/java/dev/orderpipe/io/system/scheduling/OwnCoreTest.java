@@ -54,8 +54,7 @@ class OwnCoreTest {
       }
 
       assertThat(ThreadAffinity.getMask(ThreadAffinity.CURRENT_THREAD)).isEqualTo(cores.polling());
-      boolean isDemoted =
-          cores.isolation() == CoreAssignment.Isolation.NONE && ThreadScheduling.canRaisePriority();
+      boolean isDemoted = !cores.isIsolated() && ThreadScheduling.canRaisePriority();
       assertThat(workerState)
           .containsExactly(cores.background(), isDemoted ? SCHED_IDLE : SCHED_OTHER);
     }

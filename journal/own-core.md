@@ -114,15 +114,18 @@ A script changed the layout every second in one checked run per table, on `run-l
 | With the new stages and a background core; 0.1 s | p50 | p99 | p99.9 |
 |---|--:|--:|--:|
 | Order and risk spin on one core | 1.20 | 3.0 | 8.7 |
-| Order and risk block on one core | 1.24 | 2.6 | 3.3 |
+| **Order and risk block on one core** | 1.24 | 2.6 | 3.3 |
 | Risk and reply spin on one core | 1.35 | 4.3 | 5.6 |
 | Risk blocks on the background core, with a short slice | 1.61 | 8.5 | 13.8 |
-| **That, with workers at nice 10 and compilers at 19** | 1.30 | 2.7 | 4.2 |
+| That, with workers at nice 10 and compilers at 19 | 1.30 | 2.7 | 4.2 |
 | That, with workers in the idle class instead | 1.30 | 3.1 | 7.4 |
 
-The pair of order and risk was built first, and has the best tail. But those two stages limit the rate: offered 1,800,000/s, it decided 1,100,000/s.
-So the risk replica shares the background core. Compilers are at nice 15, because of the lock inversion above. A thread that starves there may use all cores for 2 s,
-which needs no privilege. The same code now reserves the cores of larger servers.
+The pair of order and risk has the best tail, but those two stages limit the rate: offered 1,800,000/s, it decided 1,100,000/s. So the risk replica was put on the
+background core instead, which decided 1,400,000/s. **That was wrong:** the table is of a warm cluster. From the first second, on a slow host, one run had a p50 of 4.3 and
+a p99 of 91 ms. Probably the cold risk replica took the core from the compilers that would have made it fast.
+
+The pair is back. Any worker or paired thread that waits for its core over 35% of the time may use all cores for 2 s, which needs no privilege. The same code
+reserves the cores of larger servers.
 
 A worker that started after the claim was never guarded: it was registered under the thread ID 0.
 

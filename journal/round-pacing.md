@@ -138,6 +138,37 @@ Two rules remain outside the controller, because they run in other processes and
 sends eight times per round trip; a fixed 400 us changed nothing (1.15 / 4.5 against 1.15 / 4.4 ms on `run-lan 3 2`).
 A stage emits a third of its backlog at a time. Links no longer estimate the round interval, and use their last gap.
 
+## Two writes in flight
+
+Half of the median passed before the order stage. The rule `T = D` also paced servers with a core per node, where the stages overlap and no core is short.
+One checked run on `run-lan 3 8` at 400,000/s with a socket per gateway and the old stages; options rotated every second, about five seconds per row. CPU wait on the host 5.8 s.
+
+| Policy | Rounds/s | p50, ms | Median second's p99 | Stamp to the second write's start, us |
+|---|--:|--:|--:|--:|
+| `T = D`, one write in flight | 1,518 | 1.57 | 4.2 | 126 |
+| No pacing | 2,931 | 1.33 | 2.8 | 120 |
+| That, and the leader sends before it submits its own write | 2,552 | 1.36 | 3.4 | 87 |
+| That, and the generator has no tick | 2,432 | 1.35 | 2.8 | 93 |
+| That, with 16 datagrams per round trip from each gateway instead of 8 | 2,366 | 1.46 | 2.9 | 80 |
+| With 4 | 2,841 | 1.30 | 3.2 | 78 |
+| Two writes in flight, rounds at least 150 us apart | 3,406 | 1.27 | 2.6 | 73 |
+
+So pacing cost 0.24 ms, and the second write gains about 0.08, which two later rotations on noisy hosts could not confirm. The gateways' coalescing and the tick are unchanged.
+Only the delay beyond 0.3 ms now paces, which keeps one rule for all machines, and rounds are at least 200 us apart. On `run-lan 3 2` and `3 1`, on a busy machine, one
+and two writes in flight had a p50 of 4.2 and 5.0 ms, and of 4.5 and 4.2. The cost is a third of the disk's bytes in padding, and 22,000 operations per second on the shared disk.
+
+A C probe of the disk, with spinning writers of 16 KiB, gave these p50 / p99 in us for the second-fastest of three, in two runs:
+
+| Method | Run 1 | Run 2 |
+|---|---|---|
+| **io_uring, `O_DSYNC`** | 214 / 350 | 183 / 330 |
+| The same with 4 KiB, and with 64 KiB | 213 / 367, 232 / 391 | 198 / 347, 244 / 418 |
+| Linux AIO | 214 / 343 | 209 / 351 |
+| A blocking `pwrite` | 305 / 481 | 279 / 456 |
+| A write, and then `fdatasync` | 254 / 400 | 239 / 407 |
+
+So neither another interface nor shorter frames would shorten a write. Pausing between a spinner's polls, for the sake of a sibling hardware thread, gained nothing either.
+
 ## Reference
 
 ### Rounds
@@ -145,12 +176,12 @@ A stage emits a third of its backlog at a time. Links no longer estimate the rou
 A *round* is the batches of one write. Each round costs every node CPU time whatever its size, so the
 leader's `BatchController` keeps a minimum interval between rounds, which `sequencer_round_interval_nanoseconds` shows:
 
-    interval = 2 × delay, at most 10 ms
+    interval = 2 × (delay - 0.3 ms), from 0.2 to 10 ms
 
-`delay` is the average age of the oldest committed batch that the median reply replica has not applied. The interval thus
-settles at the time that the stages take for a round. With a core per node, that is normally shorter than a write.
+`delay` is the average age of the oldest committed batch that the median reply replica has not applied. With a core per node,
+the interval normally stays at its minimum, and the two writes in flight set the pace.
 While a node that was silent catches up, for at most 15 s, the interval is at least 3 ms.
-A round does not wait if:
+A round waits only for the minimum if:
 
 - 16 KiB of requests are queued, or half of one session's credit;
 - its request comes from the only active client, which has all its earlier answers.

@@ -26,8 +26,8 @@ Each node selects a profile at its start, and logs its values at level `DEBUG`. 
 | Profile | Machine | Under load |
 |---|---|---|
 | `dedicated` | At least 8 cores, and two per node | Polling threads spin. On a server each is pinned once its node is warm, and the nodes' other threads avoid those cores |
-| `dedicated` | A smaller server with a core per node | Once its node is warm, each polling thread is [pinned](own-core.md), and preempts background work. The cores look fully used |
-| `shared` | A server with up to two nodes per core, or a single machine with 8 to 11 cores per 12 nodes | Likewise, [in pairs](core-pinning.md#pairs) |
+| `dedicated` | A smaller server with a core per node | Once its node is warm, each polling thread is [pinned](own-core.md#exclusive-cores), and one core in four is for all other threads |
+| `shared` | A server with up to two nodes per core, or a single machine with 8 to 11 cores per 12 nodes | Pinned [in pairs](core-pinning.md#pairs) |
 | `shared` | Other machines with fewer cores than nodes | Threads spin only with 8 cores, at most two nodes per core, and Linux 6.19 |
 | `shared` | A server with more than two nodes per core | [Longer timers](one-core-failover.md) |
 
@@ -35,8 +35,7 @@ One or two cores with a node on each also get [their own JVM options](small-node
 no CPU quota and, with several hosts, non-loopback addresses. A configured `shared` profile neither pins nor spins.
 Start a server's nodes from one `supervise` or `up`: Linux compares thread priorities only within a session or a control group.
 
-- Background threads of pinned nodes run in Linux's idle class, and leave it while they starve. That takes root or `ulimit -e 20`, which
+- With fewer cores than nodes, background threads of pinned nodes run in Linux's idle class, and leave it while they starve. That takes root or `ulimit -e 20`, which
   the systemd unit sets. Without it, they keep the normal priority, and latency is higher.
 - They avoid the core that takes a single-queue disk's interrupts, if three others remain.
-- Where spinning would occupy all cores, it stops for 10 minutes once the hypervisor withholds over 2% of the CPU time for 1.5 s
-  (`poller_spinning_suspended`).
+- Spinning stops while the hypervisor [withholds CPU time](own-core.md#contended-hosts).

@@ -1,6 +1,5 @@
 package dev.orderpipe.storage.index;
 
-
 /** The encoding of an entry, which is the same in memory and in tail files. */
 final class IndexEntry {
   private static final int KEY_HIGH_OFFSET = 0;

@@ -35,3 +35,15 @@ order days. The model does not copy the order stage's eviction. It states when a
 A client cannot count other clients' orders, or the undated IDs of earlier runs. The model keeps a lower and an upper bound
 of each count: a sequence number bounds the IDs before it. Outside the bounds it demands one answer. Between them it counts a
 rejection as unchecked, and still checks that it changed nothing.
+
+## Does it find bugs?
+
+Four faults were put into the order stage, and run on `--scenario date_changes`. Three failed each of 6 seeds: no copy of a
+dated entry for an undated retry, no guard for flagged resends, and `day_closed` for every type. The fourth, a fill without
+`order_day` for an open order of a dropped date, failed none of 6. With a third of the fills naming an order of any age, it fails 1 of 24.
+
+New seeds found one bug in the product. A gateway read the partition of a slot table at the envelope's offset, which had
+moved by two bytes, so with several partitions it never learned of a replaced node. The other failures were rules that the model lacked.
+
+The simulator's memory was no leak. With 0.6 GB of live data on three threads, the old generation grew to 4.7 GB in 3 minutes.
+With a maximum heap, the process peaked at 6.5 GB over 1,500 seeds.

@@ -39,7 +39,8 @@ final class CalendarObserver {
   }
 
   /** {@code calendar} is current through {@code sequence}, and may be older than the last one. */
-  void observeCalendar(int index, TradingCalendar calendar, long sequence) throws IOException {
+  private void observeCalendar(int index, TradingCalendar calendar, long sequence)
+      throws IOException {
     Partition partition = partitions.get(index);
     boolean hasNewDay = calendar.getDaySequence() > partition.daySequence;
     boolean isDayFirst = calendar.getDaySequence() < calendar.getEndOfDaySequence();

@@ -94,7 +94,9 @@ final class IdReusingClient implements Agent {
     if (attempts.isEmpty()) {
       return new Attempt(new Content(Type.DEPOSIT, account, newId, newId, 0, 1), drawDay(account));
     }
-    Attempt order = drawEarlierAttempt();
+    // The uniform draw reaches the open orders of dropped dates.
+    Attempt order =
+        random.nextInt(3) == 0 ? Draws.drawElement(random, attempts) : drawEarlierAttempt();
     Type type = random.nextInt(200) == 0 ? Type.MASS_CANCEL : Draws.drawElement(random, TYPE_MIX);
     account = type == Type.CANCEL || type == Type.FILL ? order.content.account : account;
     boolean reusesId = type == Type.DECISION_QUERY || random.nextInt(4) == 0;

@@ -60,7 +60,7 @@ public final class GatewayServer implements Closeable {
   private static final int MAX_IO_THREADS = 8;
 
   /** The polling thread has other work, so it gets fewer connections than an I/O thread. */
-  private static final int IO_THREAD_WEIGHT = 3;
+  private static final int IO_THREAD_WEIGHT = 8;
 
   /**
    * A thread spins only while its waits are this short, when it nearly fills a core anyway. See

@@ -84,10 +84,16 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   @Override
   public void submitCall(Request request, Consumer<Answer> listener) {
     calls.add(new Call(request, listener));
-    environment.wakeUp();
     // Read after the insertion, so that either this thread or close() finds the call.
     if (isClosed) {
       refuseCalls();
+    }
+  }
+
+  @Override
+  public void flushCalls() {
+    if (!calls.isEmpty()) {
+      environment.wakeUp();
     }
   }
 

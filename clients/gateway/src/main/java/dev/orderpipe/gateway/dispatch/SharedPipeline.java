@@ -12,6 +12,9 @@ public interface SharedPipeline {
    */
   void submitCall(Request request, Consumer<Answer> listener);
 
+  /** Must follow {@link #submitCall}, but one call suffices for many. */
+  default void flushCalls() {}
+
   /** Returns the latest known trading day of {@code account}, or 0. */
   int getTradingDay(long account);
 

@@ -12,6 +12,7 @@ import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.gateway.http.ApiRequest.Credentials;
+import dev.orderpipe.gateway.http.RequestHandler.Login;
 import dev.orderpipe.gateway.http.RequestHandler.Responder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -63,30 +65,42 @@ public final class ApiHandler {
               : description);
       return;
     }
-    Credentials credentials = request.decodeCredentials();
-    ClientRegistry registry = clients.getRegistry();
-    Optional<Client> client =
-        clients.isCurrent()
-            ? registry.findLoadedClient(credentials.name(), credentials.password())
-            : Optional.empty();
-    if (client.isPresent()) {
-      startOperation(request, client.get(), responder);
-      return;
+    Login login = responder.getLogin();
+    if (login != null
+        && login.authorization().equals(request.authorization())
+        && login.changeCount() == clients.getRegistry().getChangeCount()
+        && clients.isCurrent()) {
+      startOperation(request, login, responder);
+    } else {
+      authenticateRequest(request, responder);
     }
-    Runnable authentication =
-        () ->
-            startOperation(
-                request,
-                registry
-                    .authenticateClient(credentials.name(), credentials.password())
-                    .orElseThrow(ApiRequest::createAuthenticationError),
-                responder);
-    diskExecutor.execute(() -> runStep(responder, authentication));
   }
 
-  private void startOperation(ApiRequest request, Client client, Responder responder) {
-    responder.setClient(client.name());
-    Operation operation = routeOperation(request, new Operations(pipeline, client));
+  private void authenticateRequest(ApiRequest request, Responder responder) {
+    Credentials credentials = request.decodeCredentials();
+    ClientRegistry registry = clients.getRegistry();
+    // Read first, so that a concurrent change invalidates the login.
+    long changeCount = registry.getChangeCount();
+    Consumer<Client> continuation =
+        client ->
+            startOperation(
+                request, new Login(request.authorization(), client, changeCount), responder);
+    Runnable fileAuthentication =
+        () ->
+            continuation.accept(
+                registry
+                    .authenticateClient(credentials.name(), credentials.password())
+                    .orElseThrow(ApiRequest::createAuthenticationError));
+    registry
+        .findLoadedClient(credentials.name(), credentials.password())
+        .filter(_ -> clients.isCurrent())
+        .ifPresentOrElse(
+            continuation, () -> diskExecutor.execute(() -> runStep(responder, fileAuthentication)));
+  }
+
+  private void startOperation(ApiRequest request, Login login, Responder responder) {
+    responder.setLogin(login);
+    Operation operation = routeOperation(request, new Operations(pipeline, login.client()));
     pipeline.submitCall(
         operation.request(),
         answer ->
@@ -95,6 +109,8 @@ public final class ApiHandler {
                     runStep(
                         responder,
                         () -> responder.sendResponse(operation.responseFactory().apply(answer)))));
+    // The event loop first reads its other sockets, so one wake-up serves all their requests.
+    responder.execute(pipeline::flushCalls);
   }
 
   /** Turns an exception of {@code step} into the response. */

@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.gateway.http.RequestHandler.Login;
 import dev.orderpipe.gateway.monitoring.ClientMetrics;
 import dev.orderpipe.gateway.monitoring.ClientMetrics.Metric;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
@@ -90,7 +91,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private boolean isClosing;
 
   // The connection's latest client. The request's handler and the event loop use them in turn.
-  private String clientName = "";
+  private @Nullable Login login;
   private @Nullable ClientMetrics clientMetrics;
   private boolean isAuthenticated;
 
@@ -111,12 +112,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   @Override
-  public void setClient(String name) {
-    if (clientMetrics == null || !name.equals(clientName)) {
-      clientName = name;
+  public @Nullable Login getLogin() {
+    return login;
+  }
+
+  @Override
+  public void setLogin(Login newLogin) {
+    String name = newLogin.client().name();
+    if (clientMetrics == null || login == null || !name.equals(login.client().name())) {
       clientMetrics = metrics.getClientMetrics(name);
       permit.setClient(name);
     }
+    login = newLogin;
     isAuthenticated = true;
     clientMetrics.addValue(Metric.HTTP_REQUESTS_TOTAL, 1);
   }

@@ -29,6 +29,9 @@ final class RequestAssembler {
   private static final Pattern HOST =
       Pattern.compile("(?:\\[[\\w:.%-]+]|[\\w.~%!$&'()*+,;=-]*)(?::[0-9]*)?");
 
+  /** Nearly all requests name the same host, and {@link #HOST} is slow. */
+  private static volatile String lastValidHost = "";
+
   private final String method;
   private final URI target;
   private final String authorization;
@@ -81,9 +84,13 @@ final class RequestAssembler {
 
   private static void checkHost(HttpRequest head) {
     String host = findHeader(head, HttpHeaderNames.HOST);
+    if (lastValidHost.equals(host)) {
+      return;
+    }
     if (host == null ? head.protocolVersion().minorVersion() > 0 : !HOST.matcher(host).matches()) {
       throw new HttpError(HTTP_BAD_REQUEST, "the Host header is missing or malformed");
     }
+    lastValidHost = host == null ? "" : host;
   }
 
   private static URI parseTarget(String text) {

@@ -53,19 +53,20 @@ public final class FieldParser {
 
   /** FIX quantities are decimal numbers, so "10.0" is an integer. */
   private static long parseIntegerOrZero(CharSequence text) {
+    long value = 0;
     int end = 0;
-    while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
-      end++;
+    for (; end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9'; end++) {
+      long product = 10 * value + (text.charAt(end) - '0');
+      if (value > Long.MAX_VALUE / 10 || product < 0) {
+        return 0;
+      }
+      value = product;
     }
     for (int index = end; index < text.length(); index++) {
       if (text.charAt(index) != (index == end ? '.' : '0')) {
         return 0;
       }
     }
-    try {
-      return Long.parseLong(text, 0, end, 10);
-    } catch (NumberFormatException _) {
-      return 0;
-    }
+    return value;
   }
 }

@@ -3,9 +3,12 @@ package dev.orderpipe.gateway.http;
 import static dev.orderpipe.gateway.http.HttpFixture.DEPOSIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.net.Endpoint;
+import dev.orderpipe.io.system.SystemClock;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,10 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpConnectionTest {
   private static final String HEALTH = "GET /health HTTP/1.1\r\nHost: a\r\n\r\n";
 
+  @TempDir private Path directory;
   private HttpFixture fixture;
 
   @BeforeEach
-  void createFixture(@TempDir Path directory) throws IOException {
+  void createFixture() throws IOException {
     fixture = new HttpFixture(directory);
   }
 
@@ -176,6 +180,18 @@ class HttpConnectionTest {
     fixture.channel.runPendingTasks();
 
     assertThat(fixture.channel.isOpen()).isEqualTo(hasPassword);
+  }
+
+  @Test
+  void aConnectionsEarlierLoginCoversNoOtherPasswordAndNoRevokedOne() throws IOException {
+    String deposit = fixture.formatPost(DEPOSIT);
+    assertThat(fixture.exchangeText(deposit)).contains(" 200 ");
+    assertThat(fixture.exchangeText(deposit.replaceFirst("Basic \\S+", "Basic ZGVzazp4")))
+        .contains(" 401 ");
+
+    Files.delete(directory.resolve("clients/desk.json"));
+    new ClientReloader(fixture.clients, new SystemClock()).reloadClients();
+    assertThat(fixture.exchangeText(deposit)).contains(" 401 ");
   }
 
   @Test

@@ -98,7 +98,12 @@ final class HttpFixture implements SharedPipeline {
         request,
         new RequestHandler.Responder() {
           @Override
-          public void setClient(String clientName) {}
+          public void setLogin(RequestHandler.Login login) {}
+
+          @Override
+          public RequestHandler.Login getLogin() {
+            return null;
+          }
 
           @Override
           public void execute(Runnable task) {

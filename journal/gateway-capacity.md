@@ -17,7 +17,7 @@ there. Two cores have 20 us per request at 100,000/s, so both must be used, and 
 |---|---|
 | Sessions sharded over event loops | Every request and result crosses a thread anyway, because there is one cluster session. A reconnect must also move its socket to its session's loop |
 | Netty's loops beside the polling thread | On 2 cores either one loop makes all system calls, which fills its core, or three busy threads wait for time slices of 3 ms |
-| All logic on the polling thread, and the system calls divided by weight | Chosen. The polling thread has a quarter of the sockets on 2 cores, and a tenth on 4. The first socket is its own, so a single session has no hand-off |
+| All logic on the polling thread, and the system calls divided by weight | Chosen. The polling thread has a ninth of the sockets on 2 cores. The first socket is its own, so a single session has no hand-off |
 
 The first two were not built. Sessions, stores, the quota and the order layer need no locks.
 
@@ -36,3 +36,21 @@ has over 4%, and most samples are cache misses on a session's objects. A FIX req
 
 Three periodic costs grew with the sessions, and were bounded: the timers run in slices of 32 connections, the clients' files are
 watched instead of read ten times a second, and a cycle handles at most 8 KB of input before it polls the cluster.
+
+## Settings
+
+One run each on a quiet 32-core AMD EPYC machine, with `run-lan 3 4`, 4 s after only 7 s of warm-up. The cells are p50 and p99 in ms.
+The polling thread still had a quarter of the sockets.
+
+| Setting | FIX, 1,000 sessions, 100,000/s | FIX, 10,000 sessions, 50,000/s | HTTP, 50,000/s |
+|---|---|---|---|
+| ZGC, spinning for 0.2 ms | 4.6, 36 | 1.0, 6.1 | |
+| Serial collector, compact headers, huge pages | 4.1, 24 | 1.5, 9.2 | |
+| No spinning | 9.9, 20 | | 11, 205 |
+| The polling thread has a third of the sockets | 10, 36 | | |
+| No spinning, and Netty may use Unsafe | | | 380, 1,274 |
+| One HTTP event loop | | | Saturated at 29,500/s |
+
+ZGC stays: the serial collector gained nothing clear, and paused for 70 ms after 10,000 logons. Wrong guess: that a quiet machine
+would be much faster per request than the busy one. The polling thread was the limit, so its share of the sockets was cut to a ninth.
+HTTP then got one wake-up per batch of requests and a cached login per connection. Those three changes were not measured one by one.

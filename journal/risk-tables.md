@@ -1,6 +1,6 @@
 # The risk stage's tables
 
-The layout described here has been replaced by [dense rows](incremental-snapshots.md). The findings on slabs and prefetching still apply.
+The layout described here has been replaced by [dense rows](incremental-snapshots.md), and those were [revised](risk-stage-batches.md). The findings on slabs and prefetching still apply.
 
 ## Problem
 

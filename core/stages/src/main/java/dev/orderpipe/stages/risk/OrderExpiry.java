@@ -5,7 +5,7 @@ package dev.orderpipe.stages.risk;
  *
  * <p>An order is <i>early</i> if it is dated later than the date that is current when it is
  * accepted. An end of day expires every open order, except the early ones that were accepted since
- * the current date began.
+ * the current date began. See journal/order-expiry.md.
  */
 final class OrderExpiry {
   private final RiskSettings settings;

@@ -37,7 +37,7 @@ while it links that code. With C1 only, the reply stage takes 435 ns, of which a
 | References in local variables, and an index that is at most half full | 318, 327, 335 |
 | The masks of changed rows are set 256 at a time | With 10,000,000 of each and no busy accounts: 701 to 793 before, 583 to 606 after, together with the row above |
 
-Reading both ends of an 80-byte row misses the middle one of three cache lines in an eighth of the rows. That one load had 21 ns per request in a profile.
+Reading both ends of an 80-byte row misses the middle one of three cache lines in an eighth of the rows. The first load after that prefetch had 21 ns per request in a profile.
 The reply stage gained from 3-byte output records, a linear hash of its pages, and counters that are published per batch: 134 to 88, and to 66 with an incremental state hash.
 
 | Tried, not kept | Result |
@@ -53,7 +53,7 @@ The reply stage gained from 3-byte output records, a linear hash of its pages, a
 ## Where the time goes
 
 From a profile of 320 ns: about 75 in the prefetch passes' cache misses, 50 in the index's probes and removals, 35 in reading the records twice,
-15 in the digest, and 145 in the rules and rows, where no method has over 30. The disassembly retires about 5 instructions per ns, so a request is about 1,100 of them.
+15 in the digest, and 145 in the rules and rows, where no method has over 30. The disassembly retires about 5 instructions per ns, so a request is an estimated 1,100 of them.
 By a count in the source, 300 are loads of references, each with ZGC's barrier and an explicit null check, 200 are calls and bounds checks, and 500 are work.
 One loop that holds every array in a local variable would save perhaps a fifth, at the price of the classes. The prototype has no validation, sweep,
 snapshot or output, and one cache miss less per cancel. So 120 ns needs rows outside the heap, where neither barriers nor bounds exist, or a second thread that decodes and hashes.
@@ -87,5 +87,5 @@ A snapshot records its tables and their columns, and a column of zeros changes n
 | Positions | A table whose key is the account's row and the instrument's row in one long |
 | Instruments | `Symbols` has the three-word key |
 
-With 50,000,000 accounts, 100,000,000 positions of 6 columns and 20,000,000 orders, the rows and indexes would take about 16 GB. That size was not run. A checkpoint
+With 50,000,000 accounts, 100,000,000 positions of 6 columns and 20,000,000 orders, the rows and indexes would take about 17 GB. That size was not run. A checkpoint
 writes the changes, as much again in stripes, and at least a 32nd of all rows. It rehashes each changed row's segment of 64.

@@ -69,10 +69,6 @@ class Slabs {
         : computeLocation(SMALL_SLAB_COUNT, largeOrdinal, largeSlabUnits);
   }
 
-  final int getOrdinal(int location) {
-    return (int) countUnits(location >>> UNIT_INDEX_BITS) + getUnitIndex(location);
-  }
-
   /** Returns the highest number of units that has been required. */
   final int getRequiredUnitCount() {
     return requiredUnitCount;

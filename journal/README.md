@@ -49,6 +49,8 @@ Each file records one decision, with the options tried and their numbers. A late
 - [One layout for all requests](request-records.md)
 - [One sequencer group, not one per stage](one-sequencer-group.md)
 - [One tuning profile](tuning-profiles.md)
+- [Open orders on the new identity rule](order-expiry.md)
+- [Opening the data of 0.1.0 to 0.3.0](migration.md)
 - [Overlapping the phases of a rejoin](rejoin-overlap.md)
 - [Performance of `4346c72`](performance-4346c72.md)
 - [Pinning threads on 8 cores](core-pinning.md)
@@ -74,7 +76,9 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The data path on three small servers](data-path.md)
 - [The deterministic simulator](simulator.md)
 - [The gateway library](gateway-library.md)
+- [The gateway's capacity](gateway-capacity.md)
 - [The independent check](independent-check.md)
+- [The library's cost per request](library-cost.md)
 - [The link between groups](link-protocol.md)
 - [The live path of the feed](live-feed.md)
 - [The load generator and the checker](load-generator.md)
@@ -84,12 +88,14 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The redesigned data path on 2-core VMs](two-core-capacity.md)
 - [The request index](request-index.md)
 - [The restart of a sequencer](sequencer-restart.md)
+- [The risk and reply stages, a batch at a time](risk-stage-batches.md)
 - [The risk stage's tables](risk-tables.md)
 - [The strict schedule on 100 machines](fleet-failover.md)
 - [The time of a restart under load](restart-time.md)
 - [Tracing the slow seconds](slow-seconds.md)
 - [Trading days and clocks](trading-days.md)
 - [Traffic like a real day](realistic-traffic.md)
+- [Versions, and upgrades without a stop](versions.md)
 - [Warming up on a private pipeline](warm-up.md)
 - [What a backup holds](backup.md)
 

@@ -123,6 +123,11 @@ class FixTradingDayTest {
     connection.sendMessage('H', 3, "37=2-1-A|11=A|55=IBM|54=1");
     pipeline.answerQuery(19700103, Reason.NOT_FOUND, false);
     connection.expectMessage("35=j", "58=unknown: day_expired");
+
+    connection.sendMessage('F', 4, CANCEL + "|37=2-1-A");
+    pipeline.answerCall(TODAY, Reason.UNKNOWN_ORDER, false);
+    pipeline.answerStatusQuery(createOpenOrder(9, TODAY));
+    connection.expectMessage("35=9", "39=3", "37=2-1-A");
   }
 
   @Test

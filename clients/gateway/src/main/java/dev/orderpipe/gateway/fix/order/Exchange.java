@@ -163,10 +163,14 @@ final class Exchange {
 
   private void onStatus(Result result) {
     outstandingCount--;
-    // The cluster does not know which days of an earlier release had orders.
-    boolean isForgotten = result.getReason() == Reason.NOT_FOUND && OrderIds.isDayNumber(statusDay);
+    OrderState order = result.getOrderState();
+    // An earlier release's orders are undated, and the cluster does not know which days had any.
+    boolean isForgotten =
+        OrderIds.isDayNumber(statusDay)
+            && (result.getReason() == Reason.NOT_FOUND
+                || (order != null && order.orderDay() != Request.UNDATED));
     statusReason = isForgotten ? Reason.DAY_EXPIRED : result.getReason();
-    status = result.getOrderState();
+    status = isForgotten ? null : order;
     continueAfterResults();
   }
 

@@ -34,7 +34,14 @@ shared. Each row adds to the one before.
 | Level -5 without a backlog | 7.8%, 7.9%, 10.7%; 24.0 | The same |
 | Write-back overlaps the next blocks; a sleep after every block | 10.2%; 24.0 | 3,500,000 to 5,200,000 on the busy machine |
 
-FINAL
+On separate emulated servers, write-backs of 128 KiB caused three quarters of the disk's gaps over 300 us at 400,000/s, so they
+are 64 KiB again. The result, with old and new run alternately:
+
+| | Before | After |
+|---|---|---|
+| Unlimited: million requests/s | 3.35, 3.11, 2.89 | 6.62, 6.65, 6.00 |
+| Unlimited: ns of CPU per request | 224, 227, 250 | 102, 105, 108 |
+| 400,000/s: share of a core | 10.2%, 11.3% | 7.9%, 8.6% |
 
 Level -5 stores about what the previous release did, 24 to 28 bytes. The backlog selects the level, so a machine that is short
 of CPU gets the cheap one without a setting.

@@ -46,18 +46,31 @@ public final class ControlLog {
     return entries.get(index);
   }
 
-  /** Returns whether two later dates have been current, or a clock error has been undone. */
-  boolean mayHaveDropped(int day) {
-    int[] days = streamDays().toArray();
-    return streamDays().filter(other -> other > day).distinct().count() >= 2
+  /**
+   * Returns whether two later dates were current before {@code endSequence}, or a clock error was
+   * undone by then, after which the cluster may drop other dates.
+   */
+  boolean mayHaveDropped(int day, long endSequence) {
+    int[] days = listDayChanges(endSequence).stream().mapToInt(Entry::newDay).toArray();
+    return IntStream.of(days).filter(other -> other > day).distinct().count() >= 2
         || IntStream.range(1, days.length).anyMatch(index -> days[index] < days[index - 1]);
   }
 
-  boolean hasDayBefore(int day) {
-    return streamDays().anyMatch(other -> other < day);
+  /** Returns whether a date before {@code day} was current between the two sequence numbers. */
+  boolean hasEarlierDay(int day, long startSequence, long endSequence) {
+    for (Entry change : listDayChanges(endSequence).reversed()) {
+      if (change.newDay() < day) {
+        return true;
+      } else if (change.sequence() <= startSequence) {
+        break;
+      }
+    }
+    return false;
   }
 
-  private IntStream streamDays() {
-    return entries.stream().filter(entry -> !entry.isEndOfDay()).mapToInt(Entry::newDay);
+  private List<Entry> listDayChanges(long endSequence) {
+    return entries.stream()
+        .filter(entry -> !entry.isEndOfDay() && entry.sequence() < endSequence)
+        .toList();
   }
 }

@@ -12,9 +12,7 @@ import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.AnswerCounts;
 import dev.orderpipe.workload.history.History;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayQueue;
 
@@ -36,16 +34,12 @@ public final class HistoryChecker {
   private static final int MAX_ANSWERS_PER_CALL = 1024;
   private static final int MAX_INITIAL_SORTER_CAPACITY = 1 << 20;
 
-  private record PartitionDay(int partition, int day, Reason reason) {}
-
   private final History history;
   private final RequestDays days;
   private final List<ControlLog> controls;
   private final DecisionLookup lostDecisions;
 
-  /** The number of one request for each DAY_EXPIRED and DAY_NOT_STARTED of a date. */
-  private final Map<PartitionDay, Long> unservedDays = new HashMap<>();
-
+  private final UnservedDayChecker[] unservedDays;
   private final GeneratedRequest request;
   private final Answer answer = new Answer();
   private final AnswerCounts counts = new AnswerCounts();
@@ -78,6 +72,8 @@ public final class HistoryChecker {
       DecisionLookup lostDecisions) {
     this.days = days;
     this.controls = controls;
+    unservedDays =
+        controls.stream().map(UnservedDayChecker::new).toArray(UnservedDayChecker[]::new);
     this.lostDecisions = lostDecisions;
     this.history = history;
     long requestCount = history.getRequestCount();
@@ -136,11 +132,12 @@ public final class HistoryChecker {
    */
   public void checkCollectedAnswers() {
     while (passDueBarriers() && !observations.isEmpty()) {
-      for (long answerCount = observations.removeLong(); nextNumber < answerCount; nextNumber++) {
+      long answerCount = observations.removeLong();
+      lastReservedCount = observations.removeLong();
+      for (; nextNumber < answerCount; nextNumber++) {
         loadRequest(nextNumber);
         checkAnswer();
       }
-      lastReservedCount = observations.removeLong();
     }
   }
 
@@ -164,7 +161,7 @@ public final class HistoryChecker {
   public CheckSummary finishCheck() {
     Invariants.check(history.isComplete(), "every request has an answer");
     retries.checkEveryDuplicateHasOriginal();
-    unservedDays.forEach(this::checkUnservedDay);
+    Arrays.stream(unservedDays).forEach(UnservedDayChecker::checkAnswers);
     if (counts.getDecidedCount() == 0) {
       throw new PromiseViolationException(Kind.EMPTY_HISTORY, "no request was decided");
     }
@@ -190,6 +187,9 @@ public final class HistoryChecker {
     int partition = getPartition();
     model.prefetchAccount(request.getAccount());
     gatewayOrder.checkDecision(partition, request, answer);
+    if (!answer.isDuplicate()) {
+      unservedDays[partition].addDecision(nextNumber, answer.getSequence());
+    }
     if (!answer.isRecorded() || retries.recordDecision(request, answer)) {
       sorters[partition].addDecision(nextNumber, answer.getSequence());
     }
@@ -202,7 +202,14 @@ public final class HistoryChecker {
       throw RetryChecker.createViolation(request, answer, "it is undated");
     }
     int day = days.getTradingDay(request);
-    unservedDays.putIfAbsent(new PartitionDay(getPartition(), day, answer.getReason()), nextNumber);
+    int partition = getPartition();
+    unservedDays[partition].addAnswer(
+        new UnservedDayChecker.UnservedAnswer(
+            nextNumber,
+            answer.getReason(),
+            day,
+            sorters[partition].getDrainedSequence(),
+            lastReservedCount));
     if (answer.getReason() == Reason.DAY_EXPIRED
         && answer.isResubmitted()
         && !retries.hasDecision(request)) {
@@ -211,18 +218,6 @@ public final class HistoryChecker {
         history.recordAnswer(nextNumber, decision);
         history.readAnswer(nextNumber, answer);
       }
-    }
-  }
-
-  private void checkUnservedDay(PartitionDay answered, long number) {
-    ControlLog log = controls.get(answered.partition);
-    if (!(answered.reason == Reason.DAY_EXPIRED
-        ? log.mayHaveDropped(answered.day)
-        : log.hasDayBefore(answered.day))) {
-      throw new PromiseViolationException(
-          Kind.INCONSISTENT_RETRY,
-          "%s got %s, but its date %d accepted requests during the whole run"
-              .formatted(request.moveTo(number), answered.reason, answered.day));
     }
   }
 

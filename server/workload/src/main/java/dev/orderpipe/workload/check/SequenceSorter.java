@@ -31,6 +31,10 @@ final class SequenceSorter {
     drainedSequence = highestSequence;
   }
 
+  long getDrainedSequence() {
+    return drainedSequence;
+  }
+
   long getBarrierSequence() {
     return barrierSequence;
   }

@@ -70,6 +70,31 @@ class BackOfficeHistoryTest {
     assertThatThrownBy(run::checkHistory).hasMessageContaining("it is undated");
   }
 
+  /** The date changes at the requests 950, 1950, 2950 and 3950. */
+  @ParameterizedTest
+  @CsvSource({"DAY_EXPIRED, 0", "DAY_NOT_STARTED, 5800"})
+  void findsAnUnservedDateThatOnlyAnotherTimeOfTheRunExplains(Reason reason, int firstNumber) {
+    int number =
+        run.findNumber(
+            candidate ->
+                candidate >= firstNumber
+                    && !run.getRequest(candidate).isUndated()
+                    && run.getRequest(candidate).getRepeatableIndex() < 0);
+    run.recordAnswers(
+        candidate -> {
+          run.assignTradingDay(candidate);
+          if (candidate % 1000 == 950 && candidate < 4000) {
+            run.cluster.changeDay(run.cluster.getTradingDay() + 1);
+          }
+          return candidate == number
+              ? new Answer().setResult(reason, 0, false, false)
+              : run.submit(candidate);
+        });
+
+    assertThatThrownBy(run::checkHistory)
+        .hasMessageContaining("request " + number + " got " + reason);
+  }
+
   @Test
   void acceptsThatOrdersOfTheNextDateOutlastAnEndOfDay() {
     run.recordAnswers(

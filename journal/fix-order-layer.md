@@ -18,7 +18,7 @@ message. A request is submitted once, on arrival, and one stateless `OrderApplic
 | The state in a repeated decision | Carry it in the cluster's reply to every duplicate; or query it | A query. A duplicate's reply is one sequence number, and the risk stage does not see duplicates |
 | The order of reports while such a query runs | A queue per session and partition, as before; no order; or send the query right behind a flagged resend | The last. The library returns results in order, so no queue is needed, which matters for 10,000 sessions. It doubles the records of flagged resends only |
 | ExecType of a repeated acceptance | Always Order Status, as FIX suggests; or New while that is still true | New while true, so a client that lost the first report gets exactly that report |
-| The date in OrderID | Drop it, since an open order's ID is unique; date the cancel by it, as before; or pass it as `order_day` | `order_day`. Without a date, yesterday's OrderID would cancel today's order with the same ClOrdID. Dating the cancel by it fails with `day_expired` for an old open order. The price is the order's date in a cancel's reply. It was first only an upper bound, and an old day number counted as none, so after an upgrade an old OrderID cancelled a later order. It now matches exactly, and a day number N travels as the epoch day N |
+| The date in OrderID | Drop it, since an open order's ID is unique; date the cancel by it, as before; or pass it as `order_day` | `order_day`. Without a date, yesterday's OrderID would cancel today's order with the same ClOrdID. Dating the cancel by it fails with `day_expired` for an old open order. The price is the order's date in a cancel's reply. It was first only an upper bound, and an old day number counted as none, so after an upgrade an old OrderID cancelled a later order. It now matches exactly, and a day number N travels as the epoch day N. The last date stands for an undated order |
 | A malformed number | A session-level Reject; or a rejection without the field | The second, because engines pass only that to the application |
 | A cancel that names no account | OrderCancelReject with a guessed status; or BusinessMessageReject | The second, which has no OrdStatus |
 

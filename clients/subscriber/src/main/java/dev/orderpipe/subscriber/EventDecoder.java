@@ -3,6 +3,7 @@ package dev.orderpipe.subscriber;
 import dev.orderpipe.feed.exchange.FeedReader;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordValidator;
@@ -108,7 +109,9 @@ public final class EventDecoder {
     event.price = request.getPrice();
     event.amount = request.getAmount();
     event.orderId = request.getOrderId();
-    event.orderDay = request.getOrderDay();
+    boolean namesUndatedOrder =
+        event.getType() == EventType.CANCEL && request.getOrderDay() == TradingDays.UNDATED_ORDER;
+    event.orderDay = namesUndatedOrder ? TradingDays.NONE : request.getOrderDay();
     event.symbol = request.getSymbol().toString();
   }
 }

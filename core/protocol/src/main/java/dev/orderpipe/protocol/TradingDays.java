@@ -11,6 +11,12 @@ import java.time.Year;
 public final class TradingDays {
   public static final int NONE = 0;
   public static final int MAX_EPOCH_DAY = 0xffff;
+
+  /** As a cancel's order day, the last date names an undated order, because 0 names any order. */
+  public static final int UNDATED_ORDER = 2149_06_06;
+
+  public static final int UNDATED_ORDER_EPOCH_DAY = MAX_EPOCH_DAY;
+
   public static final String RULE = "a date from 19700102 to 21490606, such as 20270110";
 
   /** Without a date, the retry of a request that an earlier release has forgotten would execute. */

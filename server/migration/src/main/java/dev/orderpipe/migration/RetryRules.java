@@ -238,13 +238,18 @@ final class RetryRules implements MigratedRequests {
 
   private boolean mayNameOpenDayOrder() {
     return search.getDayNumber() == upgrade.dayNumber()
-        && request.getOrderEpochDay() <= upgrade.lastDay()
+        && (request.getOrderEpochDay() <= upgrade.lastDay() || namesUndatedOrder())
         && (!isDayNumber(request.getOrderEpochDay()) || namesOpenDayByNumber());
   }
 
   /** The FIX gateway passes the day number in an old OrderID(37) as the epoch day of that value. */
   private boolean isDayNumber(int epochDay) {
     return epochDay != TradingDays.NONE && epochDay <= upgrade.dayNumber();
+  }
+
+  private boolean namesUndatedOrder() {
+    return request.getType() == RecordType.CANCEL
+        && request.getOrderEpochDay() == TradingDays.UNDATED_ORDER_EPOCH_DAY;
   }
 
   private boolean namesOpenDayByNumber() {

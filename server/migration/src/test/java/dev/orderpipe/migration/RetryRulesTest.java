@@ -100,7 +100,7 @@ class RetryRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6, 0, ok", "6, 1, ok", "5, 0, unknown_order", "1, 1, unknown_order"})
+  @CsvSource({"6, 0, ok", "6, 1, ok", "65535, 1, ok", "5, 0, unknown_order", "1, 1, unknown_order"})
   void cancelsByAnOldOrderIdOnlyTheOrderOfItsDay(int dayNumber, int dateOffset, String expected)
       throws IOException {
     pipeline.setDate(EPOCH_DAY + dateOffset);

@@ -133,6 +133,17 @@ abstract class GatewayResendCases extends GatewayCases {
         200);
     assertFields(trader.requestReport(createOrder(16, "U", 2)), "150=8", "39=0", "58=id_in_use");
     assertFields(trader.requestReport(createCancel(16, "F", "U")), "150=4", "37=0-16-U");
+
+    String undatedOrder =
+        "{'account':16,'id':'V','symbol':'BRK.B','side':'buy','quantity':1,'price':1}";
+    treasury.postJson("/v1/orders", undatedOrder, 200);
+    Message undatedCancel = createCancel(16, "G", "V");
+    undatedCancel.setString(OrderID.FIELD, "0-16-V");
+    assertFields(trader.requestReport(undatedCancel), "150=4", "37=0-16-V");
+    assertFields(trader.requestReport(createOrder(16, "V", 2)), "150=0");
+    undatedCancel.setString(ClOrdID.FIELD, "H");
+    assertFields(trader.requestReport(undatedCancel), "35=9", "39=3", "37=0-16-V");
+    assertThat(treasury.getAccountField(16, "open_orders")).isEqualTo("1");
   }
 
   @Test

@@ -58,6 +58,11 @@ record ExpectedFixRequest(char type, FieldList body) {
         : date;
   }
 
+  private boolean namesUndatedOrder() {
+    return getOrderDay() == Request.UNDATED
+        && body.listValues("37").stream().anyMatch(orderId -> !orderId.equals("NONE"));
+  }
+
   private int getOrderDay() {
     List<String> orderIds = body.listValues("37");
     if (orderIds.isEmpty() || orderIds.getFirst().equals("NONE")) {
@@ -74,7 +79,7 @@ record ExpectedFixRequest(char type, FieldList body) {
       case 'F' ->
           new Request()
               .setCancel(getAccount(), id, body.getText("41"), body.getText("55"), getSide())
-              .setOrderDay(getOrderDay());
+              .setOrderDay(namesUndatedOrder() ? TradingDays.UNDATED_ORDER : getOrderDay());
       case 'q' -> {
         checkCondition(
             body.getText("530").equals("7") && body.listValues("55").isEmpty(), "all orders");

@@ -73,7 +73,7 @@ class FixTradingDayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20270107, 20270107", "0, 0", "3, 19700104"})
+  @CsvSource({"20270107, 20270107", "0, 21490606", "3, 19700104"})
   void anOrderIdNamesTheDateOfTheCancelledOrder(String day, int expectedOrderDay) {
     connection.sendMessage('F', 2, CANCEL + "|37=" + day + "-1-A");
 

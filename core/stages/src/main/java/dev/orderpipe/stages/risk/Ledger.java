@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 
 /**
@@ -72,7 +73,10 @@ final class Ledger {
 
   private boolean matchesSelectedOrderDay(ForwardedRequest cancel) {
     return cancel.isOrderDay()
-        ? cancel.getEpochDay() == orders.getEpochDay()
+        ? orders.getEpochDay()
+            == (cancel.getEpochDay() == TradingDays.UNDATED_ORDER_EPOCH_DAY
+                ? TradingDays.NONE
+                : cancel.getEpochDay())
         : cancel.getEpochDay() == 0 || cancel.getEpochDay() >= orders.getEpochDay();
   }
 

@@ -11,6 +11,7 @@ import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -165,10 +166,12 @@ final class Exchange {
     outstandingCount--;
     OrderState order = result.getOrderState();
     // An earlier release's orders are undated, and the cluster does not know which days had any.
+    boolean hasDayNumber = OrderIds.isDayNumber(request.orderDay);
+    boolean namesUndatedOrder = hasDayNumber || request.orderDay == TradingDays.UNDATED_ORDER;
     boolean isForgotten =
-        OrderIds.isDayNumber(statusDay)
-            && (result.getReason() == Reason.NOT_FOUND
-                || (order != null && order.orderDay() != Request.UNDATED));
+        order == null
+            ? hasDayNumber && result.getReason() == Reason.NOT_FOUND
+            : namesUndatedOrder && order.orderDay() != Request.UNDATED;
     statusReason = isForgotten ? Reason.DAY_EXPIRED : result.getReason();
     status = isForgotten ? null : order;
     continueAfterResults();
@@ -211,7 +214,7 @@ final class Exchange {
   /** An undated query finds the open order with the ID, or else the latest kept one. */
   private int selectStatusDay() {
     if (request.type != RequestType.ORDER) {
-      return request.orderDay;
+      return request.orderDay == TradingDays.UNDATED_ORDER ? Request.UNDATED : request.orderDay;
     }
     boolean namesOtherDay =
         answer.reason == Reason.ID_IN_USE || answer.reason == Reason.POSSIBLE_DUPLICATE;

@@ -22,7 +22,7 @@ final class OrderIds {
 
   static FieldValue appendOrderId(FieldValue target, int day, long account, FieldValue clOrdId) {
     return target
-        .appendNumber(isDayNumber(day) ? TradingDays.toEpochDay(day) : day)
+        .appendNumber(formatDay(day))
         .appendCharacter('-')
         .appendNumber(account)
         .appendCharacter('-')
@@ -37,8 +37,8 @@ final class OrderIds {
   }
 
   /**
-   * Returns the date in {@code orderId}, or 0 for an undated order. It must name {@code account}
-   * and {@code clOrdId}.
+   * Returns the date in {@code orderId}, or {@link TradingDays#UNDATED_ORDER}. It must name {@code
+   * account} and {@code clOrdId}.
    */
   static int parseDay(CharSequence orderId, long account, CharSequence clOrdId) {
     int dayEnd = findSeparator(orderId, 0);
@@ -50,7 +50,9 @@ final class OrderIds {
     try {
       if (matches && Long.parseLong(orderId, dayEnd + 1, accountEnd, 10) == account) {
         int day = Integer.parseInt(orderId, 0, dayEnd, 10);
-        if (day >= 0 && day <= MAX_DAY_NUMBER) {
+        if (day == 0) {
+          return TradingDays.UNDATED_ORDER;
+        } else if (day > 0 && day <= MAX_DAY_NUMBER) {
           return TradingDays.fromEpochDay(day);
         } else if (TradingDays.isDate(day)) {
           return day;
@@ -61,6 +63,13 @@ final class OrderIds {
     }
     throw new IllegalArgumentException(
         "OrderID(37) " + orderId + " is not that of order '" + clOrdId + "' of account " + account);
+  }
+
+  private static int formatDay(int day) {
+    if (day == TradingDays.UNDATED_ORDER) {
+      return TradingDays.NONE;
+    }
+    return isDayNumber(day) ? TradingDays.toEpochDay(day) : day;
   }
 
   private static int findSeparator(CharSequence text, int start) {

@@ -127,6 +127,16 @@ a p99 of 91 ms. Probably the cold risk replica took the core from the compilers 
 The pair is back. Any worker or paired thread that waits for its core over 35% of the time may use all cores for 2 s, which needs no privilege. The same code
 reserves the cores of larger servers.
 
+Whole runs of 20 s from the first second, each on a new cluster, in turn; CPU wait on the host at most 1.1 s. The last column is one run, offered 1,800,000/s for 4 s.
+
+| Layout | p50, ms | p99 | Worst second's p99 | Decided per second |
+|---|---|---|---|--:|
+| **A background core, and a pair** | 1.45, 1.07 | 3.0, 2.2 | 4.3, 4.4 | 1,270,000 |
+| A core each and idle-class workers, with a slice of 100 us | 1.59, 1.26 | 4.5, 2.8 | 8.0, 6.9 | 1,750,000 |
+
+That is a real trade, and the main job is the latency at 400,000/s. `-Dorderpipe.avoidsCorePairs=true` selects the second layout, without the short slice.
+Promoting the pair recovers little of the rate, probably because the two other polling threads keep spinning. Switching all four nodes together was not built.
+
 A worker that started after the claim was never guarded: it was registered under the thread ID 0.
 
 ## Contended hosts

@@ -18,11 +18,19 @@ record CoreAssignment(
   /** The background work of this many nodes fits one core at moderate rates. */
   private static final int NODES_PER_BACKGROUND_CORE = 4;
 
+  /**
+   * Gives each node of a 4-core server its own core, which it shares with background threads. That
+   * raises the highest rate from 1,300,000 to 1,700,000 requests/s, but nearly doubles the worst
+   * second's p99 at 400,000/s. Set it for rates above 1,000,000/s; see journal/own-core.md.
+   */
+  static final String AVOID_PAIRS_PROPERTY = "orderpipe.avoidsCorePairs";
+
   static CoreAssignment create(PollingSettings settings, BitSet allowed, BitSet diskProcessors) {
     BitSet overflow = DiskAffinity.removeProcessors(allowed, diskProcessors);
     int threadCount = settings.pinnedThreadCount();
-    if (allowed.cardinality()
-        < Math.max(threadCount, Math.min(threadCount + 1, NODES_PER_BACKGROUND_CORE))) {
+    boolean allowsPairs =
+        threadCount >= NODES_PER_BACKGROUND_CORE && !Boolean.getBoolean(AVOID_PAIRS_PROPERTY);
+    if (allowed.cardinality() < (allowsPairs ? threadCount : threadCount + 1)) {
       int[] processors = allowed.stream().toArray();
       return new CoreAssignment(
           createMask(List.of(processors[settings.ownCoreIndex() % processors.length])),

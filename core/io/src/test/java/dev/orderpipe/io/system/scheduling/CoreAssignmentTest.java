@@ -3,6 +3,7 @@ package dev.orderpipe.io.system.scheduling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +51,24 @@ class CoreAssignmentTest {
     assertThat(cores.background()).isEqualTo(parseMask(background));
     assertThat(cores.isIsolated()).isEqualTo(isIsolated);
     assertThat(cores.isExclusive()).isEqualTo(isExclusive);
+  }
+
+  @Test
+  void givesEachNodeItsOwnCoreIfPairsAreAvoided() {
+    PollingSettings settings = new PollingSettings(true, 1000, false).withOwnCore(1, 4);
+    System.setProperty(CoreAssignment.AVOID_PAIRS_PROPERTY, "true");
+    try {
+      assertThat(CoreAssignment.create(settings, parseMask("4567"), parseMask("")))
+          .isEqualTo(
+              new CoreAssignment(
+                  parseMask("5"),
+                  parseMask("4567"),
+                  parseMask("4567"),
+                  /* isIsolated= */ false,
+                  /* isExclusive= */ false));
+    } finally {
+      System.clearProperty(CoreAssignment.AVOID_PAIRS_PROPERTY);
+    }
   }
 
   private static BitSet parseMask(String digits) {

@@ -98,6 +98,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Versions, and upgrades without a stop](versions.md)
 - [Warming up on a private pipeline](warm-up.md)
 - [What a backup holds](backup.md)
+- [Where the time goes in 0.4.0](where-the-time-goes.md)
 
 ## Bugs
 

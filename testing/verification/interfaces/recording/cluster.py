@@ -1,6 +1,5 @@
 """The processes of a cluster whose three servers are loopback addresses."""
 
-import contextlib
 import json
 import os
 import re
@@ -9,7 +8,6 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterable
-from http.client import HTTPConnection
 from pathlib import Path
 
 from interfaces.observations import Record
@@ -126,18 +124,6 @@ class Cluster:
             "--warm-up=0",
         ]
         self._start_process(f"gateway-{gateway}", "gateway", options, {})
-
-    def wait_for_gateway(self, gateway: int) -> None:
-        """A gateway that starts during an outage exits, so no other fault may begin before."""
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            connection = HTTPConnection(GATEWAY_HOST, self.get_http_port(gateway), timeout=1)
-            with contextlib.closing(connection), contextlib.suppress(OSError):
-                connection.request("GET", "/health")
-                connection.getresponse()
-                return
-            time.sleep(0.1)
-        raise Violation(f"P9: gateway {gateway} did not start")
 
     def send_signal(self, names: Iterable[str], signal_number: int) -> None:
         for name in names:

@@ -58,7 +58,6 @@ def reboot_all_servers(cluster: Cluster, _: Random) -> None:
 def kill_gateway(cluster: Cluster, _: Random) -> None:
     cluster.kill_processes([f"gateway-{GATEWAYS[-1]}"])
     cluster.start_gateway(GATEWAYS[-1])
-    cluster.wait_for_gateway(GATEWAYS[-1])
 
 
 def pause_leader_server(cluster: Cluster, random: Random) -> None:

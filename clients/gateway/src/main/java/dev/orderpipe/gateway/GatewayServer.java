@@ -2,6 +2,7 @@ package dev.orderpipe.gateway;
 
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
@@ -25,6 +26,7 @@ import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
@@ -40,6 +42,8 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A gateway process. The polling thread has the cluster session and all FIX sessions, and other
@@ -56,6 +60,8 @@ public final class GatewayServer implements Closeable {
       @Nullable Endpoint metrics,
       ClientRegistry clients) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
+  private static final Duration CLUSTER_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
 
@@ -112,9 +118,7 @@ public final class GatewayServer implements Closeable {
     ServerSocketChannel metricsListener = openListener(frontEnds.metrics);
     Dispatcher dispatcher = new Dispatcher(environment, access, settings);
     resources.push(dispatcher::close);
-    while (!dispatcher.finishConnect() && !isStopRequested) {
-      environment.runCycle(dispatcher);
-    }
+    awaitCluster(dispatcher);
     agents.add(dispatcher);
     ClientReloader clients = startReloading(frontEnds);
     addMetrics(dispatcher);
@@ -158,6 +162,28 @@ public final class GatewayServer implements Closeable {
       try (Closeable _ = this) {
         resources.pop().close();
       }
+    }
+  }
+
+  /** Outlasts the library's connect timeout, because a gateway may start during an outage. */
+  private void awaitCluster(Dispatcher dispatcher) throws IOException {
+    long deadlineNs = clock.getMonotonicNs() + CLUSTER_TIMEOUT.toNanos();
+    boolean hasWarned = false;
+    while (!isStopRequested) {
+      try {
+        if (dispatcher.finishConnect()) {
+          return;
+        }
+      } catch (ConnectException e) {
+        if (e instanceof SessionRefusedException || clock.getMonotonicNs() >= deadlineNs) {
+          throw e;
+        }
+        if (!hasWarned) {
+          LOG.warn("Waiting up to {} s: {}", CLUSTER_TIMEOUT.toSeconds(), e.getMessage());
+          hasWarned = true;
+        }
+      }
+      environment.runCycle(dispatcher);
     }
   }
 

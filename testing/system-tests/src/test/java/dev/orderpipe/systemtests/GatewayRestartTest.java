@@ -83,6 +83,21 @@ class GatewayRestartTest {
   }
 
   @Test
+  void aGatewayThatStartsDuringAnOutageWaitsForTheCluster() throws Exception {
+    cluster.runCommand("down").assertExitCode(0);
+    GatewayProcess gateway = fixture.startGateway(4);
+    gateway.awaitLogText("no sequencer responded");
+
+    fixture.startCluster();
+    cluster.awaitStatus(ClusterStatus::isHealthy);
+
+    try (FixTestClient fix = new FixTestClient(gateway, fixture.getTrader())) {
+      assertFields(fix.requestStatus(4, "unused"), "150=I");
+    }
+    fixture.stopGateway(gateway, /* isForced= */ false);
+  }
+
+  @Test
   void aChangedCertificateIsLoadedAndAnInvalidOneIgnored() throws Exception {
     GatewayProcess gateway = fixture.startTlsGateway(3);
     try (FixTestClient earlier = new FixTestClient(gateway, fixture.getTrader())) {

@@ -47,3 +47,11 @@ moved by two bytes, so with several partitions it never learned of a replaced no
 
 The simulator's memory was no leak. With 0.6 GB of live data on three threads, the old generation grew to 4.7 GB in 3 minutes.
 With a maximum heap, the process peaked at 6.5 GB over 1,500 seeds.
+
+## Open: seed 3005736 at `dfe65cb2`
+
+The reply stage lost every copy of both stable checkpoints, 56 and 94, and stayed unavailable. No answer was wrong. `reply-3`
+came back with an empty disk, replayed from batch 0 although checkpoint 94 was stable, and was live without that snapshot.
+The simulator then erased `reply-1`. `reply-2`, whose syncs had failed twice, held neither snapshot, and lost its state to another
+failed write. Why `reply-3` chose batch 0, and why `reply-2` had no snapshot, is not diagnosed. A replica should perhaps not
+count as caught up until it holds a stable checkpoint. The seed takes another course on later commits.

@@ -54,3 +54,28 @@ The polling thread still had a quarter of the sockets.
 ZGC stays: the serial collector gained nothing clear, and paused for 70 ms after 10,000 logons. Wrong guess: that a quiet machine
 would be much faster per request than the busy one. The polling thread was the limit, so its share of the sockets was cut to a ninth.
 HTTP then got one wake-up per batch of requests and a cached login per connection. Those three changes were not measured one by one.
+
+## Result
+
+`202164c2` and `1c42136d` in turn on that machine, 5 s after 12 s of warm-up (7 s for the old one). A late request had no acceptance
+1 s after the run. There are fewer than three runs of each load.
+
+| API:connections:rate:cores | Build | Accepted/s | p50 | p99 | p99.9 | Maximum | Worst second's p99 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| fix:1000:100000:2 | Old | 499; 3,895 | Late | | | | |
+| | New | 99,779; 100,126 | 4.6; 1.5 | 41; 20 | 63; 38 | 118; 60 | 51; 31 |
+| fix:1000:70000:2 | New | 70,040 | 1.0 | 9.9 | 31 | 55 | 25 |
+| fix:1000:170000:4 | New | 169,066 | 14 | 162 | 212 | 243 | 191 |
+| fix:10000:50000:2 | New | 50,197; 49,922 | 1.2; 1.2 | 3.8; 6.6 | 8.6; 10 | 13; 17 | 4.7; 9.7 |
+| fix:1000:1900000:2 | New | 190,852 | Late | | | | |
+| http:1000:35000:2 | Old | 26,245 | 3,396 | Late | | | |
+| | New | 35,202 | 2.6 | 9.3 | 15 | 26 | 9.7 |
+| http:1000:50000:2 | New | 50,034 | 4.2 | 20 | 33 | 61 | 26 |
+
+The rates are reached, but not the p99s. What stands in the way:
+
+- The polling thread saturates at about 190,000/s whatever the core count, so 170,000/s queues.
+- With 1,000 sessions there are stalls of 50 ms even at 70,000/s, and with 10,000 sessions there are none. Only the former's stores
+  grow during a run, on the polling thread and on the disk that the cluster syncs. Locally a growth step took 30 to 66 us on average
+  and up to 6.7 ms. This cause is unproven: test it with `--fix-store` on tmpfs, and then grow the stores on another thread.
+- HTTP takes 37 us per request, of which the bare Netty server takes 18.

@@ -80,3 +80,19 @@ The second run at 2,000,000/s had collections of 33 ms while the rings grew, whi
 - **4,000,000/s:** the risk and order stages need about 0.4 us per request in the cluster. Each sender thread also evaluates the gateway of every request, which takes a fifth of its time.
 
 Not measured: Aeron Cluster in turn, runs of 60 s or 5 minutes, other traffic profiles, delayed links and separate machines.
+
+## The final code in turn with `5851d0f4`
+
+Three rounds on an AMD EPYC machine, every answer checked. The first columns are 20 s at 400,000 requests/s on 3 x 4, from the first second, with a socket per
+gateway, in ms. The new build then ran 8 s on 3 x 8 at an offered 2,600,000/s, and the stages alone, so its CPU wait covers all three.
+
+| Build | p50 | p99 | Worst second's p99 | CPU wait on the host, s | Decided per second on 3 x 8 | Order, risk and reply alone, median ns |
+|---|--:|--:|--:|--:|--:|---|
+| `5851d0f4` | 1.86 | 4.07 | 7.6 | 0.3 | | |
+| New | 1.30 | 2.63 | 3.2 | 147 | 1,320,000 | 285, 181, 43 |
+| `5851d0f4` | 2.23 | 7.49 | 17.9 | 4.1 | | |
+| New | 1.69 | 3.60 | 4.9 | 22 | 2,010,000 | 253, 168, 39 |
+| `5851d0f4` | 1.57 | 2.72 | 5.7 | 0.1 | | |
+| New | 1.14 | 2.34 | 4.5 | 0.2 | 2,490,000 | 253, 171, 39 |
+
+The stages' figures are of the first day, with all three on one thread. The highest rate follows the host's contention.

@@ -52,6 +52,42 @@ public enum Reason {
   ID_IN_USE(22, REJECTED),
   /** A flagged FIX resend is unknown in its date, but equals a request of the previous date. */
   POSSIBLE_DUPLICATE(23, REJECTED),
+  /** A fill exceeded its order's open quantity. All of it was applied. */
+  OVERFILL(24, ACCEPTED),
+  /** A cancel or a replace awaits the venue's answer, or a client's kill switch another step. */
+  PENDING(25, ACCEPTED),
+  /** The account was opened before, or has traded as a credit account. */
+  ACCOUNT_EXISTS(26, REJECTED),
+  ACCOUNT_CLOSED(27, REJECTED),
+  /** The account is closing-only, and the order is neither a sell nor a covering buy. */
+  CLOSING_ONLY(28, REJECTED),
+  /** A settlement names a cash account, or a position's load a credit account. */
+  WRONG_ACCOUNT_TYPE(29, REJECTED),
+  /** The quantity exceeds the part of the position that no open order claims. */
+  INSUFFICIENT_POSITION(30, REJECTED),
+  NOT_SHORTABLE(31, REJECTED),
+  /** Instruments are loaded, and the symbol is not one of them. */
+  UNKNOWN_SYMBOL(37, REJECTED),
+  RESTRICTED_SYMBOL(38, REJECTED),
+  HALTED_SYMBOL(39, REJECTED),
+  /** The symbol has no reference price, or a market order's is not fresh. */
+  NO_REFERENCE_PRICE(40, REJECTED),
+  /** A market order cannot be valued, because neither its account nor the firm has a collar. */
+  COLLAR_REQUIRED(41, REJECTED),
+  PRICE_COLLAR(42, REJECTED),
+  /** Too many orders with equal values, and other IDs, were accepted within a second. */
+  DUPLICATE_ORDER(43, REJECTED),
+  THROTTLED(44, REJECTED),
+  GROUP_LIMIT(45, REJECTED),
+  FIRM_LIMIT(46, REJECTED),
+  /** An earlier cancel or replace of the order awaits the venue's answer. */
+  ORDER_PENDING(47, REJECTED),
+  /** A cash account's fill or bust lacks its symbol or side, and no open order supplies them. */
+  SYMBOL_REQUIRED(53, REJECTED),
+  TOO_MANY_POSITIONS(54, REJECTED),
+  TOO_MANY_INSTRUMENTS(55, REJECTED),
+  /** The audit's row of a request that a gateway rejected itself. */
+  GATEWAY_REJECTED(63, REJECTED),
 
   /** The request is of a day whose decisions are no longer kept. Nothing was executed now. */
   DAY_EXPIRED(32, UNKNOWN),

@@ -48,10 +48,18 @@ moved by two bytes, so with several partitions it never learned of a replaced no
 The simulator's memory was no leak. With 0.6 GB of live data on three threads, the old generation grew to 4.7 GB in 3 minutes.
 With a maximum heap, the process peaked at 6.5 GB over 1,500 seeds.
 
-## Open: seed 3005736 at `dfe65cb2`
+## Seed 3005736 at `dfe65cb2`
 
 The reply stage lost every copy of both stable checkpoints, 56 and 94, and stayed unavailable. No answer was wrong. `reply-3`
 came back with an empty disk, replayed from batch 0 although checkpoint 94 was stable, and was live without that snapshot.
 The simulator then erased `reply-1`. `reply-2`, whose syncs had failed twice, held neither snapshot, and lost its state to another
-failed write. Why `reply-3` chose batch 0, and why `reply-2` had no snapshot, is not diagnosed. A replica should perhaps not
-count as caught up until it holds a stable checkpoint. The seed takes another course on later commits.
+failed write. 
+
+**Cause.** `reply-3` acted on an outdated announcement, with no stable checkpoint. It counted redundancy as restored if that was 0, or once any
+later one was stable. But 94 had become stable with the copy on its own erased disk. `reply-2` lacked it legitimately, after a failed sync.
+
+**Fix.** `RedundancyTracker` takes the end of the stream from the input link. The replica is live only once its view has reached that index, and it holds the
+stable checkpoint or a checkpoint after that index is stable. Echoing the replica's nonce in the announcement was rejected: it proves that a datagram is
+new, but not that its sequencer is in the majority. An outdated announcement beside a silent link is still believed.
+
+**Test.** `RejoinTest.outdatedAnnouncementDoesNotMakeAnErasedReplicaLiveWithoutTheStableCheckpoint`. The seed takes another course on later commits.

@@ -52,7 +52,6 @@ final class Recovery implements Agent {
   private final AtomicLong failedAttempts;
   private CheckpointId target = CheckpointId.INITIAL;
   private int attemptEpoch;
-  private long attemptStableIndex;
   private long nextAttemptNs;
   private long nextRestoreNs;
 
@@ -181,7 +180,7 @@ final class Recovery implements Agent {
           stable,
           sources.takeNextSource(),
           view.createRetention(),
-          stage::recordStableCopy,
+          () -> stage.recordCopy(stable),
           failure -> LOG.warn("{} cannot copy {}: {}", self, stable, failure.toString()));
     }
     return transfer.doWork(nowNs);
@@ -200,11 +199,6 @@ final class Recovery implements Agent {
   ReplicaState getState() {
     boolean failing = targetUnobtainable && isTargetCurrent() && !transfer.isProgressing();
     return awaitingCheckpoint || failing ? ReplicaState.EMPTY : ReplicaState.LOADING;
-  }
-
-  /** Returns the index of the checkpoint that was stable at the start of the last attempt. */
-  long getAttemptStableIndex() {
-    return attemptStableIndex;
   }
 
   String describeActivity() {
@@ -253,7 +247,6 @@ final class Recovery implements Agent {
 
   private void positionLink() {
     attemptEpoch = view.getEpoch();
-    attemptStableIndex = view.getStableCheckpoint().index();
     link.reset(attemptEpoch, target.index(), target.inputDigest());
   }
 

@@ -54,6 +54,7 @@ public final class ReplicaService implements NodeService {
   private final Worker snapshotWorker;
   private final RecoveryThrottle throttle;
   private final Recovery recovery;
+  private final RedundancyTracker redundancy;
   private final SnapshotCleaner cleaner;
   private final DiskSpaceMonitor diskSpace;
   private final Reporter reporter;
@@ -85,6 +86,7 @@ public final class ReplicaService implements NodeService {
     snapshotWorker = environment.createWorker("snapshot", Environment.Priority.LATENCY_CRITICAL);
     throttle = new RecoveryThrottle(context.settings().transfer());
     recovery = new Recovery(context, preloader, link, view, snapshotWorker, throttle);
+    redundancy = new RedundancyTracker(view, link);
     cleaner = new SnapshotCleaner(context.snapshots(), snapshotWorker);
     diskSpace =
         new DiskSpaceMonitor(
@@ -137,6 +139,7 @@ public final class ReplicaService implements NodeService {
 
   @Override
   public int doWork(long nowNs) {
+    redundancy.sampleStream();
     int workCount = running == null ? runRecovery(nowNs) : runStage(running, nowNs);
     link.expectIndex(view.getCommitIndex(), nowNs);
     workCount += nowNs < throttle.getPauseEndNs() ? 0 : link.doWork(nowNs);
@@ -156,7 +159,7 @@ public final class ReplicaService implements NodeService {
     }
     running =
         new RunningStage(
-            context, loaded, link, view, history, snapshotWorker, recovery.getAttemptStableIndex());
+            context, loaded, link, view, history, snapshotWorker, redundancy);
     return 1;
   }
 
@@ -205,6 +208,7 @@ public final class ReplicaService implements NodeService {
       recovery.onMemoryShortage(shortage);
     }
     running = null;
+    redundancy.startRecovery();
     history.resetTo(StreamPosition.INITIAL);
     stateNonce = createStateNonce();
     diverged = false;

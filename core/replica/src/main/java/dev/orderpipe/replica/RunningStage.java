@@ -65,9 +65,8 @@ final class RunningStage implements Agent, MessageHandler {
   private final SnapshotMonitor snapshotMonitor;
   private final ApplyMetrics metrics;
   private final boolean overlapsStages;
-  private final long initialStableIndex;
+  private final RedundancyTracker redundancy;
   private final long startNs;
-  private boolean hasRestoredRedundancy;
   private @Nullable DiscardCause storageFailure;
   private @Nullable InsufficientMemoryException memoryShortage;
 
@@ -79,8 +78,8 @@ final class RunningStage implements Agent, MessageHandler {
       ClusterView view,
       BatchHistory history,
       Worker snapshotWorker,
-      long initialStableIndex) {
-    this.initialStableIndex = initialStableIndex;
+      RedundancyTracker redundancy) {
+    this.redundancy = redundancy;
     startNs = context.environment().getClock().getMonotonicNs();
     this.loaded = loaded;
     this.link = link;
@@ -158,25 +157,16 @@ final class RunningStage implements Agent, MessageHandler {
    * Full or stalled disks in another group can prevent every later checkpoint from being stable.
    */
   boolean needsStableCheckpoint(long nowNs) {
-    return !hasRestoredRedundancy && nowNs - startNs >= STALL_TIMEOUT_NS;
+    return !redundancy.isRestored() && nowNs - startNs >= STALL_TIMEOUT_NS;
   }
 
-  void recordStableCopy() {
-    hasRestoredRedundancy = true;
+  void recordCopy(CheckpointId checkpoint) {
+    redundancy.recordCheckpoint(checkpoint.index());
   }
 
-  /**
-   * This disk may have lost one of the two copies of the checkpoint at {@code initialStableIndex}.
-   * So the recovery lasts until that is rewritten or superseded, unless the partition needs this
-   * replica.
-   */
   private void recordProgress(long nowNs) {
-    hasRestoredRedundancy |=
-        getDurableCheckpoint().index() == initialStableIndex
-            || initialStableIndex == CheckpointId.INITIAL.index()
-            || view.getStableCheckpoint().index() > initialStableIndex
-            || !view.isAvailable();
-    if (hasRestoredRedundancy) {
+    redundancy.recordCheckpoint(getDurableCheckpoint().index());
+    if (redundancy.isRestored()) {
       catchUp.recordProgress(
           applier.getIndex(), Math.max(view.getCommitIndex(), link.getHighestIndex()), nowNs);
     }

@@ -65,6 +65,27 @@ final class RejoinTest {
   }
 
   @Test
+  void outdatedAnnouncementDoesNotMakeAnErasedReplicaLiveWithoutTheStableCheckpoint() {
+    TestPipeline shortLog = new TestPipeline(5);
+    shortLog.sequencer.setAvailable(true);
+    shortLog.createStableCheckpoint();
+    long index = shortLog.createStableCheckpoint();
+    TestReplica joiner = shortLog.getReplica(Role.REPLY, 0);
+    shortLog.sequencer.setRepeatsFirstState(true);
+    joiner.crash();
+    joiner.disk.erase();
+    shortLog.sendBatches(10);
+    joiner.start();
+    shortLog.sendBatches(50);
+    assertThat(joiner.loadedIndexes).containsExactly(0L);
+    assertThat(shortLog.getReport(joiner).state()).isEqualTo(ReplicaState.CATCHING_UP);
+
+    shortLog.sequencer.setRepeatsFirstState(false);
+    shortLog.assertConverges();
+    assertThat(joiner.listFiles(".manifest")).anyMatch(name -> name.contains(Long.toString(index)));
+  }
+
+  @Test
   void restartBesideLivePeersLoadsOnlyANewCheckpoint() {
     restartFarBehindTheStableCheckpoint();
     long index = pipeline.createStableCheckpoint();

@@ -51,6 +51,7 @@ final class ScriptedSequencer implements Agent, MessageHandler {
   private long nextHeartbeatNs;
   private boolean available;
   private boolean congested;
+  private boolean repeatsFirstState;
 
   ScriptedSequencer(SimulatedEndpoint node) {
     this.node = node;
@@ -83,6 +84,11 @@ final class ScriptedSequencer implements Agent, MessageHandler {
 
   void setCongested(boolean congested) {
     this.congested = congested;
+  }
+
+  /** Announces the state at batch 1, as a delayed datagram or an isolated sequencer would. */
+  void setRepeatsFirstState(boolean repeatsFirstState) {
+    this.repeatsFirstState = repeatsFirstState;
   }
 
   void appendValue() {
@@ -224,6 +230,9 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     }
     for (int i = 0; i < NodeId.COUNT; i++) {
       state.divergedNonces(i, divergedNonces[i]);
+    }
+    if (repeatsFirstState) {
+      state.commitIndex(1).stableIndex(0).fallbackIndex(0);
     }
     outbox.append(MessageType.CLUSTER_STATE, message, 0, message.capacity());
   }

@@ -4,18 +4,19 @@
 # 10,000,000 open orders from checked traffic.
 
 scratch=${scratch:?run-lan sets it}
+id_count=${ID_COUNT:-200000000} open_order_count=${OPEN_ORDER_COUNT:-10000000}
 
 # The index replaces that of a checkpoint, which must be stable.
 until (($(find "$scratch" -path '*/order-*' -name '*.manifest' | wc -l) >= 3)); do sleep 0.5; done
 sleep 1
 run_on_servers stop_server >/dev/null
 epoch_day=$(($(date +%s) / 86400))
-mkdir -p "$LATE_DAY/$epoch_day"
-benchmarks/run-storage late-day --epoch-day "$epoch_day" "$LATE_DAY/$epoch_day" "$scratch"/*/data/order-*
+mkdir -p "$LATE_DAY/$epoch_day-$id_count"
+benchmarks/run-storage late-day --ids "$id_count" --epoch-day "$epoch_day" "$LATE_DAY/$epoch_day-$id_count" "$scratch"/*/data/order-*
 run_on_servers restart_server >/dev/null
 wait_for_cluster
 run_on 0 ./orderpipe warm-up "$CLUSTER" >/dev/null
-run_on 0 ./orderpipe bench "$CLUSTER" --traffic resting-orders --rate 400000 --warmup 0 --seconds 26 \
+run_on 0 ./orderpipe bench "$CLUSTER" --traffic resting-orders --rate 800000 --warmup 0 --seconds $((open_order_count / 770000 + 1)) \
   --no-separate-sockets 2>&1 | tail -n 1 >&2
 
 # After a restart the replicas verify all their files, at the full speed of the disk.

@@ -157,9 +157,7 @@ public final class ReplicaService implements NodeService {
     if (loaded == null) {
       return recovery.doWork(nowNs);
     }
-    running =
-        new RunningStage(
-            context, loaded, link, view, history, snapshotWorker, redundancy);
+    running = new RunningStage(context, loaded, link, view, history, snapshotWorker, redundancy);
     return 1;
   }
 

@@ -23,6 +23,7 @@
     <field name="nonce" id="3" type="int64"/>
     <field name="address" id="4" type="IpAddress"/>
     <field name="port" id="5" type="uint16"/>
+    <field name="gatewayEpoch" id="6" type="int64"/>
   </sbe:message>
   <sbe:message name="SessionClosed" id="22">
     <field name="sessionId" id="1" type="uint16"/>

@@ -40,10 +40,11 @@
 
   <!-- A compare-and-set on the gateway's session number; idempotent by nonce. For an operator the
        leader selects a free session ID, and expectedSessionNumber only serves to discard old
-       copies. -->
+       copies. The cluster only stores gatewayEpoch, by which a gateway's processes rank each other. -->
   <sbe:message name="OpenSession" id="2">
     <field name="expectedSessionNumber" id="1" type="int64"/>
     <field name="nonce" id="2" type="int64"/>
+    <field name="gatewayEpoch" id="3" type="int64"/>
   </sbe:message>
   <sbe:message name="CloseSession" id="3">
     <field name="sessionId" id="1" type="uint16"/>
@@ -100,6 +101,7 @@
     <field name="sessionId" id="10" type="uint16"/>
     <field name="sessionNumber" id="11" type="int64"/>
     <field name="nonce" id="12" type="int64"/>
+    <field name="gatewayEpoch" id="15" type="int64"/>
     <field name="nextRequestNumber" id="13" type="int64"/>
     <field name="requestLimit" id="14" type="int64"/>
     <!-- From the leader: the messages of the session's holder in this view, wrapping. -->

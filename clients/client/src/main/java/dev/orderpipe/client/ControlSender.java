@@ -84,12 +84,13 @@ final class ControlSender {
     wasOverloaded = false;
   }
 
-  void sendOpen(Session session) {
+  void sendOpen(Session session, long gatewayEpoch) {
     Outbox outbox = transport.getOutbox(sequencers.getTarget());
     int offset = outbox.claim(MessageType.OPEN_SESSION, OpenSessionEncoder.BLOCK_LENGTH);
     new OpenSessionEncoder()
         .wrap(outbox.getBuffer(), offset)
         .expectedSessionNumber(session.getNumber())
+        .gatewayEpoch(gatewayEpoch)
         .nonce(session.getNonce());
   }
 

@@ -117,7 +117,7 @@ public final class Gateway implements Agent, AutoCloseable {
     long elapsedNs = clock.getMonotonicNs() - startNs;
     if (Arrays.stream(partitions).anyMatch(PartitionClient::hasResponded)) {
       if (closeReason == null
-          && Arrays.stream(partitions).allMatch(client -> client.getOpenGuard().isUndecided())) {
+          && Arrays.stream(partitions).allMatch(client -> client.getHolderCheck().isUndecided())) {
         if (elapsedNs < CONNECT_TIMEOUT.toNanos()) {
           return false;
         }
@@ -300,12 +300,12 @@ public final class Gateway implements Agent, AutoCloseable {
   private void updateState(int partition) {
     availablePartitions.set(partition, partitions[partition].isAvailable());
     lowDiskPartitions.set(partition, partitions[partition].hasLowDisk());
-    OpenGuard guard = partitions[partition].getOpenGuard();
-    startNs = Math.max(startNs, guard.getLastObservationNs(startNs));
+    HolderCheck holder = partitions[partition].getHolderCheck();
+    startNs = Math.max(startNs, holder.getLastObservationNs(startNs));
     // The ID was free in another partition, so a process may have left this session in an outage.
-    boolean blocksOnlyPartition = isConnected && guard.isBlockedBySilentHolder();
-    if (closeReason == null && guard.getRefusal() != null && !blocksOnlyPartition) {
-      refusal = new SessionRefusedException(guard.getRefusal(), access.principal());
+    boolean blocksOnlyPartition = isConnected && holder.isBlockedBySilentHolder();
+    if (closeReason == null && holder.getRefusal() != null && !blocksOnlyPartition) {
+      refusal = new SessionRefusedException(holder.getRefusal(), access.principal());
       closeReason =
           refusal.getKind() == SessionRefusedException.Kind.GATEWAY_IN_USE
               ? Reason.FENCED

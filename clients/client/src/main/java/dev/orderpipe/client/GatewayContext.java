@@ -2,10 +2,6 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.auth.Principals;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
@@ -13,8 +9,6 @@ import java.util.function.IntConsumer;
  * What all partition clients of one gateway share.
  *
  * @param messageListener gets the partition after each of its messages
- * @param predecessorNonces of the holders that this gateway may fence in some partition
- * @param leases one per partition
  */
 record GatewayContext(
     Environment environment,
@@ -24,9 +18,7 @@ record GatewayContext(
     DeadlineTable deadlines,
     ResultHandler handler,
     IntConsumer messageListener,
-    long gatewayNonce,
-    Set<Long> predecessorNonces,
-    List<SessionLease> leases) {
+    GatewayEpoch epoch) {
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_IDLE_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
   private static final int RETRY_INTERVALS_PER_IDLE_PROBE = 4;
@@ -50,9 +42,8 @@ record GatewayContext(
         deadlines,
         handler,
         messageListener,
-        GatewayNonces.createNonce(environment),
-        new HashSet<>(),
-        new ArrayList<>());
+        new GatewayEpoch(
+            environment.getClock(), createNonce(environment), access.config().getPartitionCount()));
   }
 
   /** The random part of the probe interval keeps the partitions from probing at the same time. */
@@ -85,7 +76,10 @@ record GatewayContext(
   Session createSession() {
     boolean isOperator = access.principal() == Principals.OPERATOR;
     return new Session(
-        access.principal(),
-        isOperator ? environment.getRandom().nextLong(1, Long.MAX_VALUE) : gatewayNonce);
+        access.principal(), isOperator ? createNonce(environment) : epoch.getNonce());
+  }
+
+  private static long createNonce(Environment environment) {
+    return environment.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 }

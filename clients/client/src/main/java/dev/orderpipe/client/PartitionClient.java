@@ -31,7 +31,7 @@ final class PartitionClient {
   private final RequestWindow window;
   private final ReplyReceiver replies;
   private final RepairSelector repairs;
-  private final OpenGuard openGuard;
+  private final HolderCheck holderCheck;
   private Session session;
   private RequestSender sender;
   private @Nullable String settingsMismatch;
@@ -57,7 +57,7 @@ final class PartitionClient {
     window = new RequestWindow(context.pool(), reporter);
     replies = new ReplyReceiver(window, progress, control);
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
-    openGuard = new OpenGuard(context);
+    holderCheck = new HolderCheck(context, partition);
     this.partition = partition;
     session = context.createSession();
     sender = new RequestSender(context, backlog, window, progress);
@@ -170,7 +170,7 @@ final class PartitionClient {
   }
 
   boolean isFenced() {
-    return session.isLost() || openGuard.isSuperseded();
+    return session.isLost() || holderCheck.isSuperseded(nowNs);
   }
 
   boolean hasLostDecisions() {
@@ -181,8 +181,8 @@ final class PartitionClient {
     return settingsMismatch;
   }
 
-  OpenGuard getOpenGuard() {
-    return openGuard;
+  HolderCheck getHolderCheck() {
+    return holderCheck;
   }
 
   boolean hasResponded() {
@@ -233,13 +233,13 @@ final class PartitionClient {
     calendar.applyStatus(status);
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
-    openGuard.updateLease(status, session.isOpen(), nowNs);
+
     if (session.isOpening()) {
-      openGuard.applyStatus(status, nowNs);
+      holderCheck.applyStatus(status, nowNs);
     }
     if (!couldOpen && canOpenSession()) {
       link.beginSending(context.access().principal());
-      control.sendOpen(session);
+      control.sendOpen(session, holderCheck.getEpoch());
     }
     if (session.isOpen() != wasOpen) {
       progress.restart(nowNs);
@@ -271,14 +271,14 @@ final class PartitionClient {
     if (isOverdue && !window.isEmpty()) {
       repairWindow();
     } else if (isOverdue && canOpenSession()) {
-      control.sendOpen(session);
+      control.sendOpen(session, holderCheck.getEpoch());
     }
   }
 
   private boolean canOpenSession() {
     return session.isOpening()
         && sequencers.hasResponded()
-        && openGuard.permitsOpen(session.getNumber());
+        && holderCheck.permitsOpen(session.getNumber(), nowNs);
   }
 
   private void repairWindow() {

@@ -18,6 +18,7 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
+import dev.orderpipe.protocol.control.CloseSessionDecoder;
 import dev.orderpipe.protocol.control.OpenSessionDecoder;
 import dev.orderpipe.protocol.control.RepliesEncoder;
 import dev.orderpipe.protocol.control.ReplyNakDecoder;
@@ -87,6 +88,7 @@ final class FakePartition {
   private int sessionId;
   private long sessionNumber;
   private long sessionNonce;
+  private long gatewayEpoch;
   private int holderMessageCount;
   private long sessionStartIndex;
   private InetSocketAddress sessionAddress;
@@ -156,6 +158,7 @@ final class FakePartition {
   void closeSession() {
     sessionNumber++;
     sessionNonce = 0;
+    gatewayEpoch = 0;
   }
 
   boolean hasOpenSession() {
@@ -188,7 +191,12 @@ final class FakePartition {
       }
       case OPEN_SESSION ->
           openSession(client, new OpenSessionDecoder().wrap(body, 0, body.capacity(), VERSION));
-      case CLOSE_SESSION -> closeSession();
+      case CLOSE_SESSION -> {
+        if (new CloseSessionDecoder().wrap(body, 0, body.capacity(), VERSION).sessionNumber()
+            == sessionNumber) {
+          closeSession();
+        }
+      }
       default -> gap = !stampRequests(body);
     }
     claimStatus(node, client).gap(Flags.encode(gap));
@@ -199,6 +207,7 @@ final class FakePartition {
       sessionId = toSessionId(client);
       sessionNumber++;
       sessionNonce = open.nonce();
+      gatewayEpoch = open.gatewayEpoch();
       sessionOpenNs = clock.getMonotonicNs();
       sessionAddress = client.getAddress();
       sessionStartIndex = records.size();
@@ -276,6 +285,7 @@ final class FakePartition {
         .daySequence(tradingDay)
         .sessionId(toSessionId(client))
         .sessionNumber(sessionNumber)
+        .gatewayEpoch(gatewayEpoch)
         .nonce(sessionNonce)
         .holderMessageCount(holderMessageCount)
         .putHolderHost(Addresses.encode(holder), 0, Addresses.LENGTH)

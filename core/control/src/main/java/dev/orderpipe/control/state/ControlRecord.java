@@ -14,7 +14,8 @@ public sealed interface ControlRecord {
   record Configure(PartitionSettings settings, long hashKeyHigh, long hashKeyLow)
       implements ControlRecord {}
 
-  record SessionOpened(int sessionId, long sessionNumber, long nonce, InetSocketAddress address)
+  record SessionOpened(
+      int sessionId, long sessionNumber, long gatewayEpoch, long nonce, InetSocketAddress address)
       implements ControlRecord {}
 
   record SessionClosed(int sessionId) implements ControlRecord {}

@@ -96,6 +96,7 @@ public final class ControlRecordDecoder {
     return new SessionOpened(
         record.sessionId(),
         record.sessionNumber(),
+        record.gatewayEpoch(),
         record.nonce(),
         Addresses.decode(buffer, addressOffset, record.port()));
   }

@@ -130,6 +130,7 @@ public final class ControlRecordEncoder {
         .wrap(batch.getBuffer(), batch.getBodyOffset())
         .sessionId(record.sessionId())
         .sessionNumber(record.sessionNumber())
+        .gatewayEpoch(record.gatewayEpoch())
         .nonce(record.nonce())
         .putAddress(Addresses.encode(record.address()), 0, Addresses.LENGTH)
         .port(record.address().getPort());

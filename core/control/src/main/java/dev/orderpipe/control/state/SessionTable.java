@@ -76,13 +76,23 @@ public final class SessionTable {
       overwrittenOperatorNumber = Math.max(overwrittenOperatorNumber, sessions[id].number());
     }
     sessions[id] =
-        new Session(opened.sessionNumber(), opened.nonce(), opened.address(), timestampMicros);
+        new Session(
+            opened.sessionNumber(),
+            opened.gatewayEpoch(),
+            opened.nonce(),
+            opened.address(),
+            timestampMicros);
     nextRequestNumbers[id] = 0;
   }
 
   void closeSession(int sessionId, long sequence) {
     sessions[sessionId] =
-        new Session(sequence, sessions[sessionId].nonce(), null, Session.UNKNOWN_TIME);
+        new Session(
+            sequence,
+            /* gatewayEpoch= */ 0,
+            sessions[sessionId].nonce(),
+            null,
+            Session.UNKNOWN_TIME);
   }
 
   void setNextRequestNumber(int sessionId, long requestNumber) {

@@ -63,7 +63,11 @@ class SessionTableTest {
     if (id != NO_SESSION) {
       table.openSession(
           new SessionOpened(
-              id, ++sequence, nonce, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)),
+              id,
+              ++sequence,
+              /* gatewayEpoch= */ 0,
+              nonce,
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)),
           /* timestampMicros= */ 1);
     }
     return id;

@@ -185,7 +185,9 @@ public final class ClientEndpoint {
         }
         intake.onProbe(route, getProbedSessionId(), probe.nonce());
       }
-      case OPEN_SESSION -> intake.onOpenSession(route, open.expectedSessionNumber(), open.nonce());
+      case OPEN_SESSION ->
+          intake.onOpenSession(
+              route, open.expectedSessionNumber(), open.gatewayEpoch(), open.nonce());
       case CLOSE_SESSION -> intake.onCloseSession(close.sessionId(), close.sessionNumber());
       case REQUESTS ->
           countResult(intake.onRequests(route, requests, length - RequestsDecoder.BLOCK_LENGTH));

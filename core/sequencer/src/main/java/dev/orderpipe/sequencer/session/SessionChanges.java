@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * operator nonce, and {@link Sessions#COUNT} of each kind.
  */
 final class SessionChanges {
-  record OpenRequest(ClientRoute route, long expectedNumber, long nonce) {}
+  record OpenRequest(ClientRoute route, long expectedNumber, long gatewayEpoch, long nonce) {}
 
   private record ClientKey(int principal, long operatorNonce) {}
 
@@ -20,12 +20,12 @@ final class SessionChanges {
   private final SequencedSet<ClientSession> closes = new LinkedHashSet<>();
 
   /** Drops the request if the queue is full; the client repeats it. */
-  void addOpen(ClientRoute route, long expectedNumber, long nonce) {
+  void addOpen(ClientRoute route, long expectedNumber, long gatewayEpoch, long nonce) {
     if (opens.size() < Sessions.COUNT) {
       int principal = route.getPrincipal();
       opens.put(
           new ClientKey(principal, Sessions.isGateway(principal) ? 0 : nonce),
-          new OpenRequest(new ClientRoute().copyFrom(route), expectedNumber, nonce));
+          new OpenRequest(new ClientRoute().copyFrom(route), expectedNumber, gatewayEpoch, nonce));
     }
   }
 

@@ -69,12 +69,12 @@ public final class SessionIntake {
     sendStatus(route, sessionId);
   }
 
-  void onOpenSession(ClientRoute route, long expectedNumber, long nonce) {
+  void onOpenSession(ClientRoute route, long expectedNumber, long gatewayEpoch, long nonce) {
     if (table.selectSessionToOpen(route.getPrincipal(), expectedNumber, nonce)
         == SessionTable.NO_SESSION) {
       sendStatus(route, statusSender.findSessionId(route.getPrincipal(), nonce));
     } else {
-      changes.addOpen(route, expectedNumber, nonce);
+      changes.addOpen(route, expectedNumber, gatewayEpoch, nonce);
     }
   }
 
@@ -167,7 +167,8 @@ public final class SessionIntake {
       int id = table.selectSessionToOpen(route.getPrincipal(), open.expectedNumber(), open.nonce());
       if (id != SessionTable.NO_SESSION) {
         long sequence = stamper.getState().getLastSequence() + 1;
-        stamper.stampRecord(new SessionOpened(id, sequence, open.nonce(), route.getAddress()));
+        stamper.stampRecord(
+            new SessionOpened(id, sequence, open.gatewayEpoch(), open.nonce(), route.getAddress()));
         removeSession(id);
         addSession(id, route, /* ageNs= */ 0);
         return true;

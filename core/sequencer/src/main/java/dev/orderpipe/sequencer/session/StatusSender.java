@@ -69,6 +69,7 @@ final class StatusSender {
         .committedRequestNumber(committed.getSessions().getNextRequestNumber(sessionId))
         .sessionNumber(
             sessionId == SessionTable.NO_SESSION ? committed.getLastSequence() : session.number())
+        .gatewayEpoch(session.gatewayEpoch())
         .nonce(session.isOpen() ? session.nonce() : 0);
     if (leaderSession != null && leaderSession.getNumber() == session.number()) {
       RequestQueue queue = leaderSession.getQueue();

@@ -72,6 +72,7 @@ public final class LegacyControlRecords {
     return new ControlRecord.SessionOpened(
         record.sessionId(),
         record.sessionNumber(),
+        /* gatewayEpoch= */ 0,
         record.nonce(),
         Addresses.decode(record.buffer(), addressOffset, record.port()));
   }

@@ -84,13 +84,13 @@ public record LegacySnapshot(ByteBuffer state, int dayNumber, @Nullable Integer 
     long nonce = input.getLong();
     byte tag = input.get();
     if (tag == 0) {
-      return new Session(number, nonce, null, Session.UNKNOWN_TIME);
+      return new Session(number, /* gatewayEpoch= */ 0, nonce, null, Session.UNKNOWN_TIME);
     }
     byte[] host = new byte[Addresses.LENGTH];
     input.get(host);
     InetSocketAddress address = Addresses.decode(new Buffer(host), 0, input.getChar());
     long openMicros = tag == TIMED_SESSION_TAG ? input.getLong() : Session.UNKNOWN_TIME;
-    return new Session(number, nonce, address, openMicros);
+    return new Session(number, /* gatewayEpoch= */ 0, nonce, address, openMicros);
   }
 
   private static void readSettings(

@@ -7,18 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.client.SessionRefusedException.Kind;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.simulatedio.KnownIssue;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The settings under which a gateway opens no session. All times are simulated. */
-class OpenGuardTest {
+class HolderCheckTest {
   private record Contenders(SimulatedProcess olderProcess, Gateway older, Gateway newer) {}
 
   private static final GatewaySettings NO_TAKE_OVER = GatewaySettings.DEFAULT.withTakeOver(false);
@@ -29,7 +30,7 @@ class OpenGuardTest {
   private final GatewayFixture holder =
       new GatewayFixture(simulation, access, GatewaySettings.DEFAULT);
 
-  OpenGuardTest() throws IOException {}
+  HolderCheckTest() throws IOException {}
 
   @Test
   void leavesAnIdleRunningGatewayConnected() throws IOException {
@@ -181,7 +182,7 @@ class OpenGuardTest {
   }
 
   @Test
-  void aDelayedProcessReplacesASuccessorThatWasKilled() throws IOException {
+  void aDelayedProcessIsFencedByASuccessorThatWasKilled() throws IOException {
     SimulatedProcess process = simulation.createProcess("delayed");
     Gateway delayed = startPausedTool(process);
     SimulatedProcess successor = simulation.createProcess("successor");
@@ -189,8 +190,8 @@ class OpenGuardTest {
     successor.crash();
     process.resume();
     simulation.runFor(ofSeconds(5));
-
-    assertThat(delayed.isAvailable()).isTrue();
+    assertThat(delayed.isFenced()).isTrue();
+    assertThat(startTool(GatewaySettings.DEFAULT).isAvailable()).isTrue();
   }
 
   /** The first process opens the session before the second one hears from the leader. */
@@ -214,19 +215,12 @@ class OpenGuardTest {
   }
 
   @Test
-  void aDelayedProcessDoesNotFenceAnEstablishedSuccessorWhoseClockIsBehind() throws IOException {
-    SimulatedProcess process = simulation.createProcess("delayed");
-    startPausedTool(process);
-    SimulatedProcess successorProcess = simulation.createProcess("successor");
-    successorProcess.setClockSkew(ofSeconds(-50), /* rate= */ 1);
-    Gateway successor = startTool(successorProcess, GatewaySettings.DEFAULT);
-    assertThat(successor.isAvailable()).isTrue();
-    simulation.runFor(ofSeconds(6));
-
-    process.resume();
-    simulation.runFor(ofSeconds(5));
-
-    assertThat(successor.isAvailable()).isTrue();
+  void aProcessWhoseClockIsBehindFencesItsPredecessor() throws IOException {
+    SimulatedProcess process = simulation.createProcess("successor");
+    process.setClockSkew(ofSeconds(-50), /* rate= */ 1);
+    assertThat(startTool(process, GatewaySettings.DEFAULT).isAvailable()).isTrue();
+    simulation.runFor(ofSeconds(1));
+    assertThat(holder.gateway.isFenced()).isTrue();
   }
 
   @Test
@@ -261,34 +255,6 @@ class OpenGuardTest {
   }
 
   @Test
-  void aProcessDoesNotYieldToASuccessorThatItHasFencedForSilence() throws IOException {
-    ClusterAccess twoPartitions =
-        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
-    SimulatedProcess olderProcess = simulation.createProcess("older");
-    Gateway older = new Gateway(olderProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
-    olderProcess.start(older);
-    olderProcess.pause();
-    simulation.runFor(ofSeconds(3));
-    SimulatedProcess newerProcess = simulation.createProcess("newer");
-    Gateway newer = new Gateway(newerProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
-    newerProcess.start(newer);
-    simulation.runFor(ofSeconds(1));
-
-    disconnectFromPartition("newer", 0);
-    disconnectFromPartition("older", 1);
-    olderProcess.resume();
-    simulation.runFor(ofSeconds(5));
-    simulation.getNetwork().heal();
-    disconnectFromPartition("newer", 0);
-    simulation.runFor(ofSeconds(5));
-    simulation.getNetwork().heal();
-    simulation.runFor(ofSeconds(5));
-
-    assertThat(newer.isFenced()).isTrue();
-    assertThat(older.isAvailable()).isTrue();
-  }
-
-  @Test
   void aSessionLeftInAnUnreachablePartitionBlocksOnlyThatPartition() throws IOException {
     ClusterAccess twoPartitions =
         FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
@@ -315,42 +281,62 @@ class OpenGuardTest {
     assertThat(second.isAvailable(1)).isFalse();
   }
 
+  /** Four processes with wrong clocks start while links fail and processes pause at random. */
   @Test
-  void aProcessThatWasFencedInAPauseDoesNotFenceTheSurvivor() throws IOException {
-    assertSurvivorStays(/* statusDelayMillis= */ 100);
+  void exactlyOneProcessSurvives() throws IOException {
+    ClusterAccess twoPartitions =
+        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+    holder.gateway.close();
+    RandomGenerator random = simulation.createRandom();
+    for (int round = 0; round < 30; round++) {
+      List<SimulatedProcess> processes = new ArrayList<>();
+      List<Gateway> gateways = new ArrayList<>();
+      for (int step = 0; step < 12; step++) {
+        if (step % 3 == 0) {
+          SimulatedProcess process = simulation.createProcess(round + "-contender-" + step / 3);
+          process.setClockSkew(ofSeconds(random.nextInt(-20, 20)), /* rate= */ 1);
+          gateways.add(new Gateway(process, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {}));
+          process.start(gateways.getLast());
+          processes.add(process);
+        }
+        simulation.getNetwork().heal();
+        for (int index = 0; index < processes.size(); index++) {
+          processes.get(index).resume();
+          int fault = random.nextInt(4);
+          if (fault < 2) {
+            disconnectFromPartition(round + "-contender-" + index, fault);
+          } else if (fault == 2) {
+            processes.get(index).pause();
+          }
+        }
+        simulation.runFor(ofMillis(1 << random.nextInt(13)));
+      }
+      simulation.getNetwork().heal();
+      processes.forEach(SimulatedProcess::resume);
+      simulation.runFor(ofSeconds(2));
+      assertThat(gateways).as("round %d", round).filteredOn(Gateway::isAvailable).hasSize(1);
+      assertThat(gateways).as("round %d", round).filteredOn(Gateway::isFenced).hasSize(3);
+      gateways.forEach(Gateway::close);
+      simulation.runFor(ofMillis(50));
+    }
   }
 
   @Test
-  void aFencedProcessThatStaysCutOffDoesNotFenceTheSurvivor() throws IOException {
-    assertSurvivorStays(/* statusDelayMillis= */ 3000);
-  }
-
-  @Test
-  void aFencedProcessDoesNotFenceASurvivorThatOpenedBeforeItsStart() throws IOException {
+  void aProcessThatIsCutOffFromItsSessionSurvivesAnOlderOne() throws IOException {
     Contenders contenders = startContendersInSeparatePartitions();
-    fenceNewerContender();
-    simulation.runFor(ofSeconds(10));
     simulation.getNetwork().heal();
-    simulation.runFor(ofSeconds(5));
-
-    assertThat(contenders.newer.isFenced()).isTrue();
-    assertThat(contenders.older.isAvailable()).isTrue();
-  }
-
-  @Test
-  @KnownIssue(
-      cause = "a paused survivor looks like a process that has exited",
-      failure = "the survivor is available")
-  void aFencedProcessDoesNotFenceAPausedSurvivor() throws IOException {
-    Contenders contenders = startContendersInSeparatePartitions();
-    fenceNewerContender();
+    disconnectFromPartition("newer", 0);
+    disconnectFromPartition("newer", 1);
+    simulation.runFor(ofSeconds(3));
     contenders.olderProcess.pause();
+    simulation.getNetwork().heal();
+    disconnectFromPartition("newer", 1);
     simulation.runFor(ofSeconds(3));
     contenders.olderProcess.resume();
     simulation.getNetwork().heal();
     simulation.runFor(ofSeconds(5));
-
-    assertThat(contenders.older.isAvailable()).as("the survivor is available").isTrue();
+    assertThat(contenders.older.isFenced()).isTrue();
+    assertThat(contenders.newer.isAvailable()).isTrue();
   }
 
   @Test
@@ -406,46 +392,6 @@ class OpenGuardTest {
     disconnectFromPartition("newer", 1);
     simulation.runFor(ofSeconds(2));
     return new Contenders(olderProcess, older, newer);
-  }
-
-  /** The older process takes partition 1. The newer one then reaches only partition 0. */
-  private void fenceNewerContender() {
-    simulation.getNetwork().heal();
-    disconnectFromPartition("newer", 0);
-    disconnectFromPartition("newer", 1);
-    simulation.runFor(ofSeconds(3));
-    simulation.getNetwork().heal();
-    disconnectFromPartition("newer", 1);
-  }
-
-  private void assertSurvivorStays(int statusDelayMillis) throws IOException {
-    ClusterAccess twoPartitions =
-        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
-    holder.gateway.close();
-    SimulatedProcess olderProcess = simulation.createProcess("older");
-    Gateway older = new Gateway(olderProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
-    olderProcess.start(older);
-    olderProcess.pause();
-    simulation.runFor(ofSeconds(2));
-    SimulatedProcess newerProcess = simulation.createProcess("newer");
-    disconnectFromPartition("newer", 0);
-    Gateway newer = new Gateway(newerProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
-    newerProcess.start(newer);
-    simulation.runFor(ofSeconds(1));
-    newerProcess.pause();
-    disconnectFromPartition("newer", 1);
-    olderProcess.resume();
-    simulation.runFor(ofSeconds(3));
-
-    simulation.getNetwork().heal();
-    disconnectFromPartition("newer", 1);
-    newerProcess.resume();
-    simulation.runFor(ofMillis(statusDelayMillis));
-    simulation.getNetwork().heal();
-    simulation.runFor(ofSeconds(5));
-
-    assertThat(newer.isFenced()).isTrue();
-    assertThat(older.isAvailable()).as("whether the survivor serves").isTrue();
   }
 
   private void disconnectFromPartition(String processName, int partitionIndex) {

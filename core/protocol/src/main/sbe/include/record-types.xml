@@ -19,6 +19,21 @@
   <enum name="Side" encodingType="uint8">
     <validValue name="BUY">1</validValue>
     <validValue name="SELL">2</validValue>
+    <validValue name="SELL_SHORT">3</validValue>
+  </enum>
+  <enum name="InstrumentStatus" encodingType="uint8">
+    <validValue name="ACTIVE">0</validValue>
+    <validValue name="RESTRICTED">1</validValue>
+    <validValue name="HALTED">2</validValue>
+  </enum>
+  <enum name="OrderCapacity" encodingType="uint8">
+    <validValue name="UNSPECIFIED">0</validValue>
+    <validValue name="AGENCY">1</validValue>
+    <validValue name="PRINCIPAL">2</validValue>
+    <validValue name="RISKLESS_PRINCIPAL">3</validValue>
+    <validValue name="PROPRIETARY">4</validValue>
+    <validValue name="INDIVIDUAL">5</validValue>
+    <validValue name="AGENT_FOR_MEMBER">6</validValue>
   </enum>
   <enum name="KillScope" encodingType="uint8">
     <validValue name="FIRM">1</validValue>

@@ -25,6 +25,28 @@ import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.Side;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.OrderCapacity;
+import dev.orderpipe.protocol.record.OrderType;
+import dev.orderpipe.protocol.record.TimeInForce;
+import dev.orderpipe.protocol.record.RejectSubject;
+import dev.orderpipe.protocol.record.RequestFields;
+import dev.orderpipe.protocol.record.RequestVariants;
+import dev.orderpipe.protocol.record.InstrumentStatus;
+import dev.orderpipe.protocol.record.InstrumentEncoder;
+import dev.orderpipe.protocol.record.ExposureLimitEncoder;
+import dev.orderpipe.protocol.record.ThrottleEncoder;
+import dev.orderpipe.protocol.record.VenueConfirmationEncoder;
+import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
+import dev.orderpipe.protocol.record.ReferencePriceEncoder;
+import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
 
 /**
  * A reusable request. Each method that names a request type replaces the whole content, and throws
@@ -36,39 +58,89 @@ import org.jspecify.annotations.Nullable;
  * same values is a retry, and returns the original decision. So store a request before sending it,
  * and resend it unchanged until it has a decision.
  */
-public final class Request {
+public final class Request extends CommandRequest {
   /** The trading day of a request that has none. Its ID can never be used again. */
   public static final int UNDATED = TradingDays.NONE;
 
-  private static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
-  private static final int PARTITION_OF_ACCOUNT = -1;
-
-  private final Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
   private final RequestEncoder encoder = new RequestEncoder(record);
   private final AccountQueryEncoder accountQuery =
       new AccountQueryEncoder().wrap(record, BODY_OFFSET);
 
   private final TextArgument idArgument = new TextArgument("id", Limits.MAX_ID_LENGTH);
   private final TextArgument orderIdArgument = new TextArgument("orderId", Limits.MAX_ID_LENGTH);
-  private final TextArgument symbolArgument = new TextArgument("symbol", Limits.MAX_SYMBOL_LENGTH);
-  private final TextArgument clientArgument = new TextArgument("client", Limits.MAX_ID_LENGTH);
+  private final TextArgument traderArgument = new TextArgument("trader", Limits.MAX_TRADER_LENGTH);
   private final DayArgument tradingDayArgument = new DayArgument("tradingDay");
   private final DayArgument orderDayArgument = new DayArgument("orderDay");
-  private RecordType type = RecordType.UNKNOWN;
-  private int recordLength;
-  private long account;
-  private int tradingDay;
-  private int partition;
 
-  /** Makes this an order, which is accepted if the account can cover quantity times price. */
+  /**
+   * Makes this a request of any type with an ID, without allocating. A field that the request lacks
+   * is null or 0, and an order without a price is a market order.
+   *
+   * @param quantity a whole number of shares, or any result of {@link Quantities#parse}
+   * @param priceOrAmount money, or for a price any result of {@link Prices#parse}
+   */
+  public Request setContent(
+      RecordType type,
+      long account,
+      CharSequence id,
+      @Nullable CharSequence orderId,
+      @Nullable CharSequence symbol,
+      @Nullable Side side,
+      long quantity,
+      long priceOrAmount) {
+    if (!type.hasRequestId()) {
+      throw Arguments.createError("type", "that of a request with an ID", type);
+    }
+    TextField idText = idArgument.convertText(id);
+    Side encodedSide = side == null ? Side.NULL_VAL : side;
+    Arguments.checkFields(type, orderId != null, symbol != null, encodedSide, quantity, priceOrAmount);
+    encoder.encodeRequest(
+        type,
+        account,
+        idText,
+        orderId == null ? null : orderIdArgument.convertText(orderId),
+        symbol == null ? null : symbolArgument.convertText(symbol),
+        encodedSide,
+        quantity,
+        priceOrAmount);
+    if (type == RecordType.ORDER && priceOrAmount == 0) {
+      encoder.setVariant(RequestVariants.encodeOrder(OrderType.MARKET, TimeInForce.DAY));
+    }
+    return finishRecord(type, encoder.getRecordLength() - BODY_OFFSET, account);
+  }
+
+  /** Makes this a limit order for whole shares, at a price that is money. */
   public Request setOrder(
       long account, CharSequence id, CharSequence symbol, Side side, long quantity, long price) {
-    TextField idText = idArgument.convertText(id);
     checkAtLeast("quantity", quantity, 1);
     checkAtLeast("price", price, 1);
-    Arguments.checkSide(side);
-    encoder.encodeOrder(account, idText, symbolArgument.convertText(symbol), side, quantity, price);
-    return finishRequest(RecordType.ORDER, account);
+    return setContent(RecordType.ORDER, account, id, null, symbol, side, quantity, price);
+  }
+
+  /** Makes this a limit order whose quantity and price have up to six decimals. */
+  public Request setOrder(
+      long account, CharSequence id, CharSequence symbol, Side side, BigDecimal quantity, BigDecimal price) {
+    Arguments.checkPrice("price", Prices.fromDecimal(price));
+    return setTrade(RecordType.ORDER, account, id, null, symbol, side, quantity, price);
+  }
+
+  /** Makes this a market order, which needs a fresh reference price. */
+  public Request setMarketOrder(
+      long account, CharSequence id, CharSequence symbol, Side side, BigDecimal quantity) {
+    return setTrade(RecordType.ORDER, account, id, null, symbol, side, quantity, BigDecimal.ZERO);
+  }
+
+  /** Changes an order's default of {@code DAY}; call it after setting the content. */
+  public Request setTimeInForce(TimeInForce timeInForce) {
+    OrderType orderType = RequestVariants.getOrderType(encoder.getVariant());
+    return setVariant(
+        RecordType.ORDER, "a time in force", RequestVariants.encodeOrder(orderType, timeInForce));
+  }
+
+  /** Makes this a replace of the open order {@code orderId}. {@code quantity} includes its fills. */
+  public Request setReplace(
+      long account, CharSequence id, CharSequence orderId, BigDecimal quantity, BigDecimal price) {
+    return setTrade(RecordType.REPLACE, account, id, orderId, null, null, quantity, price);
   }
 
   /** Makes this a cancel of the open order {@code orderId}. {@code id} is the cancel's own ID. */
@@ -86,25 +158,19 @@ public final class Request {
       CharSequence orderId,
       @Nullable CharSequence symbol,
       @Nullable Side side) {
-    encoder.encodeCancel(
-        account,
-        idArgument.convertText(id),
-        orderIdArgument.convertText(orderId),
-        symbol == null ? null : symbolArgument.convertText(symbol),
-        side == null ? Side.NULL_VAL : side);
-    return finishRequest(RecordType.CANCEL, account);
+    return setContent(RecordType.CANCEL, account, id, orderId, symbol, side, 0, 0);
   }
 
   /**
-   * Makes a cancel match only an order that was sent with {@code orderDay}, unless that is {@link
-   * #UNDATED}; call it after setting the content.
+   * Gives the trading day with which {@code orderId} was sent; call it after setting the content. A
+   * venue event needs it unless that was {@link #UNDATED}. A cancel or a replace then matches only
+   * an order of that day.
    */
   public Request setOrderDay(int orderDay) {
-    if (type != RecordType.CANCEL) {
-      throw new IllegalStateException("the request is not a cancel");
+    if (!type.hasOrderId()) {
+      throw new IllegalStateException("only a request that names an order has an order day");
     }
-    recordLength =
-        encoder.setOrderEpochDay(orderDayArgument.convertDay(orderDay)).getRecordLength();
+    encoder.setOrderEpochDay(orderDayArgument.convertDay(orderDay));
     return this;
   }
 
@@ -137,16 +203,60 @@ public final class Request {
       int orderDay) {
     checkAtLeast("quantity", quantity, 1);
     checkAtLeast("price", price, 1);
-    int orderEpochDay = orderDayArgument.convertDay(orderDay);
-    encoder
-        .encodeFill(
-            account,
-            idArgument.convertText(id),
-            orderIdArgument.convertText(orderId),
-            quantity,
-            price)
-        .setOrderEpochDay(orderEpochDay);
-    return finishRequest(RecordType.FILL, account);
+    return setContent(RecordType.FILL, account, id, orderId, null, null, quantity, price)
+        .setOrderDay(orderDay);
+  }
+
+  /** Makes this a fill as a cash account needs it. See {@link #setOrderDay}. */
+  public Request setFill(
+      long account, CharSequence id, CharSequence orderId, CharSequence symbol, Side side, BigDecimal quantity, BigDecimal price) {
+    return setTrade(RecordType.FILL, account, id, orderId, symbol, side, quantity, price);
+  }
+
+  /** Makes this the reversal of a fill, whose values it repeats under its own {@code id}. */
+  public Request setBust(
+      long account, CharSequence id, CharSequence orderId, CharSequence symbol, Side side, BigDecimal quantity, BigDecimal price) {
+    return setTrade(RecordType.BUST, account, id, orderId, symbol, side, quantity, price);
+  }
+
+  /** Makes this the venue's report that it has cancelled {@code orderId}, asked or not. */
+  public Request setVenueCancel(long account, CharSequence id, CharSequence orderId) {
+    return setContent(RecordType.VENUE_CANCEL, account, id, orderId, null, null, 0, 0);
+  }
+
+  /** Makes this the venue's confirmation of the replace {@code replaceId}. */
+  public Request setVenueReplace(long account, CharSequence id, CharSequence replaceId) {
+    return setContent(RecordType.VENUE_REPLACE, account, id, replaceId, null, null, 0, 0);
+  }
+
+  /** Makes this the venue's rejection of an order, of its cancel, or of a replace. */
+  public Request setVenueReject(
+      long account, CharSequence id, CharSequence orderId, RejectSubject subject) {
+    return setContent(RecordType.VENUE_REJECT, account, id, orderId, null, null, 0, 0)
+        .setVariant(RecordType.VENUE_REJECT, "a subject", subject.value());
+  }
+
+  /** Makes this the opening of {@code account}, which {@link AccountIds#parse} gives for a name. */
+  public Request setOpenAccount(long account, CharSequence id, AccountType accountType) {
+    return setIdentity(RecordType.OPEN_ACCOUNT, account, id)
+        .setVariant(RecordType.OPEN_ACCOUNT, "an account type", accountType.value());
+  }
+
+  /** Makes this a change of what {@code account} may do. */
+  public Request setAccountStatus(long account, CharSequence id, AccountStatus status) {
+    return setIdentity(RecordType.SET_ACCOUNT_STATUS, account, id)
+        .setVariant(RecordType.SET_ACCOUNT_STATUS, "a status", status.value());
+  }
+
+  /** Makes this a load of an account's balance, which may be 0. */
+  public Request setBalance(long account, CharSequence id, long amount) {
+    return setContent(RecordType.SET_BALANCE, account, id, null, null, null, 0, amount);
+  }
+
+  /** Makes this a load of a position, which is the short one if {@code side} is SELL_SHORT. */
+  public Request setPosition(
+      long account, CharSequence id, CharSequence symbol, @Nullable Side side, BigDecimal quantity) {
+    return setTrade(RecordType.SET_POSITION, account, id, null, symbol, side, quantity, BigDecimal.ZERO);
   }
 
   /** Makes this a deposit, which adds {@code amount} to the balance. */
@@ -188,110 +298,34 @@ public final class Request {
   }
 
   /**
-   * Makes this an operator's query for one of a partition's controls, or {@link Reason#NOT_FOUND}
-   * after the last one.
-   *
-   * @param cursor 0, or the {@link Control#nextCursor} of the previous result
-   */
-  public Request setControlQuery(long cursor) {
-    checkAtLeast("cursor", cursor, 0);
-    new ControlQueryEncoder().wrap(record, BODY_OFFSET).cursor(cursor);
-    return finishRecord(RecordType.CONTROL_QUERY, ControlQueryEncoder.BLOCK_LENGTH, 0);
-  }
-
-  /**
-   * Makes this an operator command that expires the open orders of one partition.
-   *
-   * @param number {@link TradingCalendar#getEndOfDayCount} + 1, so that a retry expires nothing
-   */
-  public Request setEndOfDay(int number, String operator, String cause) {
-    Arguments.checkOperatorAndCause(operator, cause);
-    EndOfDayEncoder command = new EndOfDayEncoder().wrap(record, BODY_OFFSET);
-    command.number(number).tradingDay(0).operator(operator).cause(cause);
-    return finishRecord(RecordType.END_OF_DAY, command.encodedLength(), 0);
-  }
-
-  /**
-   * Makes this an operator command that engages or releases a kill switch in one partition.
-   *
-   * @param target the account, the gateway ID, or 0 for the firm
-   */
-  public Request setKillSwitch(
-      KillScope scope, long target, boolean engaged, String operator, String cause) {
-    Arguments.checkOperatorAndCause(operator, cause);
-    KillSwitchEncoder command = new KillSwitchEncoder().wrap(record, BODY_OFFSET);
-    command.scope(scope).target(target).engaged(Flags.encode(engaged));
-    command.operator(operator).cause(cause);
-    return finishRecord(
-        RecordType.KILL_SWITCH, command.encodedLength(), scope == KillScope.ACCOUNT ? target : 0);
-  }
-
-  /**
-   * Makes this an operator command that sets the kill switch of {@code client} in one partition.
-   */
-  public Request setClientKillSwitch(
-      String client, boolean engaged, String operator, String cause) {
-    TextField name = clientArgument.convertText(client);
-    Arguments.checkTextLength("cause", cause, Limits.MAX_CLIENT_SWITCH_CAUSE_BYTES);
-    setKillSwitch(KillScope.CLIENT, 0, engaged, operator, cause);
-    setRecordLength(name.encodeTo(record, recordLength));
-    return this;
-  }
-
-  /**
-   * Makes this an operator command that limits single orders in one partition. A maximum of 0 is
-   * not set.
-   *
-   * @param account the account, or 0 for the firm default
-   */
-  public Request setOrderLimit(
-      long account, long maxQuantity, long maxValue, String operator, String cause) {
-    checkAtLeast("maxQuantity", maxQuantity, 0);
-    checkAtLeast("maxValue", maxValue, 0);
-    Arguments.checkOperatorAndCause(operator, cause);
-    OrderLimitEncoder command = new OrderLimitEncoder().wrap(record, BODY_OFFSET);
-    command.account(account).maxQuantity(maxQuantity).maxValue(maxValue);
-    command.operator(operator).cause(cause);
-    return finishRecord(RecordType.ORDER_LIMIT, command.encodedLength(), account);
-  }
-
-  /**
-   * Makes this an operator command that adds accounts, or sets the ceiling of open orders, in one
-   * partition. A value of 0 changes nothing. {@code gatewayCount} is for the audit only: a gateway
-   * needs just its key.
-   */
-  public Request setResize(
-      long accountCount, int gatewayCount, long maxOpenOrders, String operator, String cause) {
-    checkRange("accountCount", accountCount, 0, Limits.MAX_ACCOUNTS);
-    checkRange("gatewayCount", gatewayCount, 0, Limits.MAX_GATEWAY_ID);
-    checkRange("maxOpenOrders", maxOpenOrders, 0, Limits.MAX_OPEN_ORDERS);
-    Arguments.checkOperatorAndCause(operator, cause);
-    ResizeEncoder command = new ResizeEncoder().wrap(record, BODY_OFFSET);
-    command.accountCount(accountCount).gatewayCount(gatewayCount).maxOpenOrders(maxOpenOrders);
-    command.operator(operator).cause(cause);
-    return finishRecord(RecordType.RESIZE, command.encodedLength(), 0);
-  }
-
-  /**
-   * Makes this an operator command that asks one partition to activate {@code version}. It is
-   * accepted in any case, and takes effect only if every node supports that version.
-   */
-  public Request setActivateVersion(int version, String operator, String cause) {
-    checkRange("version", version, 1, VersionRange.MAX_VERSION);
-    Arguments.checkOperatorAndCause(operator, cause);
-    ActivateVersionEncoder command = new ActivateVersionEncoder().wrap(record, BODY_OFFSET);
-    command.version((short) version).operator(operator).cause(cause);
-    return finishRecord(RecordType.ACTIVATE_VERSION, command.encodedLength(), 0);
-  }
-
-  /**
    * Names the authenticated client of a request that has an ID; call it after setting the content.
    * The audit shows the name, its kill switch applies, and another named client's use of the ID is
    * a conflict.
    */
   public Request setClient(CharSequence client) {
     checkHasId("a client");
-    recordLength = encoder.setClient(clientArgument.convertText(client)).getRecordLength();
+    encoder.setClient(clientArgument.convertText(client));
+    return this;
+  }
+
+  /** Adds the sender's time for the audit. Like the next two, it is not one of the values. */
+  public Request setTransactTimeMicros(long epochMicros) {
+    checkHasId("a transact time");
+    encoder.setTransactTimeMicros(epochMicros);
+    return this;
+  }
+
+  /** Adds the name of the trader for the audit. */
+  public Request setTrader(CharSequence trader) {
+    checkHasId("a trader");
+    encoder.setTrader(traderArgument.convertText(trader));
+    return this;
+  }
+
+  /** Adds the capacity in which the firm acts for the audit. */
+  public Request setCapacity(OrderCapacity capacity) {
+    checkHasId("a capacity");
+    encoder.setCapacity(capacity);
     return this;
   }
 
@@ -316,47 +350,12 @@ public final class Request {
    * Flags a FIX resend, whose sender may have changed the time that determines its date; call it
    * after setting the content. If the request is unknown in its date, but equals one of the
    * previous date, it is rejected as {@link Reason#POSSIBLE_DUPLICATE}. The flag is not one of its
-   * values.
+   * values. A dated order status query with the flag searches that previous date instead.
    */
   public Request setPossibleResend(boolean isPossibleResend) {
     checkHasId("a resend flag");
     encoder.setPossibleResend(isPossibleResend);
     return this;
-  }
-
-  /**
-   * Addresses an operator command that names no account; call it after setting the content. Such a
-   * command has to be submitted to each partition.
-   */
-  public Request setPartition(int partition) {
-    if (!isPartitionWideCommand()) {
-      throw new IllegalStateException("the request's account determines its partition");
-    }
-    checkAtLeast("partition", partition, 0);
-    this.partition = partition;
-    return this;
-  }
-
-  int selectPartition(int partitionCount) {
-    if (recordLength == 0) {
-      throw new IllegalArgumentException("the request has no content");
-    }
-    if (partition != PARTITION_OF_ACCOUNT) {
-      return Objects.checkIndex(partition, partitionCount);
-    }
-    if (partitionCount > 1 && isPartitionWideCommand()) {
-      throw new IllegalArgumentException("a command that names no account needs a partition");
-    }
-    return Partitions.getPartition(account, partitionCount);
-  }
-
-  /** Returns the encoded record, which starts at offset 0. */
-  Buffer getRecord() {
-    return record;
-  }
-
-  int getTradingDay() {
-    return tradingDay;
   }
 
   private void checkHasId(String property) {
@@ -365,35 +364,32 @@ public final class Request {
     }
   }
 
-  private boolean isPartitionWideCommand() {
-    return account == 0 && type.getSender() == RecordType.Sender.OPERATOR;
-  }
-
   private Request setIdentity(RecordType type, long account, CharSequence id) {
-    encoder.encodeIdentity(type, account, idArgument.convertText(id));
-    return finishRequest(type, account);
+    return setContent(type, account, id, null, null, null, 0, 0);
   }
 
   private Request setAmount(RecordType type, long account, CharSequence id, long amount) {
     checkAtLeast("amount", amount, 1);
-    encoder.encodeTransfer(type, account, idArgument.convertText(id), amount);
-    return finishRequest(type, account);
+    return setContent(type, account, id, null, null, null, 0, amount);
   }
 
-  private Request finishRequest(RecordType type, long account) {
-    return finishRecord(type, encoder.getRecordLength() - BODY_OFFSET, account);
+  private Request setTrade(
+      RecordType type,
+      long account,
+      CharSequence id,
+      @Nullable CharSequence orderId,
+      @Nullable CharSequence symbol,
+      @Nullable Side side,
+      BigDecimal quantity,
+      BigDecimal price) {
+    return setContent(type, account, id, orderId, symbol, side, Quantities.fromDecimal(quantity), Prices.fromDecimal(price));
   }
 
-  private void setRecordLength(int length) {
-    recordLength = BatchLayout.putRecordHeader(record, 0, type.getCode(), length - BODY_OFFSET);
-  }
-
-  private Request finishRecord(RecordType type, int bodyLength, long account) {
-    this.type = type;
-    setRecordLength(BODY_OFFSET + bodyLength);
-    this.account = account;
-    tradingDay = UNDATED;
-    partition = PARTITION_OF_ACCOUNT;
+  private Request setVariant(RecordType requiredType, String property, int variant) {
+    if (type != requiredType) {
+      throw new IllegalStateException("only the type " + requiredType + " has " + property);
+    }
+    encoder.setVariant(variant);
     return this;
   }
 }

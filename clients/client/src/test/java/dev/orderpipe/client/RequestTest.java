@@ -53,7 +53,7 @@ class RequestTest {
                 LONGEST_ID,
                 true,
                 LONGEST_OPERATOR,
-                "c".repeat(Limits.MAX_CLIENT_SWITCH_CAUSE_BYTES)),
+                "c".repeat(Limits.MAX_SHORT_CAUSE_BYTES)),
         new Request().setAccountQuery(1),
         new Request().setDecisionQuery(1, LONGEST_ID),
         new Request().setEndOfDay(1, LONGEST_OPERATOR, LONGEST_CAUSE),

@@ -13,14 +13,19 @@ public final class Limits {
   public static final int MAX_OPEN_ORDERS = 1_000_000_000;
   public static final int MAX_ID_LENGTH = 64;
   public static final int MAX_SYMBOL_LENGTH = 24;
+  public static final int MAX_TRADER_LENGTH = 32;
+  public static final int MAX_MULTIPLIER = 1_000_000;
 
   /** The UTF-8 lengths of the operator name and the cause that an operator command records. */
   public static final int MAX_OPERATOR_BYTES = 64;
 
   public static final int MAX_CAUSE_BYTES = 160;
 
-  /** A client's kill switch also holds the client's name. */
-  public static final int MAX_CLIENT_SWITCH_CAUSE_BYTES = 112;
+  /** The limit in a command that also holds a client's name or a symbol. */
+  public static final int MAX_SHORT_CAUSE_BYTES = 112;
+
+  /** In an order limit, -1 leaves a value as it is, and in an exposure limit it means none. */
+  public static final int UNSPECIFIED = -1;
 
   /**
    * How far a session may send beyond its oldest unanswered request. The reply stage keeps as many

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable batch of this build's requests, as a release would have logged them without a day. */
 final class LegacyRequests {
-  /** Stands for every symbol that a release could not express. It is valid, and improbable. */
+  /** Stands for every symbol, side and variant that a release could not express. It is valid, and improbable. */
   private static final long OTHER_SYMBOL = FieldRules.encodeSymbol("........");
 
   private static final int GATEWAY_ID = 1;
@@ -47,9 +47,19 @@ final class LegacyRequests {
     return reader.wrap(buffer, 0, batch.getLength());
   }
 
-  /** Appends the valid {@code request}, unless no release had its type. Returns whether it did. */
+  static boolean isReleasedType(RecordType type) {
+    return findReleasedType(type) != null;
+  }
+
+  /**
+   * Appends the valid {@code request}, or a fill that names the same order if no release had its
+   * type. Returns false if it does neither.
+   */
   boolean tryAppend(RequestReader request) {
-    LegacyRecordType type = findLegacyType(request.getType());
+    LegacyRecordType type = findReleasedType(request.getType());
+    if (type == null && request.getType().hasOrderId()) {
+      type = LegacyRecordType.FILL;
+    }
     if (type == null) {
       return false;
     }
@@ -87,12 +97,12 @@ final class LegacyRequests {
       case ORDER -> {
         buffer.putByte(offset + OrderEncoder.sideEncodingOffset(), getSideCode(request));
         buffer.putLong(offset + OrderEncoder.symbolEncodingOffset(), getSymbol(request));
-        buffer.putLong(offset + OrderEncoder.quantityEncodingOffset(), request.getQuantity());
-        buffer.putLong(offset + OrderEncoder.priceEncodingOffset(), request.getPrice());
+        buffer.putLong(offset + OrderEncoder.quantityEncodingOffset(), convertNumber(request.getQuantity()));
+        buffer.putLong(offset + OrderEncoder.priceEncodingOffset(), convertNumber(request.getPrice()));
       }
       case FILL -> {
-        buffer.putLong(offset + FillEncoder.quantityEncodingOffset(), request.getQuantity());
-        buffer.putLong(offset + FillEncoder.priceEncodingOffset(), request.getPrice());
+        buffer.putLong(offset + FillEncoder.quantityEncodingOffset(), convertNumber(request.getQuantity()));
+        buffer.putLong(offset + FillEncoder.priceEncodingOffset(), convertNumber(request.getPrice()));
         buffer.putInt(offset + FillEncoder.orderDayEncodingOffset(), 0);
       }
       case DEPOSIT, WITHDRAWAL, SETTLEMENT ->
@@ -102,7 +112,13 @@ final class LegacyRequests {
   }
 
   private static byte getSideCode(RequestReader request) {
-    return (byte) (request.getSideCode() == 0 ? Side.NULL_VAL.value() : request.getSideCode());
+    int code = Math.min(request.getSideCode(), Side.SELL.value());
+    return (byte) (code == 0 ? Side.NULL_VAL.value() : code);
+  }
+
+  /** Replaces a fractional or absent quantity or price by a valid, improbable one. */
+  private static long convertNumber(long value) {
+    return value > 0 ? value : Long.MAX_VALUE - 1;
   }
 
   private static long getSymbol(RequestReader request) {
@@ -110,10 +126,11 @@ final class LegacyRequests {
     boolean isExpressible =
         symbol.getLength() == 0
             || (symbol.getLength() <= Long.BYTES && FieldRules.isValidSymbol(symbol.getWord(0)));
-    return isExpressible ? symbol.getWord(0) : OTHER_SYMBOL;
+    boolean hasNewValue = request.getVariant() != 0 || request.getSideCode() > Side.SELL.value();
+    return isExpressible && !hasNewValue ? symbol.getWord(0) : OTHER_SYMBOL;
   }
 
-  private static @Nullable LegacyRecordType findLegacyType(RecordType type) {
+  private static @Nullable LegacyRecordType findReleasedType(RecordType type) {
     return switch (type) {
       case ORDER -> LegacyRecordType.ORDER;
       case CANCEL -> LegacyRecordType.CANCEL;

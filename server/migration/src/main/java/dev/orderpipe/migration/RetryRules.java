@@ -66,7 +66,7 @@ final class RetryRules implements MigratedRequests {
 
   @Override
   public long findOriginalSequence(int index) {
-    Entry entry = selectRequest(index) ? search.findEntry() : null;
+    Entry entry = selectReleasedRequest(index) ? search.findEntry() : null;
     boolean isQuery = request.getType() == RecordType.DECISION_QUERY;
     return entry != null && (isQuery || entry.hasEqualValues()) && isOfDay(entry)
         ? entry.sequence()
@@ -75,7 +75,7 @@ final class RetryRules implements MigratedRequests {
 
   @Override
   public @Nullable Reason findReason(int index) {
-    if (!selectRequest(index)) {
+    if (!selectReleasedRequest(index)) {
       return null;
     }
     if (isExpiredDate(request.getEpochDay())) {
@@ -105,17 +105,17 @@ final class RetryRules implements MigratedRequests {
     }
     return switch (request.getType()) {
       case ORDER_STATUS_QUERY -> findQueriedEntry() != null;
-      case CANCEL ->
+      case CANCEL, REPLACE ->
           (search.keysOrdersBySequence() || namesOpenDayByNumber()) && findOpenDayOrder() != 0;
-      case FILL ->
+      case FILL, BUST, VENUE_CANCEL, VENUE_REPLACE, VENUE_REJECT ->
           findOpenDayOrder() != 0
-              && (request.getOrderEpochDay() >= upgrade.lastDay() || !search.isOrderAmbiguous());
+              && (request.getOrderEpochDay() >= upgrade.lastDay() || namesOpenDayByNumber() || !search.isOrderAmbiguous());
       default -> false;
     };
   }
 
   @Override
-  public void appendOrderRequest(int index, BatchWriter output) {
+  public void appendOrderRequest(int index, Buffer planned, int plannedOffset, BatchWriter output) {
     selectRequest(index);
     Entry queried = request.getType() == RecordType.ORDER_STATUS_QUERY ? findQueriedEntry() : null;
     long sequence = queried == null ? findOpenDayOrder() : queried.sequence();
@@ -134,23 +134,7 @@ final class RetryRules implements MigratedRequests {
           Reason.NOT_FOUND);
       return;
     }
-    TextField symbol = request.getSymbol();
-    ForwardedRequest.append(
-        output,
-        request.getType() == RecordType.FILL ? RecordType.NEW_FILL : RecordType.NEW_CANCEL,
-        request.getAccount(),
-        keyHigh,
-        keyLow,
-        TradingDays.NONE,
-        /* isOrderDay= */ true,
-        /* isPermanent= */ request.getEpochDay() == TradingDays.NONE,
-        request.getQuantity(),
-        request.getPriceOrAmount(),
-        request.getSideCode(),
-        symbol.getBuffer(),
-        symbol.getOffset(),
-        symbol.getLength(),
-        /* clientHash= */ 0);
+    ForwardedRequest.appendWithUndatedOrder(output, planned, plannedOffset, keyHigh, keyLow);
   }
 
   private void planBatch(BatchReader batch) {
@@ -179,7 +163,7 @@ final class RetryRules implements MigratedRequests {
     return mayBeRetry()
         || search.keysOrdersBySequence()
         || namesOpenDayByNumber()
-        || (request.getType() == RecordType.FILL && mayNameOpenDayOrder());
+        || (request.getType().isVenueEvent() && mayNameOpenDayOrder());
   }
 
   /** Returns whether the record was searched, and makes it the current one. */
@@ -190,6 +174,11 @@ final class RetryRules implements MigratedRequests {
     search.select(searchIndexes.getInt(index));
     request.wrap(buffer, recordOffsets.getInt(index));
     return true;
+  }
+
+  /** Another type is searched only for the order that it names. */
+  private boolean selectReleasedRequest(int index) {
+    return selectRequest(index) && LegacyRequests.isReleasedType(request.getType());
   }
 
   /** An undated request has the day 0. */
@@ -248,7 +237,7 @@ final class RetryRules implements MigratedRequests {
   }
 
   private boolean namesUndatedOrder() {
-    return request.getType() == RecordType.CANCEL
+    return !request.getType().isVenueEvent()
         && request.getOrderEpochDay() == TradingDays.UNDATED_ORDER_EPOCH_DAY;
   }
 

@@ -72,6 +72,13 @@ public final class BatchWriter {
     buffer.putShort(runCountOffset, (short) ++runRecordCount);
   }
 
+  /** Makes the last record, which starts at {@code recordOffset}, end at {@code endOffset}. */
+  void extendRecord(int recordOffset, int endOffset) {
+    buffer.putByte(
+        recordOffset, (byte) (endOffset - recordOffset - BatchLayout.RECORD_HEADER_BYTES));
+    length = endOffset;
+  }
+
   public void appendRecord(int type, Buffer body, int bodyOffset, int bodyLength) {
     buffer.putBytes(getBodyOffset(), body, bodyOffset, bodyLength);
     endRecord(type, bodyLength);

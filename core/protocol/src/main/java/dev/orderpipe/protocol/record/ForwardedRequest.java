@@ -15,12 +15,14 @@ import java.util.Arrays;
  * <pre>
  * descriptor     2 bytes   the lengths of the three numbers, the side, and flags
  * epochDay       2 bytes   the request's date or its order_day; 0 for none
- * order key     12 bytes   only in an order, a cancel and a fill
+ * order key     12 bytes   only in an order and the types that name one
  * account        0 to 8 bytes, like the next two, without leading zero bytes
  * quantity
  * priceOrAmount
  * clientHash     8 bytes   only with HAS_CLIENT
- * symbol         the remaining 0 to 24 bytes
+ * symbol         0 to 24 bytes
+ * own key, day  14 bytes   only in a replace
+ * variant        1 byte    only with HAS_EXTENSION, which a replace always has
  * </pre>
  */
 public final class ForwardedRequest {
@@ -29,13 +31,15 @@ public final class ForwardedRequest {
   private static final int DAY_OFFSET = 2;
   private static final int KEY_OFFSET = 4;
   private static final int KEY_BYTES = 12;
+  private static final int OWN_IDENTITY_BYTES = KEY_BYTES + Short.BYTES;
 
   // The longest bodies.
   static final int MAX_TRANSFER_BYTES = KEY_OFFSET + 2 * Long.BYTES;
-  static final int MAX_FILL_BYTES = KEY_OFFSET + KEY_BYTES + 3 * Long.BYTES;
   static final int MAX_CANCEL_BYTES =
       KEY_OFFSET + KEY_BYTES + Long.BYTES + Limits.MAX_SYMBOL_LENGTH;
-  static final int MAX_ORDER_BYTES = MAX_CANCEL_BYTES + 3 * Long.BYTES;
+  static final int MAX_FILL_BYTES = MAX_CANCEL_BYTES + 2 * Long.BYTES;
+  static final int MAX_ORDER_BYTES = MAX_FILL_BYTES + Long.BYTES + 1;
+  static final int MAX_REPLACE_BYTES = MAX_ORDER_BYTES + OWN_IDENTITY_BYTES;
 
   // The descriptor. A length code is the number of bytes, except that 7 stands for 8.
   private static final int LENGTH_BITS = 3;
@@ -45,15 +49,25 @@ public final class ForwardedRequest {
   private static final int IS_PERMANENT = 1 << 11;
   private static final int HAS_CLIENT = 1 << 12;
   private static final int IS_ORDER_DAY = 1 << 13;
+  private static final int HAS_EXTENSION = 1 << 14;
 
   // The codes of the types. Those with an order key come first.
   public static final int ORDER_CODE = 60;
   public static final int CANCEL_CODE = 61;
   public static final int FILL_CODE = 62;
+  public static final int REPLACE_CODE = 63;
+  public static final int BUST_CODE = 64;
+  public static final int VENUE_CANCEL_CODE = 65;
+  public static final int VENUE_REPLACE_CODE = 66;
+  public static final int VENUE_REJECT_CODE = 67;
   static final int DEPOSIT_CODE = 70;
   static final int WITHDRAWAL_CODE = 71;
   static final int SETTLEMENT_CODE = 72;
   static final int MASS_CANCEL_CODE = 73;
+  static final int OPEN_ACCOUNT_CODE = 74;
+  static final int SET_ACCOUNT_STATUS_CODE = 75;
+  static final int SET_BALANCE_CODE = 76;
+  static final int SET_POSITION_CODE = 77;
   private static final int END_CODE = 80;
 
   /** With the epoch day in its upper half. */
@@ -65,6 +79,10 @@ public final class ForwardedRequest {
   private long quantity;
   private long priceOrAmount;
   private long clientHash;
+  private int variant;
+  private long ownKeyHigh;
+  private int ownKeyLow;
+  private int ownEpochDay;
   private int symbolLength;
   private long firstSymbolWord;
   private final long[] longSymbolWords = new long[SYMBOL_WORD_COUNT];
@@ -75,9 +93,9 @@ public final class ForwardedRequest {
    *
    * @param keyHigh with {@code keyLow}, the secret hash of the account and the order's ID
    * @param epochDay the request's date as sent, or its {@code order_day} if {@code isOrderDay}
-   * @param isOrderDay true for a fill, and for a cancel that has an {@code order_day}
+   * @param isOrderDay true for a venue event, and for a cancel or a replace with an {@code order_day}
    * @param isPermanent whether the permanent index holds the request
-   * @param clientHash is used only by an order
+   * @param clientHash is used only by an order and a replace
    */
   public static void append(
       BatchWriter output,
@@ -100,7 +118,7 @@ public final class ForwardedRequest {
     int accountCode = encodeLength(account);
     int quantityCode = encodeLength(quantity);
     int priceCode = encodeLength(priceOrAmount);
-    boolean hasClient = clientHash != 0 && type == RecordType.NEW_ORDER;
+    boolean hasClient = clientHash != 0 && (type == RecordType.NEW_ORDER || type == RecordType.NEW_REPLACE);
     int descriptor =
         accountCode
             | (quantityCode << LENGTH_BITS)
@@ -123,6 +141,45 @@ public final class ForwardedRequest {
     offset += hasClient ? Long.BYTES : 0;
     copySymbol(symbol.byteArray(), symbolOffset, symbolLength, target, offset);
     output.endRecord(type.getCode(), offset + symbolLength - bodyOffset);
+  }
+
+  /**
+   * Completes the last record of {@code output}, which starts at {@code recordOffset}, if it is a
+   * replace or has a {@linkplain RequestVariants variant}. Only a replace uses the own key and day.
+   */
+  public static void appendExtension(
+      BatchWriter output,
+      int recordOffset,
+      int variant,
+      long ownKeyHigh,
+      int ownKeyLow,
+      int ownEpochDay) {
+    Buffer target = output.getBuffer();
+    int bodyOffset = recordOffset + BatchLayout.RECORD_HEADER_BYTES;
+    target.putInt(bodyOffset, target.getInt(bodyOffset) | HAS_EXTENSION);
+    int offset = output.getLength();
+    if (BatchLayout.getRecordType(target, recordOffset) == REPLACE_CODE) {
+      target.putLong(offset, ownKeyHigh);
+      target.putInt(offset + Long.BYTES, ownKeyLow);
+      target.putShort(offset + KEY_BYTES, (short) ownEpochDay);
+      offset += OWN_IDENTITY_BYTES;
+    }
+    target.putByte(offset, (byte) variant);
+    output.extendRecord(recordOffset, offset + 1);
+  }
+
+  /** Appends a copy of a record with an order key, which names this undated order instead. */
+  public static void appendWithUndatedOrder(
+      BatchWriter output, Buffer source, int recordOffset, long keyHigh, int keyLow) {
+    Buffer target = output.getBuffer();
+    int bodyOffset = output.getBodyOffset();
+    int bodyLength =
+        BatchLayout.getRecordLength(source, recordOffset) - BatchLayout.RECORD_HEADER_BYTES;
+    target.putBytes(bodyOffset, source, recordOffset + BatchLayout.RECORD_HEADER_BYTES, bodyLength);
+    target.putInt(bodyOffset, (char) target.getShort(bodyOffset) | IS_ORDER_DAY);
+    target.putLong(bodyOffset + KEY_OFFSET, keyHigh);
+    target.putInt(bodyOffset + KEY_OFFSET + Long.BYTES, keyLow);
+    output.endRecord(BatchLayout.getRecordType(source, recordOffset), bodyLength);
   }
 
   /** Returns whether {@code typeCode} is that of a forwarded request. */
@@ -171,6 +228,10 @@ public final class ForwardedRequest {
     if ((header & HAS_CLIENT) != 0) {
       clientHash = ByteArrays.getLong(source, offset);
       offset += Long.BYTES;
+    }
+    variant = 0;
+    if ((header & HAS_EXTENSION) != 0) {
+      endOffset = readExtension(source, endOffset, input.getType());
     }
     symbolLength = endOffset - offset;
     if (symbolLength <= Long.BYTES) {
@@ -222,6 +283,25 @@ public final class ForwardedRequest {
     return clientHash;
   }
 
+  /** See {@link RequestVariants}. */
+  public int getVariant() {
+    return variant;
+  }
+
+  /** With {@link #getOwnKeyLow}, the key of a replace's own ID. Arbitrary for another type. */
+  public long getOwnKeyHigh() {
+    return ownKeyHigh;
+  }
+
+  public int getOwnKeyLow() {
+    return ownKeyLow;
+  }
+
+  /** Returns the date with which a replace was sent, or 0. Arbitrary for another type. */
+  public int getOwnEpochDay() {
+    return ownEpochDay;
+  }
+
   public int getSymbolLength() {
     return symbolLength;
   }
@@ -232,6 +312,19 @@ public final class ForwardedRequest {
       return longSymbolWords[index];
     }
     return index == 0 ? firstSymbolWord : 0;
+  }
+
+  /** Returns the extension's offset. */
+  private int readExtension(byte[] source, int endOffset, int typeCode) {
+    variant = source[endOffset - 1];
+    if (typeCode != REPLACE_CODE) {
+      return endOffset - 1;
+    }
+    int offset = endOffset - 1 - OWN_IDENTITY_BYTES;
+    ownKeyHigh = ByteArrays.getLong(source, offset);
+    ownKeyLow = ByteArrays.getInt(source, offset + Long.BYTES);
+    ownEpochDay = (char) ByteArrays.getShort(source, offset + KEY_BYTES);
+    return offset;
   }
 
   private void readLongSymbol(byte[] source, int offset) {

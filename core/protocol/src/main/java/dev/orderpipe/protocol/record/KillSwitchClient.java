@@ -4,7 +4,7 @@ import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import java.nio.charset.StandardCharsets;
 
-/** The length-prefixed name that follows the cause in a kill switch of the scope {@code CLIENT}. */
+/** The client's name that follows the cause in a throttle, or a kill switch of the scope {@code CLIENT}. */
 public final class KillSwitchClient {
   private KillSwitchClient() {}
 
@@ -19,7 +19,7 @@ public final class KillSwitchClient {
 
   /** Returns the offset of the name's length byte. */
   public static int getNameOffset(BatchReader input) {
-    return RecordValidator.skipOperatorAndCause(input);
+    return CommandValidator.skipTexts(input, 2);
   }
 
   /** Returns the non-zero hash that stands for the name whose length byte is at {@code offset}. */

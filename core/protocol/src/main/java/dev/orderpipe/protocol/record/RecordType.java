@@ -21,11 +21,20 @@ public enum RecordType {
   CANCEL(2, ID | ORDER_ID, SIDE | SYMBOL | ORDER_DAY),
   DEPOSIT(3, ID | AMOUNT, 0),
   WITHDRAWAL(6, ID | AMOUNT, 0),
-  FILL(7, ID | ORDER_ID | QUANTITY | PRICE, ORDER_DAY),
+  FILL(7, ID | ORDER_ID | QUANTITY | PRICE, SIDE | SYMBOL | ORDER_DAY),
   SETTLEMENT(8, ID | AMOUNT, 0),
   MASS_CANCEL(9, ID, 0),
   DECISION_QUERY(5, ID, 0),
   ORDER_STATUS_QUERY(13, ID, 0),
+  REPLACE(80, ID | ORDER_ID | QUANTITY | PRICE, SIDE | SYMBOL | ORDER_DAY),
+  BUST(81, ID | ORDER_ID | QUANTITY | PRICE, SIDE | SYMBOL | ORDER_DAY),
+  VENUE_CANCEL(82, ID | ORDER_ID, ORDER_DAY),
+  VENUE_REPLACE(83, ID | ORDER_ID, ORDER_DAY),
+  VENUE_REJECT(84, ID | ORDER_ID, ORDER_DAY),
+  OPEN_ACCOUNT(85, ID, 0),
+  SET_ACCOUNT_STATUS(86, ID, 0),
+  SET_BALANCE(87, ID, AMOUNT),
+  SET_POSITION(88, ID | SYMBOL, QUANTITY | SIDE),
 
   // commands.xml
   ACCOUNT_QUERY(AccountQueryEncoder.TEMPLATE_ID, AccountQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
@@ -35,6 +44,13 @@ public enum RecordType {
   CONTROL_QUERY(ControlQueryEncoder.TEMPLATE_ID, ControlQueryEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   ACTIVATE_VERSION(
       ActivateVersionEncoder.TEMPLATE_ID, ActivateVersionEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  REFERENCE_PRICE(ReferencePriceEncoder.TEMPLATE_ID, ReferencePriceEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  GATEWAY_REJECTION(GatewayRejectionEncoder.TEMPLATE_ID, GatewayRejectionEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  INSTRUMENT(InstrumentEncoder.TEMPLATE_ID, InstrumentEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  EXPOSURE_LIMIT(ExposureLimitEncoder.TEMPLATE_ID, ExposureLimitEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  THROTTLE(ThrottleEncoder.TEMPLATE_ID, ThrottleEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  VENUE_CONFIRMATION(VenueConfirmationEncoder.TEMPLATE_ID, VenueConfirmationEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  MAX_PRICE_AGE(MaxPriceAgeEncoder.TEMPLATE_ID, MaxPriceAgeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   RESIZE(ResizeEncoder.TEMPLATE_ID, ResizeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
 
   // control-entries.xml
@@ -75,6 +91,15 @@ public enum RecordType {
   NEW_WITHDRAWAL(ForwardedRequest.WITHDRAWAL_CODE, 0, Sender.STAGE),
   NEW_SETTLEMENT(ForwardedRequest.SETTLEMENT_CODE, 0, Sender.STAGE),
   NEW_MASS_CANCEL(ForwardedRequest.MASS_CANCEL_CODE, 0, Sender.STAGE),
+  NEW_REPLACE(ForwardedRequest.REPLACE_CODE, 0, Sender.STAGE),
+  NEW_BUST(ForwardedRequest.BUST_CODE, 0, Sender.STAGE),
+  NEW_VENUE_CANCEL(ForwardedRequest.VENUE_CANCEL_CODE, 0, Sender.STAGE),
+  NEW_VENUE_REPLACE(ForwardedRequest.VENUE_REPLACE_CODE, 0, Sender.STAGE),
+  NEW_VENUE_REJECT(ForwardedRequest.VENUE_REJECT_CODE, 0, Sender.STAGE),
+  NEW_OPEN_ACCOUNT(ForwardedRequest.OPEN_ACCOUNT_CODE, 0, Sender.STAGE),
+  NEW_SET_ACCOUNT_STATUS(ForwardedRequest.SET_ACCOUNT_STATUS_CODE, 0, Sender.STAGE),
+  NEW_SET_BALANCE(ForwardedRequest.SET_BALANCE_CODE, 0, Sender.STAGE),
+  NEW_SET_POSITION(ForwardedRequest.SET_POSITION_CODE, 0, Sender.STAGE),
 
   // stage-outputs.xml
   ORDER_QUERY(OrderQueryEncoder.TEMPLATE_ID, OrderQueryEncoder.BLOCK_LENGTH, Sender.STAGE),
@@ -160,13 +185,32 @@ public enum RecordType {
     return (requiredFields & ORDER_ID) != 0;
   }
 
+  /** Returns whether this type reports a venue's fact. Those have a key space of their own. */
+  public boolean isVenueEvent() {
+    return this == FILL
+        || this == BUST
+        || this == VENUE_CANCEL
+        || this == VENUE_REPLACE
+        || this == VENUE_REJECT;
+  }
+
   /** Returns the length of the longest body, other than a copy, that a stage emits for it. */
   public int getMaxOutputBytes() {
     return MAX_OUTPUT_BYTES[code];
   }
 
+  /** Returns whether this type must have one of the {@link RequestFields}. */
+  public boolean requiresField(int field) {
+    return (requiredFields & field) != 0;
+  }
+
+  /** Returns whether this type must or may have one of the {@link RequestFields}. */
+  public boolean allowsField(int field) {
+    return ((requiredFields | optionalFields) & field) != 0;
+  }
+
   /** Returns whether a request of this type may have exactly these {@link RequestFields}. */
-  boolean matchesFields(int presentFields) {
+  public boolean matchesFields(int presentFields) {
     return (presentFields & ~optionalFields) == requiredFields;
   }
 }

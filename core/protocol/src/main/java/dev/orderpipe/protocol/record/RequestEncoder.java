@@ -1,5 +1,9 @@
 package dev.orderpipe.protocol.record;
 
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_VARIANT;
 import static dev.orderpipe.protocol.record.RequestLayout.DESCRIPTOR_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.EPOCH_DAY_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.HAS_OPTIONS;
@@ -20,17 +24,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one request, with its record header, at offset 0 of a buffer; see {@link RequestLayout}.
  * Each {@code encode} method replaces the whole record, and the setters then change it, in any
- * order. It checks no value. Not thread-safe.
+ * order. It checks only the length of the record. Not thread-safe.
  */
 public final class RequestEncoder {
   private static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
 
   private final Buffer record;
   private final TextField client = new TextField();
+  private final TextField trader = new TextField();
   private int typeCode;
   private int descriptor;
   private int optionsOffset;
   private int orderEpochDay;
+  private int variant;
+  private long transactTimeMicros;
+  private int capacityCode;
 
   public RequestEncoder() {
     this(new Buffer(BatchLayout.MAX_RECORD_BYTES));
@@ -41,31 +49,51 @@ public final class RequestEncoder {
     this.record = record;
   }
 
+  /**
+   * Encodes a request of any type. A field that it lacks is 0, null or {@code NULL_VAL}.
+   *
+   * @param orderId is null unless the type {@linkplain RecordType#hasOrderId has one}
+   */
+  public RequestEncoder encodeRequest(
+      RecordType type,
+      long account,
+      TextField id,
+      @Nullable TextField orderId,
+      @Nullable TextField symbol,
+      Side side,
+      long quantity,
+      long priceOrAmount) {
+    int offset = beginRecord(type, id);
+    if (orderId != null) {
+      offset = IdCodec.encodeId(orderId, record, offset);
+    }
+    offset = putNumbers(offset, account, quantity, priceOrAmount);
+    return endFields(putInstrument(offset, symbol, side));
+  }
+
   public RequestEncoder encodeOrder(
       long account, TextField id, TextField symbol, Side side, long quantity, long price) {
-    int offset = putNumbers(beginRecord(RecordType.ORDER, id), account, quantity, price);
-    return endFields(putInstrument(offset, symbol, side));
+    return encodeRequest(RecordType.ORDER, account, id, null, symbol, side, quantity, price);
   }
 
   /** A null {@code symbol} and the side {@code NULL_VAL} are not compared with the order's. */
   public RequestEncoder encodeCancel(
       long account, TextField id, TextField orderId, @Nullable TextField symbol, Side side) {
-    int offset = IdCodec.encodeId(orderId, record, beginRecord(RecordType.CANCEL, id));
-    return endFields(putInstrument(putNumbers(offset, account, 0, 0), symbol, side));
+    return encodeRequest(RecordType.CANCEL, account, id, orderId, symbol, side, 0, 0);
   }
 
   public RequestEncoder encodeFill(
       long account, TextField id, TextField orderId, long quantity, long price) {
-    int offset = IdCodec.encodeId(orderId, record, beginRecord(RecordType.FILL, id));
-    return endFields(putNumbers(offset, account, quantity, price));
+    return encodeRequest(
+        RecordType.FILL, account, id, orderId, null, Side.NULL_VAL, quantity, price);
   }
 
-  /** Encodes a deposit, a withdrawal or a settlement. */
+  /** Encodes a request that has only an amount. */
   public RequestEncoder encodeTransfer(RecordType type, long account, TextField id, long amount) {
     return endFields(putNumbers(beginRecord(type, id), account, 0, amount));
   }
 
-  /** Encodes a mass cancel, a decision query or an order status query. */
+  /** Encodes a request that has only its account and ID. */
   public RequestEncoder encodeIdentity(RecordType type, long account, TextField id) {
     return encodeTransfer(type, account, id, 0);
   }
@@ -87,8 +115,32 @@ public final class RequestEncoder {
   }
 
   public RequestEncoder setClient(TextField name) {
-    int length = name.getLength();
-    client.useStorage(length).putBytes(0, name.getBuffer(), name.getOffset(), length);
+    copyText(name, client);
+    return putOptions();
+  }
+
+  /** See {@link RequestVariants}. A market order has the price 0. */
+  public RequestEncoder setVariant(int variant) {
+    this.variant = variant;
+    return putOptions();
+  }
+
+  public int getVariant() {
+    return variant;
+  }
+
+  public RequestEncoder setTransactTimeMicros(long timeMicros) {
+    transactTimeMicros = timeMicros;
+    return putOptions();
+  }
+
+  public RequestEncoder setCapacity(OrderCapacity capacity) {
+    capacityCode = capacity.value();
+    return putOptions();
+  }
+
+  public RequestEncoder setTrader(TextField name) {
+    copyText(name, trader);
     return putOptions();
   }
 
@@ -109,7 +161,11 @@ public final class RequestEncoder {
   private int beginRecord(RecordType type, TextField id) {
     typeCode = type.getCode();
     orderEpochDay = TradingDays.NONE;
+    variant = 0;
+    transactTimeMicros = 0;
+    capacityCode = 0;
     client.useStorage(0);
+    trader.useStorage(0);
     setEpochDay(TradingDays.NONE);
     return IdCodec.encodeId(id, record, BODY_OFFSET + ID_OFFSET);
   }
@@ -144,6 +200,7 @@ public final class RequestEncoder {
   }
 
   private RequestEncoder putOptions() {
+    checkLength();
     int options = 0;
     int offset = optionsOffset + 1;
     if (orderEpochDay != TradingDays.NONE) {
@@ -155,10 +212,49 @@ public final class RequestEncoder {
       options |= OPTION_CLIENT;
       offset = client.encodeTo(record, offset);
     }
+    if (variant != 0) {
+      options |= OPTION_VARIANT;
+      record.putByte(offset++, (byte) variant);
+    }
+    if (transactTimeMicros != 0) {
+      options |= OPTION_TRANSACT_TIME;
+      record.putLong(offset, transactTimeMicros);
+      offset += Long.BYTES;
+    }
+    if (capacityCode != 0) {
+      options |= OPTION_CAPACITY;
+      record.putByte(offset++, (byte) capacityCode);
+    }
+    if (trader.getLength() > 0) {
+      options |= OPTION_TRADER;
+      offset = trader.encodeTo(record, offset);
+    }
     record.putByte(optionsOffset, (byte) options);
     return options == 0
         ? endRecord(descriptor, optionsOffset)
         : endRecord(descriptor | HAS_OPTIONS, offset);
+  }
+
+  /** Only a request with the audit's fields, and with all texts near their limits, fails. */
+  private void checkLength() {
+    int optionBytes =
+        1
+            + (orderEpochDay == TradingDays.NONE ? 0 : Short.BYTES)
+            + (client.getLength() == 0 ? 0 : 1 + client.getLength())
+            + (variant == 0 ? 0 : 1)
+            + (transactTimeMicros == 0 ? 0 : Long.BYTES)
+            + (capacityCode == 0 ? 0 : 1)
+            + (trader.getLength() == 0 ? 0 : 1 + trader.getLength());
+    int excessBytes = optionsOffset + optionBytes - BatchLayout.MAX_RECORD_BYTES;
+    if (excessBytes > 0) {
+      throw new IllegalArgumentException(
+          "the IDs, symbol, client and trader are together " + excessBytes + " characters too long");
+    }
+  }
+
+  private static void copyText(TextField source, TextField target) {
+    int length = source.getLength();
+    target.useStorage(length).putBytes(0, source.getBuffer(), source.getOffset(), length);
   }
 
   private RequestEncoder endRecord(int fullDescriptor, int endOffset) {

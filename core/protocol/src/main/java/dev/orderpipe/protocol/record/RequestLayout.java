@@ -10,8 +10,8 @@ package dev.orderpipe.protocol.record;
  * id         see {@link IdCodec}
  * order ID   likewise, if the type has one
  * account    1 to 8 bytes
- * quantity   0 to 8 bytes
- * price      0 to 8 bytes; also an amount
+ * quantity   0 to 8 bytes; see Quantities
+ * price      0 to 8 bytes; see Prices. Also an amount
  * symbol     a length byte and the characters, with HAS_SYMBOL
  * options    with HAS_OPTIONS, a byte with one bit for each optional field, and those fields in
  *            the order of their bits. The unused bits are for the fields of later versions.
@@ -41,6 +41,22 @@ final class RequestLayout {
 
   /** A length byte and the name of the authenticated client. */
   static final int OPTION_CLIENT = 2;
+
+  /** 1 byte; see {@link RequestVariants}. */
+  static final int OPTION_VARIANT = 4;
+
+  // The remaining options are for the audit, and are not among the request's values.
+
+  /** 8 bytes with the sender's time in microseconds since the epoch. */
+  static final int OPTION_TRANSACT_TIME = 8;
+
+  /** 1 byte with the value of an {@link OrderCapacity}. */
+  static final int OPTION_CAPACITY = 16;
+
+  /** A length byte and the trader's name. */
+  static final int OPTION_TRADER = 32;
+
+  static final int ALL_OPTIONS = 2 * OPTION_TRADER - 1;
 
   private RequestLayout() {}
 }

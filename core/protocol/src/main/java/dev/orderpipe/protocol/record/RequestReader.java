@@ -1,5 +1,13 @@
 package dev.orderpipe.protocol.record;
 
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Limits;
+import static dev.orderpipe.protocol.record.RequestLayout.ALL_OPTIONS;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_VARIANT;
 import static dev.orderpipe.protocol.record.RequestLayout.ACCOUNT_LENGTH_MASK;
 import static dev.orderpipe.protocol.record.RequestLayout.DESCRIPTOR_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.EPOCH_DAY_OFFSET;
@@ -29,12 +37,11 @@ import dev.orderpipe.protocol.TradingDays;
  * valid until the next record is read. Reusable, and not thread-safe.
  */
 public final class RequestReader {
-  private static final int MAX_SIDE_CODE = Side.SELL.value();
-
   private final TextField id = new TextField();
   private final TextField orderId = new TextField();
   private final TextField symbol = new TextField();
   private final TextField client = new TextField();
+  private final TextField trader = new TextField();
   private final long[] idWords = new long[IdCodec.MAX_WORD_COUNT];
   private final long[] orderIdWords = new long[IdCodec.MAX_WORD_COUNT];
   private Buffer buffer = new Buffer(0);
@@ -49,6 +56,12 @@ public final class RequestReader {
   private long firstSymbolWord;
   private int clientOffset;
   private int clientLength;
+  private int variant;
+
+  /** The offset of the options byte, or 0. The getters decode the audit's options from there. */
+  private int optionsOffset;
+
+  private int auditOffset;
 
   private long account;
   private long quantity;
@@ -87,7 +100,7 @@ public final class RequestReader {
     return TradingDays.fromEpochDay(epochDay);
   }
 
-  /** Returns the date with which the order of a fill was sent, or 0. */
+  /** Returns the date with which the order that the request names was sent, or 0. */
   public int getOrderEpochDay() {
     return orderEpochDay;
   }
@@ -179,6 +192,7 @@ public final class RequestReader {
     return getSideCode() == 0 ? Side.NULL_VAL : Side.get((short) getSideCode());
   }
 
+  /** See {@link Quantities}. */
   public long getQuantity() {
     return quantity;
   }
@@ -188,12 +202,50 @@ public final class RequestReader {
     return priceOrAmount;
   }
 
+  /** See {@link Prices}. A market order has 0. */
   public long getPrice() {
     return quantity == 0 ? 0 : priceOrAmount;
   }
 
   public long getAmount() {
     return quantity == 0 ? priceOrAmount : 0;
+  }
+
+  /** See {@link RequestVariants}. */
+  public int getVariant() {
+    return variant;
+  }
+
+  /** Returns the sender's time in microseconds since the epoch, or 0. */
+  public long getTransactTimeMicros() {
+    return hasOption(OPTION_TRANSACT_TIME) ? buffer.getLong(auditOffset) : 0;
+  }
+
+  public OrderCapacity getCapacity() {
+    return OrderCapacity.get((short) getCapacityCode());
+  }
+
+  public TextField getTrader() {
+    int offset = getTraderOffset();
+    return hasOption(OPTION_TRADER)
+        ? trader.wrap(buffer, offset + 1, buffer.getByte(offset))
+        : trader.wrap(buffer, 0, 0);
+  }
+
+  private boolean hasOption(int option) {
+    return optionsOffset != 0 && (buffer.getByte(optionsOffset) & option) != 0;
+  }
+
+  private int getCapacityOffset() {
+    return auditOffset + (hasOption(OPTION_TRANSACT_TIME) ? Long.BYTES : 0);
+  }
+
+  private int getCapacityCode() {
+    return hasOption(OPTION_CAPACITY) ? buffer.getByte(getCapacityOffset()) & 0xff : 0;
+  }
+
+  private int getTraderOffset() {
+    return getCapacityOffset() + (hasOption(OPTION_CAPACITY) ? 1 : 0);
   }
 
   /** Returns whether the record is valid. It reads nothing after its end. */
@@ -227,8 +279,12 @@ public final class RequestReader {
     return offset <= endOffset
         && decodeOptions(bytes, decodeSymbol(bytes, offset, endOffset), endOffset)
         && type.matchesFields(getPresentFields())
-        && (quantity | priceOrAmount) >= 0
-        && getSideCode() <= MAX_SIDE_CODE;
+        && ((quantity | priceOrAmount) >= 0 || hasValidFractions());
+  }
+
+  /** An amount has no fraction. */
+  private boolean hasValidFractions() {
+    return quantity != 0 && Quantities.isValid(quantity) && Prices.isValid(priceOrAmount);
   }
 
   /** Returns the offset after the numbers, which exceeds {@code endOffset} if they are invalid. */
@@ -269,6 +325,8 @@ public final class RequestReader {
   private boolean decodeOptions(byte[] bytes, int offset, int endOffset) {
     orderEpochDay = TradingDays.NONE;
     clientLength = 0;
+    variant = 0;
+    optionsOffset = 0;
     return (descriptor & HAS_OPTIONS) == 0
         ? offset == endOffset
         : offset < endOffset && decodePresentOptions(bytes, offset, endOffset);
@@ -277,35 +335,58 @@ public final class RequestReader {
   private boolean decodePresentOptions(byte[] bytes, int startOffset, int endOffset) {
     int options = bytes[startOffset];
     int offset = startOffset + 1 + ((options & OPTION_ORDER_DAY) == 0 ? 0 : Short.BYTES);
-    if ((options & ~(OPTION_ORDER_DAY | OPTION_CLIENT)) != 0 || offset > endOffset) {
+    if ((options & ~ALL_OPTIONS) != 0 || offset > endOffset) {
       return false;
     }
     if ((options & OPTION_ORDER_DAY) != 0) {
       orderEpochDay = (char) ByteArrays.getShort(bytes, startOffset + 1);
     }
-    if ((options & OPTION_CLIENT) == 0) {
-      return offset == endOffset;
+    if ((options & OPTION_CLIENT) != 0) {
+      clientOffset = offset + 1;
+      clientLength = offset < endOffset ? bytes[offset] & 0xff : 0;
+      offset = clientOffset + clientLength;
+      if (offset > endOffset || !FieldRules.isValidId(getClientField())) {
+        return false;
+      }
     }
-    clientOffset = offset + 1;
-    clientLength = endOffset - clientOffset;
-    return clientLength > 0
-        && bytes[offset] == clientLength
-        && FieldRules.isValidId(client.wrap(buffer, clientOffset, clientLength));
+    if ((options & OPTION_VARIANT) != 0) {
+      variant = offset < endOffset ? bytes[offset] & 0xff : 0;
+      offset++;
+    }
+    optionsOffset = startOffset;
+    auditOffset = offset;
+    return (options < OPTION_TRANSACT_TIME ? offset == endOffset : hasValidAuditOptions(endOffset))
+        && (variant == 0 || RequestVariants.isValid(getType(), variant));
   }
 
-  /** An invalid ID counts as absent. It has no branch, because the types are mixed. */
+  private boolean hasValidAuditOptions(int endOffset) {
+    int offset = getTraderOffset();
+    boolean hasValidEnd =
+        hasOption(OPTION_TRADER)
+            ? offset < endOffset
+                && offset + 1 + buffer.getByte(offset) == endOffset
+                && getTrader().isPrintable(Limits.MAX_TRADER_LENGTH)
+            : offset == endOffset;
+    return hasValidEnd && getCapacityCode() <= OrderCapacity.AGENT_FOR_MEMBER.value();
+  }
+
+  /**
+   * An invalid ID counts as absent, and a market order has its price if that is 0. It has no branch on
+   * the type, because the types are mixed.
+   */
   private int getPresentFields() {
-    return selectIfPositive(idLength, RequestFields.ID)
-        | selectIfPositive(orderIdLength, RequestFields.ORDER_ID)
-        | selectIfPositive(quantity, RequestFields.QUANTITY)
-        | selectIfPositive(priceOrAmount, RequestFields.PRICE)
-        | selectIfPositive(getSideCode(), RequestFields.SIDE)
-        | selectIfPositive(symbolLength, RequestFields.SYMBOL)
-        | selectIfPositive(orderEpochDay, RequestFields.ORDER_DAY);
+    return selectIfNonzero(idLength, RequestFields.ID)
+        | selectIfNonzero(orderIdLength, RequestFields.ORDER_ID)
+        | selectIfNonzero(quantity, RequestFields.QUANTITY)
+        | (selectIfNonzero(priceOrAmount, RequestFields.PRICE)
+ ^ (RequestVariants.isMarket(variant) ? RequestFields.PRICE : 0))
+        | selectIfNonzero(getSideCode(), RequestFields.SIDE)
+        | selectIfNonzero(symbolLength, RequestFields.SYMBOL)
+        | selectIfNonzero(orderEpochDay, RequestFields.ORDER_DAY);
   }
 
-  private static int selectIfPositive(long value, int field) {
-    return (int) (-value >> (Long.SIZE - 1)) & field;
+  private static int selectIfNonzero(long value, int field) {
+    return (int) ((value | -value) >> (Long.SIZE - 1)) & field;
   }
 
   private static TextField copyWords(long[] words, int length, TextField target) {

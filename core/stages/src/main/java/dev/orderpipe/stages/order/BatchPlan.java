@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.record.TimeInForce;
+import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TradingDays;
@@ -33,10 +35,19 @@ final class BatchPlan {
     defineRequest(RecordType.ORDER, PlannedRecord.ORDER, RecordType.NEW_ORDER);
     defineRequest(RecordType.CANCEL, PlannedRecord.CANCEL, RecordType.NEW_CANCEL);
     defineRequest(RecordType.MASS_CANCEL, PlannedRecord.CANCEL, RecordType.NEW_MASS_CANCEL);
-    defineRequest(RecordType.FILL, PlannedRecord.FILL, RecordType.NEW_FILL);
+    defineRequest(RecordType.FILL, PlannedRecord.VENUE_EVENT, RecordType.NEW_FILL);
     defineRequest(RecordType.DEPOSIT, PlannedRecord.TRANSFER, RecordType.NEW_DEPOSIT);
     defineRequest(RecordType.WITHDRAWAL, PlannedRecord.TRANSFER, RecordType.NEW_WITHDRAWAL);
     defineRequest(RecordType.SETTLEMENT, PlannedRecord.TRANSFER, RecordType.NEW_SETTLEMENT);
+    defineRequest(RecordType.BUST, PlannedRecord.VENUE_EVENT, RecordType.NEW_BUST);
+    defineRequest(RecordType.VENUE_CANCEL, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_CANCEL);
+    defineRequest(RecordType.VENUE_REPLACE, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REPLACE);
+    defineRequest(RecordType.VENUE_REJECT, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REJECT);
+    defineRequest(RecordType.REPLACE, PlannedRecord.TRANSFER, RecordType.NEW_REPLACE);
+    defineRequest(RecordType.OPEN_ACCOUNT, PlannedRecord.TRANSFER, RecordType.NEW_OPEN_ACCOUNT);
+    defineRequest(RecordType.SET_ACCOUNT_STATUS, PlannedRecord.TRANSFER, RecordType.NEW_SET_ACCOUNT_STATUS);
+    defineRequest(RecordType.SET_BALANCE, PlannedRecord.TRANSFER, RecordType.NEW_SET_BALANCE);
+    defineRequest(RecordType.SET_POSITION, PlannedRecord.TRANSFER, RecordType.NEW_SET_POSITION);
     defineRequest(RecordType.DECISION_QUERY, PlannedRecord.DECISION_QUERY, RecordType.DECISION);
     defineRequest(RecordType.ORDER_STATUS_QUERY, PlannedRecord.ORDER_QUERY, RecordType.DECISION);
   }
@@ -105,6 +116,9 @@ final class BatchPlan {
 
   private void planOtherRecord(BatchReader input, PlannedRecord record) {
     Reason validationResult = validator.validate(input);
+    if (validationResult == Reason.OK && input.getRecordType() == RecordType.GATEWAY_REJECTION) {
+      validationResult = Reason.GATEWAY_REJECTED;
+    }
     if (validationResult != Reason.OK) {
       record.kind = PlannedRecord.INVALID;
       StageOutputs.appendDecision(output, validationResult, false, false);
@@ -126,7 +140,7 @@ final class BatchPlan {
     record.isPossibleResend = request.isPossibleResend();
     idHash.hash(record.account, request.getIdWords(), request.getIdLength());
     record.keyHigh =
-        idHash.getFirstHalf() ^ (record.kind == PlannedRecord.FILL ? VENUE_KEY_MASK : 0);
+        idHash.getFirstHalf() ^ (record.kind == PlannedRecord.VENUE_EVENT ? VENUE_KEY_MASK : 0);
     record.keyLow = (int) idHash.getSecondHalf();
     if (request.getOrderIdLength() > 0) {
       idHash.hash(record.account, request.getOrderIdWords(), request.getOrderIdLength());
@@ -144,7 +158,7 @@ final class BatchPlan {
       return;
     }
     boolean forwardsOrderDay =
-        record.kind == PlannedRecord.FILL || record.orderDay != TradingDays.NONE;
+        record.kind == PlannedRecord.VENUE_EVENT || record.orderDay != TradingDays.NONE;
     ForwardedRequest.append(
         output,
         OUTPUT_TYPES[input.getType()],
@@ -161,6 +175,18 @@ final class BatchPlan {
         request.getSymbolOffset(),
         request.getSymbolLength(),
         clientHash);
+    if (request.getVariant() != 0 || input.getType() == RecordType.REPLACE.getCode()) {
+      planExtension(record, request.getVariant());
+    }
+  }
+
+  private void planExtension(PlannedRecord record, int variant) {
+    ForwardedRequest.appendExtension(
+        output, record.outputOffset, variant, record.keyHigh, record.keyLow, record.day);
+    if (record.kind == PlannedRecord.ORDER
+        && RequestVariants.getTimeInForce(variant) == TimeInForce.GTC) {
+      record.kind = PlannedRecord.GTC_ORDER;
+    }
   }
 
   private void setHashKey(HashKey key) {

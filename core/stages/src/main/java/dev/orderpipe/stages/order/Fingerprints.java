@@ -14,6 +14,7 @@ final class Fingerprints {
   static final long ALIAS_TAG = 1L << 63;
 
   private static final long CLIENT_MASK = 0xffff_ffffL;
+  private static final int VARIANT_SHIFT = 24;
   private static final int SIDE_SHIFT = 32;
   private static final long SIDE_MASK = 3L << SIDE_SHIFT;
   private static final long SYMBOL_MASK = ~(CLIENT_MASK | SIDE_MASK | ALIAS_TAG);
@@ -24,7 +25,7 @@ final class Fingerprints {
   static void hashValues(
       RequestReader request, int typeCode, long clientHash, PlannedRecord record) {
     long seed = record.orderKeyHigh;
-    long header = typeCode | ((long) record.orderDay << Byte.SIZE);
+    long header = typeCode | ((long) record.orderDay << Byte.SIZE) | ((long) request.getVariant() << VARIANT_SHIFT);
     long side = (long) request.getSideCode() << SIDE_SHIFT;
     long tags = clientHash == 0 ? 0 : createTag(mixWord(seed, clientHash), CLIENT_MASK);
     if (record.kind == PlannedRecord.CANCEL) {

@@ -61,7 +61,7 @@ final class IdentityRules {
       if (record.kind == PlannedRecord.DECISION_QUERY) {
         long venueKeyHigh = record.keyHigh ^ BatchPlan.VENUE_KEY_MASK;
         addKey(record, record.day, venueKeyHigh, record.keyLow, days, permanentKeys);
-      } else if (record.kind == PlannedRecord.FILL && record.orderDay == TradingDays.NONE) {
+      } else if (record.kind == PlannedRecord.VENUE_EVENT && record.orderDay == TradingDays.NONE) {
         addKey(
             record, PERMANENT_TABLE, record.orderKeyHigh, record.orderKeyLow, days, permanentKeys);
       }
@@ -95,11 +95,18 @@ final class IdentityRules {
     }
   }
 
-  /** Always asks the risk stage, which knows an open order of any age. */
+  /** Asks the risk stage, which knows an open order of any age. */
   void forwardOrderQuery(PlannedRecord record) {
     long keyHigh = record.keyHigh;
     int keyLow = record.keyLow;
     int queryDay = record.day;
+    if (record.isPossibleResend && queryDay != PERMANENT_TABLE) {
+      queryDay = dates.findPreviousDay(queryDay);
+      if (queryDay == TradingDays.NONE) {
+        output.replaceByReason(record, Reason.DAY_EXPIRED);
+        return;
+      }
+    }
     int entryDay = queryDay;
     Reason absentReason = getAbsentReason(queryDay);
     FoundEntry entry = index.findEntry(queryDay, keyHigh, keyLow);
@@ -132,20 +139,20 @@ final class IdentityRules {
       output.replaceByReason(record, reason);
       return;
     }
-    boolean isOrder = record.kind == PlannedRecord.ORDER;
     if (record.isPossibleResend && repeatsPreviousDate(record)) {
       reason = Reason.POSSIBLE_DUPLICATE;
-    } else if (day < dates.getCurrentDay() && isOrder) {
+    } else if (day < dates.getCurrentDay() && record.kind == PlannedRecord.ORDER) {
       reason = Reason.DAY_CLOSED;
     } else if (lacksOrderDay(record)) {
       output.replaceByReason(record, Reason.ORDER_DAY_REQUIRED);
       return;
     }
-    dates.recordRequest(day, record.sequence, reason == Reason.OK && isOrder);
+    dates.recordRequest(day, record.sequence);
     insertRequest(record);
     if (reason == Reason.OK) {
       forwardMigratedOrder(record);
     } else {
+      boolean isOrder = record.kind == PlannedRecord.ORDER || record.kind == PlannedRecord.GTC_ORDER;
       StageOutputs.appendDecision(output.replaceRecord(record), reason, isOrder, false);
     }
   }
@@ -231,9 +238,9 @@ final class IdentityRules {
     return entry != null && hasEqualValues(record, entry);
   }
 
-  /** Returns whether a fill names no order day, although its order may be open and dated. */
+  /** Returns whether a venue event names no order day, although its order may be open and dated. */
   private boolean lacksOrderDay(PlannedRecord record) {
-    return record.kind == PlannedRecord.FILL
+    return record.kind == PlannedRecord.VENUE_EVENT
         && record.orderDay == TradingDays.NONE
         && (migrated == null || !migrated.namesEarlierOrder(record.index))
         && mayBeDatedOrder(record.orderKeyHigh, record.orderKeyLow);
@@ -242,7 +249,7 @@ final class IdentityRules {
   private boolean mayBeDatedOrder(long keyHigh, int keyLow) {
     FoundEntry undated = index.findEntry(PERMANENT_TABLE, keyHigh, keyLow);
     return (undated == null || Fingerprints.isAlias(undated))
-        && (dates.mayHaveOpenOrderOfDroppedDate()
+        && (dates.hasDroppedDate()
             || findLatestDay(keyHigh, keyLow) != TradingDays.NONE);
   }
 
@@ -288,7 +295,7 @@ final class IdentityRules {
     if (migrated == null || !migrated.namesEarlierOrder(record.index)) {
       return false;
     }
-    migrated.appendOrderRequest(record.index, output.replaceRecord(record));
+    migrated.appendOrderRequest(record.index, output.getPlannedBuffer(), record.outputOffset, output.replaceRecord(record));
     return true;
   }
 

@@ -29,16 +29,7 @@ final class KeptDates {
   /** The decisions since a date this far in the future was opened would fill the disk. */
   private static final int MAX_DECISION_LEAD_DAYS = 14;
 
-  private static final class KeptDate {
-    final int day;
-    final long firstSequence;
-    boolean mayHaveOpenOrders;
-
-    KeptDate(int day, long firstSequence) {
-      this.day = day;
-      this.firstSequence = firstSequence;
-    }
-  }
+  private record KeptDate(int day, long firstSequence) {}
 
   private final IntConsumer dropListener;
 
@@ -52,9 +43,6 @@ final class KeptDates {
   private int latestDay;
   private int retainedDay;
 
-  /** The latest dropped date that may still have an open order, or 0. */
-  private int droppedOrderDay;
-
   /** The reply stage may forget the decisions of dated requests before it. It never decreases. */
   private long firstKeptSequence;
 
@@ -63,8 +51,8 @@ final class KeptDates {
   private long[] encodedState = {};
   private long stateHash;
 
-  /** A cache: this kept date has {@code mayHaveOpenOrders}. Is 0 after each change. */
-  private int lastOrderDay;
+  /** A cache: this date is kept. Is 0 after each change. */
+  private int lastRequestDay;
 
   KeptDates(IntConsumer dropListener) {
     this.dropListener = dropListener;
@@ -85,7 +73,7 @@ final class KeptDates {
   }
 
   boolean isKept(int day) {
-    return day == lastOrderDay ? day != TradingDays.NONE : findDate(day) != null;
+    return day == lastRequestDay ? day != TradingDays.NONE : findDate(day) != null;
   }
 
   /** Returns the latest kept date before {@code day}, or 0. */
@@ -94,8 +82,8 @@ final class KeptDates {
     return index < dates.size() ? dates.get(index).day : TradingDays.NONE;
   }
 
-  boolean mayHaveOpenOrderOfDroppedDate() {
-    return droppedOrderDay != TradingDays.NONE;
+  boolean hasDroppedDate() {
+    return !droppedDays.isEmpty();
   }
 
   /** Returns {@code OK} if {@code day} is kept or can open, and otherwise the answer. */
@@ -113,24 +101,12 @@ final class KeptDates {
         : Reason.DAY_EXPIRED;
   }
 
-  /**
-   * Notes a recorded request, whose {@code day} has passed {@link #checkDay}.
-   *
-   * @param isForwardedOrder whether the risk stage may open an order for it
-   */
-  void recordRequest(int day, long sequence, boolean isForwardedOrder) {
-    if (day == lastOrderDay) {
-      return;
+  /** Notes a recorded request, whose {@code day} has passed {@link #checkDay}. */
+  void recordRequest(int day, long sequence) {
+    if (!isKept(day)) {
+      openDate(day, sequence);
     }
-    KeptDate date = findDate(day);
-    if (date == null) {
-      date = openDate(day, sequence);
-    }
-    if (isForwardedOrder && !date.mayHaveOpenOrders) {
-      date.mayHaveOpenOrders = true;
-      updateStateHash();
-    }
-    lastOrderDay = date.mayHaveOpenOrders ? day : lastOrderDay;
+    lastRequestDay = day;
   }
 
   /** Applies the {@code TradingDayChanged} record at {@code sequence}. */
@@ -149,31 +125,22 @@ final class KeptDates {
     updateStateHash();
   }
 
-  /** Applies an {@code EndOfDay}, which only orders of a date after the current one can survive. */
-  void expireOrders() {
-    for (KeptDate date : dates) {
-      date.mayHaveOpenOrders &= date.day > currentDay;
-    }
-    droppedOrderDay = droppedOrderDay > currentDay ? droppedOrderDay : TradingDays.NONE;
-    updateStateHash();
-  }
-
   long getStateHash() {
     return stateHash;
   }
 
-  /** Returns the whole state, in at most 1,054 words that never change. */
+  /** Returns the whole state, in at most 1,045 words that never change. */
   long[] getEncodedState() {
     return encodedState;
   }
 
   private long[] encodeState() {
     long[] droppedWords = droppedDays.toLongArray();
-    LongBuffer words = LongBuffer.allocate(6 + 3 * dates.size() + droppedWords.length);
-    words.put(currentDay).put(latestDay).put(retainedDay).put(droppedOrderDay);
+    LongBuffer words = LongBuffer.allocate(5 + 2 * dates.size() + droppedWords.length);
+    words.put(currentDay).put(latestDay).put(retainedDay);
     words.put(firstKeptSequence).put(dates.size());
     for (KeptDate date : dates) {
-      words.put(date.day).put(date.firstSequence).put(date.mayHaveOpenOrders ? 1 : 0);
+      words.put(date.day).put(date.firstSequence);
     }
     return words.put(droppedWords).array();
   }
@@ -183,30 +150,26 @@ final class KeptDates {
     currentDay = (int) words.get();
     latestDay = (int) words.get();
     retainedDay = (int) words.get();
-    droppedOrderDay = (int) words.get();
     firstKeptSequence = words.get();
     for (long count = words.get(); count > 0; count--) {
       dates.add(new KeptDate((int) words.get(), words.get()));
-      dates.getLast().mayHaveOpenOrders = words.get() != 0;
     }
     droppedDays.or(BitSet.valueOf(words));
     updateStateHash();
   }
 
-  private KeptDate openDate(int day, long sequence) {
+  private void openDate(int day, long sequence) {
     Invariants.check(checkDay(day) == Reason.OK, "only an unused date opens", day, currentDay);
     if (dates.size() == MAX_COUNT) {
       boolean isLatestFarthest =
           dates.get(0).day - currentDay > currentDay - dates.get(MAX_COUNT - 1).day;
       dropDate(isLatestFarthest ? dates.removeFirst() : dates.removeLast());
     }
-    KeptDate date = new KeptDate(day, sequence);
-    dates.add(countDatesAfter(day), date);
+    dates.add(countDatesAfter(day), new KeptDate(day, sequence));
     if (day >= currentDay) {
       dropObsoleteDates();
     }
     updateStateHash();
-    return date;
   }
 
   private void dropObsoleteDates() {
@@ -221,9 +184,6 @@ final class KeptDates {
 
   private void dropDate(KeptDate date) {
     droppedDays.set(date.day);
-    if (date.mayHaveOpenOrders) {
-      droppedOrderDay = Math.max(droppedOrderDay, date.day);
-    }
     dropListener.accept(date.day);
   }
 
@@ -241,7 +201,7 @@ final class KeptDates {
   }
 
   private void updateStateHash() {
-    lastOrderDay = TradingDays.NONE;
+    lastRequestDay = TradingDays.NONE;
     days = dates.stream().mapToInt(date -> date.day).toArray();
     encodedState = encodeState();
     stateHash = BatchDigest.HASHER.hashStream().putLongs(encodedState).getAsLong();

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchWriter;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public interface MigratedRequests {
   /** Returns whether {@link #appendOrderRequest} must write the output of this record. */
   boolean namesEarlierOrder(int index);
 
-  /** Appends the one output record of a new cancel, a new fill or an order status query. */
-  void appendOrderRequest(int index, BatchWriter output);
+  /**
+   * Appends the one output record of an order status query, or of a new request that names an
+   * order. The latter's planned output is at {@code plannedOffset}.
+   */
+  void appendOrderRequest(int index, Buffer planned, int plannedOffset, BatchWriter output);
 }

@@ -105,7 +105,6 @@ final class OrderStageState {
     }
     endOfDayCount = number;
     updateSettingsHash();
-    dates.expireOrders();
     return Reason.OK;
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchLayout;
@@ -42,6 +43,10 @@ final class OutputEditor {
   /** Replaces a record by an answer that the index does not record. */
   void replaceByReason(PlannedRecord record, Reason reason) {
     StageOutputs.appendDecision(replaceRecord(record), reason, false, false);
+  }
+
+  Buffer getPlannedBuffer() {
+    return plan.getOutput().getBuffer();
   }
 
   void endBatch() {

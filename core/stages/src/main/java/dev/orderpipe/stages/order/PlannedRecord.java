@@ -11,15 +11,18 @@ final class PlannedRecord {
   static final byte DECISION_QUERY = 2;
   static final byte ORDER_QUERY = 3;
 
-  /** This kind and all higher ones get a recorded decision. */
+  /** This kind, which includes replaces and loads, and all higher ones get a recorded decision. */
   static final byte TRANSFER = 4;
 
-  static final byte ORDER = 5;
+  /** A good-till-cancelled order, which executes also after its date has ended. */
+  static final byte GTC_ORDER = 5;
+
+  static final byte ORDER = 6;
 
   /** This kind, which includes mass cancels, and all higher ones may use the reserve. */
-  static final byte CANCEL = 6;
+  static final byte CANCEL = 7;
 
-  static final byte FILL = 7;
+  static final byte VENUE_EVENT = 8;
 
   /** The position in the batch. */
   final int index;

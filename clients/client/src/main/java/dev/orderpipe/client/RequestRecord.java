@@ -1,0 +1,117 @@
+package dev.orderpipe.client;
+
+import static dev.orderpipe.protocol.Ranges.checkAtLeast;
+import static dev.orderpipe.protocol.Ranges.checkRange;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.VersionRange;
+import dev.orderpipe.protocol.record.AccountQueryEncoder;
+import dev.orderpipe.protocol.record.ActivateVersionEncoder;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.ControlQueryEncoder;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.KillSwitchEncoder;
+import dev.orderpipe.protocol.record.OrderLimitEncoder;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestEncoder;
+import dev.orderpipe.protocol.record.ResizeEncoder;
+import dev.orderpipe.protocol.record.Side;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.OrderCapacity;
+import dev.orderpipe.protocol.record.OrderType;
+import dev.orderpipe.protocol.record.TimeInForce;
+import dev.orderpipe.protocol.record.RejectSubject;
+import dev.orderpipe.protocol.record.RequestFields;
+import dev.orderpipe.protocol.record.RequestVariants;
+import dev.orderpipe.protocol.record.InstrumentStatus;
+import dev.orderpipe.protocol.record.InstrumentEncoder;
+import dev.orderpipe.protocol.record.ExposureLimitEncoder;
+import dev.orderpipe.protocol.record.ThrottleEncoder;
+import dev.orderpipe.protocol.record.VenueConfirmationEncoder;
+import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
+import dev.orderpipe.protocol.record.ReferencePriceEncoder;
+import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
+
+/** The encoded content of a {@link Request}, and the partition that it addresses. */
+public abstract sealed class RequestRecord permits CommandRequest {
+  static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
+
+  private static final int PARTITION_OF_ACCOUNT = -1;
+
+  final Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
+  final TextArgument symbolArgument = new TextArgument("symbol", Limits.MAX_SYMBOL_LENGTH);
+  final TextArgument clientArgument = new TextArgument("client", Limits.MAX_ID_LENGTH);
+  RecordType type = RecordType.UNKNOWN;
+  int tradingDay;
+
+  private long account;
+  private int partition;
+
+  RequestRecord() {}
+
+  /**
+   * Addresses a command that names no account; call it after setting the content. Such a
+   * command has to be submitted to each partition.
+   */
+  public Request setPartition(int partition) {
+    if (!isPartitionWideCommand()) {
+      throw new IllegalStateException("the request's account determines its partition");
+    }
+    checkAtLeast("partition", partition, 0);
+    this.partition = partition;
+    return (Request) this;
+  }
+
+  int selectPartition(int partitionCount) {
+    if (type == RecordType.UNKNOWN) {
+      throw new IllegalArgumentException("the request has no content");
+    }
+    if (partition != PARTITION_OF_ACCOUNT) {
+      return Objects.checkIndex(partition, partitionCount);
+    }
+    if (partitionCount > 1 && isPartitionWideCommand()) {
+      throw new IllegalArgumentException("a command that names no account needs a partition");
+    }
+    return Partitions.getPartition(account, partitionCount);
+  }
+
+  /** Returns the encoded record, which starts at offset 0. */
+  Buffer getRecord() {
+    return record;
+  }
+
+  int getTradingDay() {
+    return tradingDay;
+  }
+
+  /** {@code account} selects the partition. A group's ID selects that of its accounts. */
+  Request finishRecord(RecordType type, int bodyLength, long account) {
+    BatchLayout.putRecordHeader(record, 0, type.getCode(), bodyLength);
+    this.type = type;
+    this.account = account;
+    tradingDay = TradingDays.NONE;
+    partition = PARTITION_OF_ACCOUNT;
+    return (Request) this;
+  }
+
+  private boolean isPartitionWideCommand() {
+    return account == 0
+        && (type.getSender() == RecordType.Sender.OPERATOR || type == RecordType.REFERENCE_PRICE);
+  }
+}

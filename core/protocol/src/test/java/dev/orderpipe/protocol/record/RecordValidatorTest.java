@@ -89,7 +89,9 @@ class RecordValidatorTest {
           BUY,      '',     1,        1,     a,  MALFORMED
           BUY,      A,      0,        1,     a,  MALFORMED
           BUY,      A,      1,        0,     a,  MALFORMED
-          BUY,      A,      -1,       -1,    a,  MALFORMED
+          BUY,      A,      -9223372036853775808, 1, a, MALFORMED
+          BUY,      A,      1, -9223372036854775708, a, MALFORMED
+          BUY,      A,      -9223372036854775807, 1, a, OK
           BUY,      A,      1,        1,     '', MALFORMED
           """)
   void checksOrderFields(
@@ -127,7 +129,7 @@ class RecordValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-1, 0", "0, -1"})
+  @CsvSource({"-2, 0", "0, -2"})
   void rejectsNegativeOrderLimit(long maxQuantity, long maxValue) {
     assertThat(validateRecord(OPERATOR, encodeOrderLimit(maxQuantity, maxValue)))
         .isEqualTo(Reason.MALFORMED);

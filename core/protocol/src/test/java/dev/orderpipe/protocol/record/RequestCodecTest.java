@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.record;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.orderpipe.protocol.Quantities;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Buffer;
@@ -98,6 +100,45 @@ class RequestCodecTest {
   }
 
   @Test
+  void keepsTheOptionsOfAMarketOrder() {
+    int variant = RequestVariants.encodeOrder(OrderType.MARKET, TimeInForce.IOC);
+    encodeOrder(Quantities.parse("0.5"), 0).setTrader(TextField.of("T 7")).setVariant(variant);
+    encoder.setCapacity(OrderCapacity.AGENCY).setClient(TextField.of("desk"));
+    encoder.setTransactTimeMicros(1_799_000_000_000_001L);
+
+    RequestReader request = readRecord();
+    assertThat(request.isValid()).isTrue();
+    assertThat(Quantities.format(request.getQuantity())).isEqualTo("0.5");
+    assertThat(request.getVariant()).isEqualTo(variant);
+    assertThat(request.getTrader()).hasToString("T 7");
+    assertThat(request.getCapacity()).isEqualTo(OrderCapacity.AGENCY);
+    assertThat(request.getClient()).isEqualTo("desk");
+    assertThat(request.getTransactTimeMicros()).isEqualTo(1_799_000_000_000_001L);
+  }
+
+  @Test
+  void onlyAMarketOrderLacksAPrice() {
+    int variant = RequestVariants.encodeOrder(OrderType.MARKET, TimeInForce.DAY);
+    encodeOrder(1, 1).setVariant(variant);
+    assertThat(readRecord().isValid()).isFalse();
+
+    encoder.encodeIdentity(RecordType.DEPOSIT, 1, TextField.of("A")).setVariant(variant);
+    assertThat(readRecord().isValid()).isFalse();
+  }
+
+  @Test
+  void refusesTextsThatExceedOneRecord() {
+    TextField id = TextField.of("x".repeat(64));
+    TextField symbol = TextField.of("S".repeat(24));
+    encoder.encodeRequest(RecordType.REPLACE, -1, id, id, symbol, Side.BUY, -1, -1);
+    encoder.setClient(id).setOrderEpochDay(1);
+    assertThat(readRecord().isValid()).isTrue();
+
+    assertThatThrownBy(() -> encoder.setTransactTimeMicros(1))
+        .hasMessageContaining("4 characters too long");
+  }
+
+  @Test
   void rejectsFieldThatTheTypeLacks() {
     TextField id = TextField.of("A");
     encoder.encodeTransfer(RecordType.MASS_CANCEL, 1, id, 5);
@@ -113,6 +154,9 @@ class RequestCodecTest {
     for (int round = 0; round < 200_000; round++) {
       TextField id = TextField.of(createId());
       encoder.encodeCancel(7, id, id, TextField.of("IBM"), Side.BUY).setClient(TextField.of("c"));
+      if (round % 2 == 0) {
+ encoder.setCapacity(OrderCapacity.AGENCY).setTrader(TextField.of("t"));
+ }
       byte[] record = copyRecord(encoder);
       record[2 + random.nextInt(record.length - 2)] = (byte) random.nextInt();
       int length = random.nextBoolean() ? record.length : 2 + random.nextInt(record.length);
@@ -122,9 +166,11 @@ class RequestCodecTest {
           new RequestReader().wrap(new Buffer(Arrays.copyOf(record, length)), 0);
       if (request.isValid()) {
         validCount++;
+        assertThat(request.getCapacity()).isNotEqualTo(OrderCapacity.NULL_VAL);
+        assertThat(request.getTrader().toString()).matches("[ -~]*");
         assertThat(FieldRules.isValidId(request.getId())).isTrue();
         assertThat(FieldRules.isValidId(request.getOrderId())).isTrue();
-        assertThat(request.getSide()).isIn(Side.BUY, Side.SELL, Side.NULL_VAL);
+        assertThat(request.getSide()).isIn(Side.values());
       }
     }
     assertThat(validCount).isBetween(10_000, 100_000);
@@ -143,6 +189,10 @@ class RequestCodecTest {
   }
 
   /** The buffer ends with the record, so a read beyond the record throws. */
+  private RequestEncoder encodeOrder(long quantity, long price) {
+    return encoder.encodeOrder(1, TextField.of("A"), TextField.of("IBM"), Side.SELL_SHORT, quantity, price);
+  }
+
   private RequestReader readRecord() {
     return new RequestReader().wrap(new Buffer(copyRecord(encoder)), 0);
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.order;
 
+import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Buffer;
@@ -152,6 +153,10 @@ final class IdentityTable {
     return new Row(line, words, input, columns.get(2).strip());
   }
 
+  private static RecordType parseType(List<String> words) {
+    return RecordType.valueOf(words.getFirst().toUpperCase(Locale.ROOT));
+  }
+
   private static RequestEncoder encodeRequest(List<String> words, Map<String, String> fields) {
     long account = Long.parseLong(fields.getOrDefault("account", "1"));
     long quantity = Long.parseLong(fields.getOrDefault("quantity", "1"));
@@ -175,10 +180,16 @@ final class IdentityTable {
       case "withdrawal" -> encoder.encodeTransfer(RecordType.WITHDRAWAL, account, id, price);
       case "query" -> encoder.encodeIdentity(RecordType.DECISION_QUERY, account, id);
       case "status" -> encoder.encodeIdentity(RecordType.ORDER_STATUS_QUERY, account, id);
-      default -> throw new IllegalArgumentException("unknown request type " + words.getFirst());
+      case "replace", "bust" ->
+          encoder.encodeRequest(parseType(words), account, id, orderId, null, Side.NULL_VAL, quantity, price);
+      case "venue_cancel", "venue_replace", "venue_reject" ->
+          encoder.encodeRequest(parseType(words), account, id, orderId, null, Side.NULL_VAL, 0, 0);
+      default -> encoder.encodeIdentity(parseType(words), account, id);
     }
     return encoder
         .setOrderEpochDay(Integer.parseInt(fields.getOrDefault("order_day", "0")))
+        .setVariant(Integer.parseInt(fields.getOrDefault("variant", "0")))
+        .setTrader(TextField.of(fields.getOrDefault("trader", "")))
         .setPossibleResend(fields.containsKey("resend"))
         .setClient(TextField.of(fields.getOrDefault("client", "")));
   }

@@ -287,6 +287,62 @@ class RequestIdentityTest {
   }
 
   @Test
+  void variantIsAValueAndTraderIsNot() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9            | calendar
+        2 | order 10 A variant=1        | new
+        3 | order 10 A variant=1 trader=T | retry 2
+        4 | order 10 A                  | id_conflict
+        5 | open_account 10 B variant=1 | new
+        6 | open_account 10 B           | id_conflict
+        7 | open_account 10 C variant=2 | malformed
+        """);
+  }
+
+  @Test
+  void onlyADayOrderIsTooLateForItsDate() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9       | calendar
+        2 | order 9 A              | day_closed order
+        3 | order 9 B variant=2    | day_closed order
+        4 | order 9 C variant=1    | new
+        5 | replace 9 D order=C    | new
+        """);
+  }
+
+  @Test
+  void everyVenueEventNamesTheDayOfItsOrderOrReplace() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9                         | calendar
+        2 | order 10 A                               | new
+        3 | replace 10 R order=A                     | new
+        4 | venue_replace 10 R order=R               | order_day_required
+        5 | venue_replace 10 R order=R order_day=10  | new
+        6 | venue_reject 10 R order=R order_day=10   | id_conflict
+        7 | venue_cancel 10 A order=A                | order_day_required
+        8 | bust 10 A order=A                        | order_day_required
+        9 | replace 10 R order=A                     | retry 3
+        """);
+  }
+
+  @Test
+  void flaggedStatusQuerySearchesThePreviousDate() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9      | calendar
+        2 | order 10 A            | new
+        3 | status 10 A resend    | day_expired
+        4 | calendar 11 11 10     | calendar*
+        5 | order 11 A resend     | possible_duplicate order
+        6 | status 11 A resend    | status 2 day 10
+        7 | status 11 A           | status 5 day 11
+        """);
+  }
+
+  @Test
   void fillMustNameTheDayOfADatedOrder() throws IOException {
     IdentityTable.assertOutputs(
         """
@@ -306,7 +362,7 @@ class RequestIdentityTest {
         14| fill 21 I order=A              | order_day_required
         15| fill 21 J order=U              | new
         16| end_of_day 1                   | copy
-        17| fill 21 I order=A              | new
+        17| fill 21 I order=A              | order_day_required
         """);
   }
 

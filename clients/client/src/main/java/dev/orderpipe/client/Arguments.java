@@ -1,13 +1,13 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.protocol.record.RequestFields;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.Prices;
-import java.util.Locale;
 import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestFields;
 import dev.orderpipe.protocol.record.Side;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 
 /** Checks of the public API's arguments. */
 final class Arguments {
@@ -21,7 +21,12 @@ final class Arguments {
 
   /** Throws the error for the first field that breaks the rules of {@code type}, if any. */
   static void checkFields(
-      RecordType type, boolean hasOrderId, boolean hasSymbol, Side side, long quantity, long priceOrAmount) {
+      RecordType type,
+      boolean hasOrderId,
+      boolean hasSymbol,
+      Side side,
+      long quantity,
+      long priceOrAmount) {
     boolean hasPrice = type.requiresField(RequestFields.QUANTITY);
     checkPresence(type, RequestFields.ORDER_ID, "orderId", hasOrderId);
     checkPresence(type, RequestFields.SYMBOL, "symbol", hasSymbol);

@@ -3,50 +3,31 @@ package dev.orderpipe.client;
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 import static dev.orderpipe.protocol.Ranges.checkRange;
 
-import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
-import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TextField;
-import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.VersionRange;
-import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.ActivateVersionEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.ExposureLimitEncoder;
+import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
+import dev.orderpipe.protocol.record.InstrumentEncoder;
+import dev.orderpipe.protocol.record.InstrumentStatus;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchEncoder;
+import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
 import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestEncoder;
+import dev.orderpipe.protocol.record.ReferencePriceEncoder;
 import dev.orderpipe.protocol.record.ResizeEncoder;
-import dev.orderpipe.protocol.record.Side;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import dev.orderpipe.protocol.AccountIds;
-import dev.orderpipe.protocol.Prices;
-import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.record.AccountStatus;
-import dev.orderpipe.protocol.record.AccountType;
-import dev.orderpipe.protocol.record.OrderCapacity;
-import dev.orderpipe.protocol.record.OrderType;
-import dev.orderpipe.protocol.record.TimeInForce;
-import dev.orderpipe.protocol.record.RejectSubject;
-import dev.orderpipe.protocol.record.RequestFields;
-import dev.orderpipe.protocol.record.RequestVariants;
-import dev.orderpipe.protocol.record.InstrumentStatus;
-import dev.orderpipe.protocol.record.InstrumentEncoder;
-import dev.orderpipe.protocol.record.ExposureLimitEncoder;
 import dev.orderpipe.protocol.record.ThrottleEncoder;
 import dev.orderpipe.protocol.record.VenueConfirmationEncoder;
-import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
-import dev.orderpipe.protocol.record.ReferencePriceEncoder;
-import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
+import java.time.Duration;
 
 /** The methods of a {@link Request} for commands, which have no request ID. */
 public abstract sealed class CommandRequest extends RequestRecord permits Request {
@@ -116,7 +97,12 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
 
   /** With {@code cancelsOrders}, engaging the switch also cancels the target's open orders. */
   public Request setKillSwitch(
-      KillScope scope, long target, boolean engaged, boolean cancelsOrders, String operator, String cause) {
+      KillScope scope,
+      long target,
+      boolean engaged,
+      boolean cancelsOrders,
+      String operator,
+      String cause) {
     if (cancelsOrders && (!engaged || scope == KillScope.GATEWAY)) {
       throw Arguments.createError("cancelsOrders", "false for a release or a gateway", true);
     }
@@ -136,7 +122,10 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
     return setClientKillSwitch(client, engaged, /* cancelsOrders= */ false, operator, cause);
   }
 
-  /** With {@code cancelsOrders}, engaging the switch also cancels the client's open orders. Repeat it while the reason is {@link Reason#PENDING}. */
+  /**
+   * With {@code cancelsOrders}, engaging the switch also cancels the client's open orders. Repeat
+   * it while the reason is {@link Reason#PENDING}.
+   */
   public Request setClientKillSwitch(
       String client, boolean engaged, boolean cancelsOrders, String operator, String cause) {
     TextField name = clientArgument.convertText(client);
@@ -166,7 +155,13 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
    * @param maxDuplicates the equal orders that an account may send in a second
    */
   public Request setOrderLimit(
-      long account, long maxQuantity, long maxValue, int collarBasisPoints, int maxDuplicates, String operator, String cause) {
+      long account,
+      long maxQuantity,
+      long maxValue,
+      int collarBasisPoints,
+      int maxDuplicates,
+      String operator,
+      String cause) {
     checkAtLeast("maxQuantity", maxQuantity, UNCHANGED);
     checkAtLeast("maxValue", maxValue, UNCHANGED);
     checkRange("collarBasisPoints", collarBasisPoints, UNCHANGED, Short.MAX_VALUE);
@@ -231,7 +226,8 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
     InstrumentEncoder command = new InstrumentEncoder().wrap(record, BODY_OFFSET);
     command.referencePrice(referencePrice).multiplier(multiplier).status(status);
     command.shortable(Flags.encode(isShortable)).operator(operator).cause(cause);
-    return finishRecord(RecordType.INSTRUMENT, name.encodeTo(record, command.limit()) - BODY_OFFSET, 0);
+    return finishRecord(
+        RecordType.INSTRUMENT, name.encodeTo(record, command.limit()) - BODY_OFFSET, 0);
   }
 
   /**
@@ -259,7 +255,8 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
     Arguments.checkOperatorAndShortCause(operator, cause);
     ThrottleEncoder command = new ThrottleEncoder().wrap(record, BODY_OFFSET);
     command.ordersPerSecond(ordersPerSecond).operator(operator).cause(cause);
-    return finishRecord(RecordType.THROTTLE, name.encodeTo(record, command.limit()) - BODY_OFFSET, 0);
+    return finishRecord(
+        RecordType.THROTTLE, name.encodeTo(record, command.limit()) - BODY_OFFSET, 0);
   }
 
   /** Makes this an operator command: whether one partition's cancels wait for the venue. */

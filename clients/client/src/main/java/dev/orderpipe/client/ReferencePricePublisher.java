@@ -62,7 +62,8 @@ public final class ReferencePricePublisher {
             .apply(request.setReferencePrice(symbol, price))
             .thenAccept(
                 results -> {
-                  if (!results.stream().allMatch(result -> result.getOutcome() == Outcome.ACCEPTED)) {
+                  if (!results.stream()
+                      .allMatch(result -> result.getOutcome() == Outcome.ACCEPTED)) {
                     failureCount.increment();
                   }
                   sendNextPrice(symbol);

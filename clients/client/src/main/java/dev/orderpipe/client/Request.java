@@ -1,52 +1,28 @@
 package dev.orderpipe.client;
 
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
-import static dev.orderpipe.protocol.Ranges.checkRange;
 
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Limits;
-import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
-import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.record.AccountQueryEncoder;
-import dev.orderpipe.protocol.record.ActivateVersionEncoder;
-import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.ControlQueryEncoder;
-import dev.orderpipe.protocol.record.EndOfDayEncoder;
-import dev.orderpipe.protocol.record.KillScope;
-import dev.orderpipe.protocol.record.KillSwitchEncoder;
-import dev.orderpipe.protocol.record.OrderLimitEncoder;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestEncoder;
-import dev.orderpipe.protocol.record.ResizeEncoder;
-import dev.orderpipe.protocol.record.Side;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import dev.orderpipe.protocol.AccountIds;
-import dev.orderpipe.protocol.Prices;
-import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.OrderCapacity;
 import dev.orderpipe.protocol.record.OrderType;
-import dev.orderpipe.protocol.record.TimeInForce;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RejectSubject;
-import dev.orderpipe.protocol.record.RequestFields;
+import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.RequestVariants;
-import dev.orderpipe.protocol.record.InstrumentStatus;
-import dev.orderpipe.protocol.record.InstrumentEncoder;
-import dev.orderpipe.protocol.record.ExposureLimitEncoder;
-import dev.orderpipe.protocol.record.ThrottleEncoder;
-import dev.orderpipe.protocol.record.VenueConfirmationEncoder;
-import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
-import dev.orderpipe.protocol.record.ReferencePriceEncoder;
-import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TimeInForce;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable request. Each method that names a request type replaces the whole content, and throws
@@ -93,7 +69,8 @@ public final class Request extends CommandRequest {
     }
     TextField idText = idArgument.convertText(id);
     Side encodedSide = side == null ? Side.NULL_VAL : side;
-    Arguments.checkFields(type, orderId != null, symbol != null, encodedSide, quantity, priceOrAmount);
+    Arguments.checkFields(
+        type, orderId != null, symbol != null, encodedSide, quantity, priceOrAmount);
     encoder.encodeRequest(
         type,
         account,
@@ -119,7 +96,12 @@ public final class Request extends CommandRequest {
 
   /** Makes this a limit order whose quantity and price have up to six decimals. */
   public Request setOrder(
-      long account, CharSequence id, CharSequence symbol, Side side, BigDecimal quantity, BigDecimal price) {
+      long account,
+      CharSequence id,
+      CharSequence symbol,
+      Side side,
+      BigDecimal quantity,
+      BigDecimal price) {
     Arguments.checkPrice("price", Prices.fromDecimal(price));
     return setTrade(RecordType.ORDER, account, id, null, symbol, side, quantity, price);
   }
@@ -137,7 +119,9 @@ public final class Request extends CommandRequest {
         RecordType.ORDER, "a time in force", RequestVariants.encodeOrder(orderType, timeInForce));
   }
 
-  /** Makes this a replace of the open order {@code orderId}. {@code quantity} includes its fills. */
+  /**
+   * Makes this a replace of the open order {@code orderId}. {@code quantity} includes its fills.
+   */
   public Request setReplace(
       long account, CharSequence id, CharSequence orderId, BigDecimal quantity, BigDecimal price) {
     return setTrade(RecordType.REPLACE, account, id, orderId, null, null, quantity, price);
@@ -209,13 +193,25 @@ public final class Request extends CommandRequest {
 
   /** Makes this a fill as a cash account needs it. See {@link #setOrderDay}. */
   public Request setFill(
-      long account, CharSequence id, CharSequence orderId, CharSequence symbol, Side side, BigDecimal quantity, BigDecimal price) {
+      long account,
+      CharSequence id,
+      CharSequence orderId,
+      CharSequence symbol,
+      Side side,
+      BigDecimal quantity,
+      BigDecimal price) {
     return setTrade(RecordType.FILL, account, id, orderId, symbol, side, quantity, price);
   }
 
   /** Makes this the reversal of a fill, whose values it repeats under its own {@code id}. */
   public Request setBust(
-      long account, CharSequence id, CharSequence orderId, CharSequence symbol, Side side, BigDecimal quantity, BigDecimal price) {
+      long account,
+      CharSequence id,
+      CharSequence orderId,
+      CharSequence symbol,
+      Side side,
+      BigDecimal quantity,
+      BigDecimal price) {
     return setTrade(RecordType.BUST, account, id, orderId, symbol, side, quantity, price);
   }
 
@@ -255,8 +251,13 @@ public final class Request extends CommandRequest {
 
   /** Makes this a load of a position, which is the short one if {@code side} is SELL_SHORT. */
   public Request setPosition(
-      long account, CharSequence id, CharSequence symbol, @Nullable Side side, BigDecimal quantity) {
-    return setTrade(RecordType.SET_POSITION, account, id, null, symbol, side, quantity, BigDecimal.ZERO);
+      long account,
+      CharSequence id,
+      CharSequence symbol,
+      @Nullable Side side,
+      BigDecimal quantity) {
+    return setTrade(
+        RecordType.SET_POSITION, account, id, null, symbol, side, quantity, BigDecimal.ZERO);
   }
 
   /** Makes this a deposit, which adds {@code amount} to the balance. */
@@ -382,7 +383,15 @@ public final class Request extends CommandRequest {
       @Nullable Side side,
       BigDecimal quantity,
       BigDecimal price) {
-    return setContent(type, account, id, orderId, symbol, side, Quantities.fromDecimal(quantity), Prices.fromDecimal(price));
+    return setContent(
+        type,
+        account,
+        id,
+        orderId,
+        symbol,
+        side,
+        Quantities.fromDecimal(quantity),
+        Prices.fromDecimal(price));
   }
 
   private Request setVariant(RecordType requiredType, String property, int variant) {

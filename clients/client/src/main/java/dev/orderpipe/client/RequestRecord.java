@@ -1,52 +1,14 @@
 package dev.orderpipe.client;
 
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
-import static dev.orderpipe.protocol.Ranges.checkRange;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Partitions;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
-import dev.orderpipe.protocol.VersionRange;
-import dev.orderpipe.protocol.record.AccountQueryEncoder;
-import dev.orderpipe.protocol.record.ActivateVersionEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.ControlQueryEncoder;
-import dev.orderpipe.protocol.record.EndOfDayEncoder;
-import dev.orderpipe.protocol.record.KillScope;
-import dev.orderpipe.protocol.record.KillSwitchEncoder;
-import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestEncoder;
-import dev.orderpipe.protocol.record.ResizeEncoder;
-import dev.orderpipe.protocol.record.Side;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import dev.orderpipe.protocol.AccountIds;
-import dev.orderpipe.protocol.Prices;
-import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.record.AccountStatus;
-import dev.orderpipe.protocol.record.AccountType;
-import dev.orderpipe.protocol.record.OrderCapacity;
-import dev.orderpipe.protocol.record.OrderType;
-import dev.orderpipe.protocol.record.TimeInForce;
-import dev.orderpipe.protocol.record.RejectSubject;
-import dev.orderpipe.protocol.record.RequestFields;
-import dev.orderpipe.protocol.record.RequestVariants;
-import dev.orderpipe.protocol.record.InstrumentStatus;
-import dev.orderpipe.protocol.record.InstrumentEncoder;
-import dev.orderpipe.protocol.record.ExposureLimitEncoder;
-import dev.orderpipe.protocol.record.ThrottleEncoder;
-import dev.orderpipe.protocol.record.VenueConfirmationEncoder;
-import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
-import dev.orderpipe.protocol.record.ReferencePriceEncoder;
-import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
 
 /** The encoded content of a {@link Request}, and the partition that it addresses. */
 public abstract sealed class RequestRecord permits CommandRequest {
@@ -66,8 +28,8 @@ public abstract sealed class RequestRecord permits CommandRequest {
   RequestRecord() {}
 
   /**
-   * Addresses a command that names no account; call it after setting the content. Such a
-   * command has to be submitted to each partition.
+   * Addresses a command that names no account; call it after setting the content. Such a command
+   * has to be submitted to each partition.
    */
   public Request setPartition(int partition) {
     if (!isPartitionWideCommand()) {

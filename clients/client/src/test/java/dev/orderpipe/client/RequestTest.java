@@ -50,10 +50,7 @@ class RequestTest {
         new Request().setControlQuery(0),
         new Request()
             .setClientKillSwitch(
-                LONGEST_ID,
-                true,
-                LONGEST_OPERATOR,
-                "c".repeat(Limits.MAX_SHORT_CAUSE_BYTES)),
+                LONGEST_ID, true, LONGEST_OPERATOR, "c".repeat(Limits.MAX_SHORT_CAUSE_BYTES)),
         new Request().setAccountQuery(1),
         new Request().setDecisionQuery(1, LONGEST_ID),
         new Request().setEndOfDay(1, LONGEST_OPERATOR, LONGEST_CAUSE),

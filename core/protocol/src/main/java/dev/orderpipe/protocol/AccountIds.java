@@ -34,7 +34,8 @@ public final class AccountIds {
     FIRST_IDS[1] = Long.MIN_VALUE + 1;
     for (int length = 1; length <= MAX_NAME_LENGTH; length++) {
       FIRST_IDS[length + 1] =
-          FIRST_IDS[length] + FIRST_CHARACTER_RADIX * Math.powExact((long) getRadix(length), length - 1);
+          FIRST_IDS[length]
+              + FIRST_CHARACTER_RADIX * Math.powExact((long) getRadix(length), length - 1);
     }
     Arrays.fill(DIGITS_BY_CHARACTER, Byte.MAX_VALUE);
     for (byte digit = 0; digit < RADIX; digit++) {
@@ -111,7 +112,9 @@ public final class AccountIds {
     long group = getGroup(packName(name + ":0"));
     if (group == NO_GROUP || name.contains(":")) {
       throw new IllegalArgumentException(
-          "'" + name + "' is not a group: the 1 to 10 characters before the ':' of an account name");
+          "'"
+              + name
+              + "' is not a group: the 1 to 10 characters before the ':' of an account name");
     }
     return group;
   }

@@ -10,7 +10,8 @@ public final class Partitions {
       return 0;
     }
     long group = AccountIds.getGroup(account);
-    long hash = BatchDigest.HASHER.hashLongLongToLong(group == AccountIds.NO_GROUP ? account : group, 0);
+    long hash =
+        BatchDigest.HASHER.hashLongLongToLong(group == AccountIds.NO_GROUP ? account : group, 0);
     return (int) Math.unsignedMultiplyHigh(hash, partitionCount);
   }
 }

@@ -3,9 +3,9 @@ package dev.orderpipe.protocol;
 import java.math.BigDecimal;
 
 /**
- * Conversions of a price, which has up to six decimals. A non-negative {@code long} counts units of 0.0001.
- * Only a price that needs more decimals has the sign bit, and its other bits count millionths. So
- * equal values are equal {@code long}s, but only {@link #compare} orders them.
+ * Conversions of a price, which has up to six decimals. A non-negative {@code long} counts units of
+ * 0.0001. Only a price that needs more decimals has the sign bit, and its other bits count
+ * millionths. So equal values are equal {@code long}s, but only {@link #compare} orders them.
  */
 public final class Prices {
   private static final DecimalScale SCALE = new DecimalScale(Money.DECIMALS, 100);

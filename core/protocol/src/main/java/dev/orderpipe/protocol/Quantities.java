@@ -3,9 +3,9 @@ package dev.orderpipe.protocol;
 import java.math.BigDecimal;
 
 /**
- * Conversions of a quantity, which has up to six decimals. A non-negative {@code long} counts whole shares.
- * Only a quantity that needs more decimals has the sign bit, and its other bits count millionths. So
- * equal values are equal {@code long}s, but only {@link #compare} orders them.
+ * Conversions of a quantity, which has up to six decimals. A non-negative {@code long} counts whole
+ * shares. Only a quantity that needs more decimals has the sign bit, and its other bits count
+ * millionths. So equal values are equal {@code long}s, but only {@link #compare} orders them.
  */
 public final class Quantities {
   private static final DecimalScale SCALE = new DecimalScale(0, 1_000_000);

@@ -35,7 +35,17 @@ class AccountIdsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "-5", "A B", "\u00c4", "ACME:", "A123456789012", "A_3456789012", "9223372036854775808"})
+  @ValueSource(
+      strings = {
+        "",
+        "-5",
+        "A B",
+        "\u00c4",
+        "ACME:",
+        "A123456789012",
+        "A_3456789012",
+        "9223372036854775808"
+      })
   void rejectsInvalidText(String text) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> AccountIds.parse(text))

@@ -38,7 +38,8 @@ class OrderValuesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "-1", "1e3", "0.0000001", "9223372036854.775809", "9223372036854775808"})
+  @ValueSource(
+      strings = {"", "-1", "1e3", "0.0000001", "9223372036854.775809", "9223372036854775808"})
   void rejectsInvalidText(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Quantities.parse(text));
     assertThatIllegalArgumentException().isThrownBy(() -> Prices.parse(text));

@@ -101,6 +101,7 @@ enum AuditColumn {
     return switch (side) {
       case BUY -> "buy";
       case SELL -> "sell";
+      case SELL_SHORT -> "sell_short";
       case NULL_VAL -> null;
     };
   }

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable batch of this build's requests, as a release would have logged them without a day. */
 final class LegacyRequests {
-  /** Stands for every symbol, side and variant that a release could not express. It is valid, and improbable. */
+  /**
+   * Stands for every symbol, side and variant that a release could not express. It is valid, and
+   * improbable.
+   */
   private static final long OTHER_SYMBOL = FieldRules.encodeSymbol("........");
 
   private static final int GATEWAY_ID = 1;
@@ -97,12 +100,16 @@ final class LegacyRequests {
       case ORDER -> {
         buffer.putByte(offset + OrderEncoder.sideEncodingOffset(), getSideCode(request));
         buffer.putLong(offset + OrderEncoder.symbolEncodingOffset(), getSymbol(request));
-        buffer.putLong(offset + OrderEncoder.quantityEncodingOffset(), convertNumber(request.getQuantity()));
-        buffer.putLong(offset + OrderEncoder.priceEncodingOffset(), convertNumber(request.getPrice()));
+        buffer.putLong(
+            offset + OrderEncoder.quantityEncodingOffset(), convertNumber(request.getQuantity()));
+        buffer.putLong(
+            offset + OrderEncoder.priceEncodingOffset(), convertNumber(request.getPrice()));
       }
       case FILL -> {
-        buffer.putLong(offset + FillEncoder.quantityEncodingOffset(), convertNumber(request.getQuantity()));
-        buffer.putLong(offset + FillEncoder.priceEncodingOffset(), convertNumber(request.getPrice()));
+        buffer.putLong(
+            offset + FillEncoder.quantityEncodingOffset(), convertNumber(request.getQuantity()));
+        buffer.putLong(
+            offset + FillEncoder.priceEncodingOffset(), convertNumber(request.getPrice()));
         buffer.putInt(offset + FillEncoder.orderDayEncodingOffset(), 0);
       }
       case DEPOSIT, WITHDRAWAL, SETTLEMENT ->

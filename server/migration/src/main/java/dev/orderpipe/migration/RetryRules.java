@@ -5,7 +5,6 @@ import dev.orderpipe.migration.order.RetrySearch.Entry;
 import dev.orderpipe.migration.order.Upgrade;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -109,7 +108,9 @@ final class RetryRules implements MigratedRequests {
           (search.keysOrdersBySequence() || namesOpenDayByNumber()) && findOpenDayOrder() != 0;
       case FILL, BUST, VENUE_CANCEL, VENUE_REPLACE, VENUE_REJECT ->
           findOpenDayOrder() != 0
-              && (request.getOrderEpochDay() >= upgrade.lastDay() || namesOpenDayByNumber() || !search.isOrderAmbiguous());
+              && (request.getOrderEpochDay() >= upgrade.lastDay()
+                  || namesOpenDayByNumber()
+                  || !search.isOrderAmbiguous());
       default -> false;
     };
   }

@@ -2,7 +2,9 @@ package dev.orderpipe.protocol.record;
 
 /** Which orders an account may send. */
 public enum AccountStatus {
-  ACTIVE(0), CLOSING_ONLY(1), CLOSED(2);
+  ACTIVE(0),
+  CLOSING_ONLY(1),
+  CLOSED(2);
 
   private static final AccountStatus[] BY_VALUE = values();
 

@@ -2,7 +2,8 @@ package dev.orderpipe.protocol.record;
 
 /** Whether an account has a limit on its exposure, or cash and positions. */
 public enum AccountType {
-  CREDIT(0), CASH(1);
+  CREDIT(0),
+  CASH(1);
 
   private static final AccountType[] BY_VALUE = values();
 

@@ -69,7 +69,8 @@ final class CommandValidator {
         input.getBuffer(), input.getBodyOffset(), KillSwitchDecoder.BLOCK_LENGTH, VERSION);
     short scope = killSwitch.scopeRaw();
     long target = killSwitch.target();
-    if (killSwitch.cancelsOrders() != 0 && (killSwitch.engaged() == 0 || scope == KillScope.GATEWAY.value())) {
+    if (killSwitch.cancelsOrders() != 0
+        && (killSwitch.engaged() == 0 || scope == KillScope.GATEWAY.value())) {
       return false;
     }
     if (!hasTexts(input, COMMAND_TEXT_COUNT)) {

@@ -93,7 +93,8 @@ public final class ForwardedRequest {
    *
    * @param keyHigh with {@code keyLow}, the secret hash of the account and the order's ID
    * @param epochDay the request's date as sent, or its {@code order_day} if {@code isOrderDay}
-   * @param isOrderDay true for a venue event, and for a cancel or a replace with an {@code order_day}
+   * @param isOrderDay true for a venue event, and for a cancel or a replace with an {@code
+   *     order_day}
    * @param isPermanent whether the permanent index holds the request
    * @param clientHash is used only by an order and a replace
    */
@@ -118,7 +119,8 @@ public final class ForwardedRequest {
     int accountCode = encodeLength(account);
     int quantityCode = encodeLength(quantity);
     int priceCode = encodeLength(priceOrAmount);
-    boolean hasClient = clientHash != 0 && (type == RecordType.NEW_ORDER || type == RecordType.NEW_REPLACE);
+    boolean hasClient =
+        clientHash != 0 && (type == RecordType.NEW_ORDER || type == RecordType.NEW_REPLACE);
     int descriptor =
         accountCode
             | (quantityCode << LENGTH_BITS)

@@ -4,7 +4,10 @@ import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import java.nio.charset.StandardCharsets;
 
-/** The client's name that follows the cause in a throttle, or a kill switch of the scope {@code CLIENT}. */
+/**
+ * The client's name that follows the cause in a throttle, or a kill switch of the scope {@code
+ * CLIENT}.
+ */
 public final class KillSwitchClient {
   private KillSwitchClient() {}
 

@@ -2,7 +2,8 @@ package dev.orderpipe.protocol.record;
 
 /** Whether an order has a price. */
 public enum OrderType {
-  LIMIT(0), MARKET(1);
+  LIMIT(0),
+  MARKET(1);
 
   private static final OrderType[] BY_VALUE = values();
 

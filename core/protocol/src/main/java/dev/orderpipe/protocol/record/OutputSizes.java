@@ -10,7 +10,8 @@ final class OutputSizes {
   static int computeMaxOutputBytes(RecordType type) {
     return switch (type.name()) {
       case "ORDER" -> ForwardedRequest.MAX_ORDER_BYTES;
-      case "CANCEL", "VENUE_CANCEL", "VENUE_REPLACE", "VENUE_REJECT", "SET_POSITION" -> ForwardedRequest.MAX_CANCEL_BYTES;
+      case "CANCEL", "VENUE_CANCEL", "VENUE_REPLACE", "VENUE_REJECT", "SET_POSITION" ->
+          ForwardedRequest.MAX_CANCEL_BYTES;
       case "FILL", "BUST" -> ForwardedRequest.MAX_FILL_BYTES;
       case "REPLACE" -> ForwardedRequest.MAX_REPLACE_BYTES;
       case "ACCOUNT_QUERY" -> AccountStateEncoder.BLOCK_LENGTH;

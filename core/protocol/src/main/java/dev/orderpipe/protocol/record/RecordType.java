@@ -44,12 +44,16 @@ public enum RecordType {
   CONTROL_QUERY(ControlQueryEncoder.TEMPLATE_ID, ControlQueryEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   ACTIVATE_VERSION(
       ActivateVersionEncoder.TEMPLATE_ID, ActivateVersionEncoder.BLOCK_LENGTH, Sender.OPERATOR),
-  REFERENCE_PRICE(ReferencePriceEncoder.TEMPLATE_ID, ReferencePriceEncoder.BLOCK_LENGTH, Sender.CLIENT),
-  GATEWAY_REJECTION(GatewayRejectionEncoder.TEMPLATE_ID, GatewayRejectionEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  REFERENCE_PRICE(
+      ReferencePriceEncoder.TEMPLATE_ID, ReferencePriceEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  GATEWAY_REJECTION(
+      GatewayRejectionEncoder.TEMPLATE_ID, GatewayRejectionEncoder.BLOCK_LENGTH, Sender.CLIENT),
   INSTRUMENT(InstrumentEncoder.TEMPLATE_ID, InstrumentEncoder.BLOCK_LENGTH, Sender.OPERATOR),
-  EXPOSURE_LIMIT(ExposureLimitEncoder.TEMPLATE_ID, ExposureLimitEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  EXPOSURE_LIMIT(
+      ExposureLimitEncoder.TEMPLATE_ID, ExposureLimitEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   THROTTLE(ThrottleEncoder.TEMPLATE_ID, ThrottleEncoder.BLOCK_LENGTH, Sender.OPERATOR),
-  VENUE_CONFIRMATION(VenueConfirmationEncoder.TEMPLATE_ID, VenueConfirmationEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  VENUE_CONFIRMATION(
+      VenueConfirmationEncoder.TEMPLATE_ID, VenueConfirmationEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   MAX_PRICE_AGE(MaxPriceAgeEncoder.TEMPLATE_ID, MaxPriceAgeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   RESIZE(ResizeEncoder.TEMPLATE_ID, ResizeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
 

@@ -1,10 +1,7 @@
 package dev.orderpipe.protocol.record;
 
-import dev.orderpipe.protocol.FieldRules;
-import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.TextField;
 
 /**
  * The checks of a logged record that need no state. The log holds whatever an authenticated client

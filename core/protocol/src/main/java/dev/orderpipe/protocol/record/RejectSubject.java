@@ -2,7 +2,10 @@ package dev.orderpipe.protocol.record;
 
 /** What a venue has rejected. {@code UNSPECIFIED} leaves that to the state of the order. */
 public enum RejectSubject {
-  UNSPECIFIED(0), ORDER(1), CANCEL(2), REPLACE(3);
+  UNSPECIFIED(0),
+  ORDER(1),
+  CANCEL(2),
+  REPLACE(3);
 
   private static final RejectSubject[] BY_VALUE = values();
 

@@ -1,16 +1,16 @@
 package dev.orderpipe.protocol.record;
 
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_VARIANT;
 import static dev.orderpipe.protocol.record.RequestLayout.DESCRIPTOR_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.EPOCH_DAY_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.HAS_OPTIONS;
 import static dev.orderpipe.protocol.record.RequestLayout.HAS_SYMBOL;
 import static dev.orderpipe.protocol.record.RequestLayout.ID_OFFSET;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CLIENT;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_ORDER_DAY;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_VARIANT;
 import static dev.orderpipe.protocol.record.RequestLayout.POSSIBLE_RESEND;
 import static dev.orderpipe.protocol.record.RequestLayout.PRICE_LENGTH_SHIFT;
 import static dev.orderpipe.protocol.record.RequestLayout.QUANTITY_LENGTH_SHIFT;
@@ -248,7 +248,9 @@ public final class RequestEncoder {
     int excessBytes = optionsOffset + optionBytes - BatchLayout.MAX_RECORD_BYTES;
     if (excessBytes > 0) {
       throw new IllegalArgumentException(
-          "the IDs, symbol, client and trader are together " + excessBytes + " characters too long");
+          "the IDs, symbol, client and trader are together "
+              + excessBytes
+              + " characters too long");
     }
   }
 

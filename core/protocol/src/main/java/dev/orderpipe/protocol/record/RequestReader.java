@@ -1,22 +1,19 @@
 package dev.orderpipe.protocol.record;
 
-import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.Prices;
-import dev.orderpipe.protocol.Limits;
-import static dev.orderpipe.protocol.record.RequestLayout.ALL_OPTIONS;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
-import static dev.orderpipe.protocol.record.RequestLayout.OPTION_VARIANT;
 import static dev.orderpipe.protocol.record.RequestLayout.ACCOUNT_LENGTH_MASK;
+import static dev.orderpipe.protocol.record.RequestLayout.ALL_OPTIONS;
 import static dev.orderpipe.protocol.record.RequestLayout.DESCRIPTOR_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.EPOCH_DAY_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.HAS_OPTIONS;
 import static dev.orderpipe.protocol.record.RequestLayout.HAS_SYMBOL;
 import static dev.orderpipe.protocol.record.RequestLayout.ID_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.LENGTH_MASK;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CLIENT;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_ORDER_DAY;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_VARIANT;
 import static dev.orderpipe.protocol.record.RequestLayout.POSSIBLE_RESEND;
 import static dev.orderpipe.protocol.record.RequestLayout.PRICE_LENGTH_SHIFT;
 import static dev.orderpipe.protocol.record.RequestLayout.QUANTITY_LENGTH_SHIFT;
@@ -27,6 +24,9 @@ import dev.orderpipe.protocol.AsciiWords;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
 
@@ -371,15 +371,15 @@ public final class RequestReader {
   }
 
   /**
-   * An invalid ID counts as absent, and a market order has its price if that is 0. It has no branch on
-   * the type, because the types are mixed.
+   * An invalid ID counts as absent, and a market order has its price if that is 0. It has no branch
+   * on the type, because the types are mixed.
    */
   private int getPresentFields() {
     return selectIfNonzero(idLength, RequestFields.ID)
         | selectIfNonzero(orderIdLength, RequestFields.ORDER_ID)
         | selectIfNonzero(quantity, RequestFields.QUANTITY)
         | (selectIfNonzero(priceOrAmount, RequestFields.PRICE)
- ^ (RequestVariants.isMarket(variant) ? RequestFields.PRICE : 0))
+            ^ (RequestVariants.isMarket(variant) ? RequestFields.PRICE : 0))
         | selectIfNonzero(getSideCode(), RequestFields.SIDE)
         | selectIfNonzero(symbolLength, RequestFields.SYMBOL)
         | selectIfNonzero(orderEpochDay, RequestFields.ORDER_DAY);

@@ -1,8 +1,12 @@
 package dev.orderpipe.protocol.record;
 
-/** How long an order stays open: for its day, until it is cancelled, or until the venue cancels it. */
+/**
+ * How long an order stays open: for its day, until it is cancelled, or until the venue cancels it.
+ */
 public enum TimeInForce {
-  DAY(0), GTC(1), IOC(2);
+  DAY(0),
+  GTC(1),
+  IOC(2);
 
   private static final TimeInForce[] BY_VALUE = values();
 

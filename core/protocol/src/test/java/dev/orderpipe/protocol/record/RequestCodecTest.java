@@ -1,11 +1,11 @@
 package dev.orderpipe.protocol.record;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.orderpipe.protocol.Quantities;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.FieldRules;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.TextField;
 import java.util.Arrays;
 import java.util.Locale;
@@ -155,8 +155,8 @@ class RequestCodecTest {
       TextField id = TextField.of(createId());
       encoder.encodeCancel(7, id, id, TextField.of("IBM"), Side.BUY).setClient(TextField.of("c"));
       if (round % 2 == 0) {
- encoder.setCapacity(OrderCapacity.AGENCY).setTrader(TextField.of("t"));
- }
+        encoder.setCapacity(OrderCapacity.AGENCY).setTrader(TextField.of("t"));
+      }
       byte[] record = copyRecord(encoder);
       record[2 + random.nextInt(record.length - 2)] = (byte) random.nextInt();
       int length = random.nextBoolean() ? record.length : 2 + random.nextInt(record.length);
@@ -190,7 +190,8 @@ class RequestCodecTest {
 
   /** The buffer ends with the record, so a read beyond the record throws. */
   private RequestEncoder encodeOrder(long quantity, long price) {
-    return encoder.encodeOrder(1, TextField.of("A"), TextField.of("IBM"), Side.SELL_SHORT, quantity, price);
+    return encoder.encodeOrder(
+        1, TextField.of("A"), TextField.of("IBM"), Side.SELL_SHORT, quantity, price);
   }
 
   private RequestReader readRecord() {

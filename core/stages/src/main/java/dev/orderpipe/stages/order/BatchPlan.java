@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import dev.orderpipe.protocol.record.TimeInForce;
-import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TradingDays;
@@ -12,7 +10,9 @@ import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.protocol.record.TimeInForce;
 import java.util.Arrays;
 
 /**
@@ -41,11 +41,13 @@ final class BatchPlan {
     defineRequest(RecordType.SETTLEMENT, PlannedRecord.TRANSFER, RecordType.NEW_SETTLEMENT);
     defineRequest(RecordType.BUST, PlannedRecord.VENUE_EVENT, RecordType.NEW_BUST);
     defineRequest(RecordType.VENUE_CANCEL, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_CANCEL);
-    defineRequest(RecordType.VENUE_REPLACE, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REPLACE);
+    defineRequest(
+        RecordType.VENUE_REPLACE, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REPLACE);
     defineRequest(RecordType.VENUE_REJECT, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REJECT);
     defineRequest(RecordType.REPLACE, PlannedRecord.TRANSFER, RecordType.NEW_REPLACE);
     defineRequest(RecordType.OPEN_ACCOUNT, PlannedRecord.TRANSFER, RecordType.NEW_OPEN_ACCOUNT);
-    defineRequest(RecordType.SET_ACCOUNT_STATUS, PlannedRecord.TRANSFER, RecordType.NEW_SET_ACCOUNT_STATUS);
+    defineRequest(
+        RecordType.SET_ACCOUNT_STATUS, PlannedRecord.TRANSFER, RecordType.NEW_SET_ACCOUNT_STATUS);
     defineRequest(RecordType.SET_BALANCE, PlannedRecord.TRANSFER, RecordType.NEW_SET_BALANCE);
     defineRequest(RecordType.SET_POSITION, PlannedRecord.TRANSFER, RecordType.NEW_SET_POSITION);
     defineRequest(RecordType.DECISION_QUERY, PlannedRecord.DECISION_QUERY, RecordType.DECISION);

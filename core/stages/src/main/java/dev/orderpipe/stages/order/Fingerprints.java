@@ -25,7 +25,10 @@ final class Fingerprints {
   static void hashValues(
       RequestReader request, int typeCode, long clientHash, PlannedRecord record) {
     long seed = record.orderKeyHigh;
-    long header = typeCode | ((long) record.orderDay << Byte.SIZE) | ((long) request.getVariant() << VARIANT_SHIFT);
+    long header =
+        typeCode
+            | ((long) record.orderDay << Byte.SIZE)
+            | ((long) request.getVariant() << VARIANT_SHIFT);
     long side = (long) request.getSideCode() << SIDE_SHIFT;
     long tags = clientHash == 0 ? 0 : createTag(mixWord(seed, clientHash), CLIENT_MASK);
     if (record.kind == PlannedRecord.CANCEL) {

@@ -152,7 +152,8 @@ final class IdentityRules {
     if (reason == Reason.OK) {
       forwardMigratedOrder(record);
     } else {
-      boolean isOrder = record.kind == PlannedRecord.ORDER || record.kind == PlannedRecord.GTC_ORDER;
+      boolean isOrder =
+          record.kind == PlannedRecord.ORDER || record.kind == PlannedRecord.GTC_ORDER;
       StageOutputs.appendDecision(output.replaceRecord(record), reason, isOrder, false);
     }
   }
@@ -249,8 +250,7 @@ final class IdentityRules {
   private boolean mayBeDatedOrder(long keyHigh, int keyLow) {
     FoundEntry undated = index.findEntry(PERMANENT_TABLE, keyHigh, keyLow);
     return (undated == null || Fingerprints.isAlias(undated))
-        && (dates.hasDroppedDate()
-            || findLatestDay(keyHigh, keyLow) != TradingDays.NONE);
+        && (dates.hasDroppedDate() || findLatestDay(keyHigh, keyLow) != TradingDays.NONE);
   }
 
   private @Nullable FoundEntry findQueriedEntry(int queryDay, long keyHigh, int keyLow) {
@@ -295,7 +295,8 @@ final class IdentityRules {
     if (migrated == null || !migrated.namesEarlierOrder(record.index)) {
       return false;
     }
-    migrated.appendOrderRequest(record.index, output.getPlannedBuffer(), record.outputOffset, output.replaceRecord(record));
+    migrated.appendOrderRequest(
+        record.index, output.getPlannedBuffer(), record.outputOffset, output.replaceRecord(record));
     return true;
   }
 

@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.order;
 
-import java.util.Locale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Buffer;
@@ -20,6 +19,7 @@ import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -181,7 +181,8 @@ final class IdentityTable {
       case "query" -> encoder.encodeIdentity(RecordType.DECISION_QUERY, account, id);
       case "status" -> encoder.encodeIdentity(RecordType.ORDER_STATUS_QUERY, account, id);
       case "replace", "bust" ->
-          encoder.encodeRequest(parseType(words), account, id, orderId, null, Side.NULL_VAL, quantity, price);
+          encoder.encodeRequest(
+              parseType(words), account, id, orderId, null, Side.NULL_VAL, quantity, price);
       case "venue_cancel", "venue_replace", "venue_reject" ->
           encoder.encodeRequest(parseType(words), account, id, orderId, null, Side.NULL_VAL, 0, 0);
       default -> encoder.encodeIdentity(parseType(words), account, id);

@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-feed</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-multicast</artifactId>
     </dependency>
     <dependency>

@@ -86,6 +86,8 @@
     <field name="maxWaitMs" id="3" type="uint16"/>
     <field name="ticket" id="4" type="int64"/>
     <field name="redundant" id="5" type="int8"/>
+    <!-- Unless 0, the answer ends soon after this sequence number, and may be longer than usual. -->
+    <field name="lastSequence" id="6" type="int64"/>
   </sbe:message>
 
   <!-- With FOUND and without a wait, nextSequence is the start of the record's next gap, or 0.

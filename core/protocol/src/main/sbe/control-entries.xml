@@ -96,4 +96,35 @@
   <sbe:message name="VersionActivated" id="34">
     <field name="version" id="1" type="uint8"/>
   </sbe:message>
+
+  <!-- Names the primary site, or else its standby, which replaces any earlier one. The first one in a
+       log is the primary. A Site.writeTo follows, to the end of the record. -->
+  <sbe:message name="SiteRegistered" id="35"/>
+
+  <sbe:message name="StandbyRemoved" id="36"/>
+
+  <!-- 0 removes the limit. -->
+  <sbe:message name="StandbyLagLimit" id="37">
+    <field name="maxLagMillis" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Ends a timeline: only TimelineStarted may follow. See SiteMap for sealedForId. -->
+  <sbe:message name="SiteSealed" id="38">
+    <field name="sealedForId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- The site with siteId decides from here on. With losesData, the parent may have later records;
+       all sessions are then closed, and the admission is BLOCKED. -->
+  <sbe:message name="TimelineStarted" id="39">
+    <field name="timelineId" id="1" type="int64"/>
+    <field name="parentId" id="2" type="int64"/>
+    <field name="forkSequence" id="3" type="int64"/>
+    <field name="siteId" id="4" type="int64"/>
+    <field name="losesData" id="5" type="int8"/>
+  </sbe:message>
+
+  <!-- admission is the code of an Admission. -->
+  <sbe:message name="AdmissionChanged" id="40">
+    <field name="admission" id="1" type="int8"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -118,6 +118,8 @@
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
     <field name="committedSequence" id="40" type="int64"/>
     <field name="committedRequestNumber" id="41" type="int64"/>
+    <!-- The version of the committed SiteMap. The upper half of view is a timeline's generation. -->
+    <field name="siteMapVersion" id="42" type="int64"/>
   </sbe:message>
 
   <!-- Reply replica to client. Reply runs follow, to the end of the message. The client releases a
@@ -174,6 +176,10 @@
     <field name="orderCheckpointIndex" id="12" type="int64"/>
     <field name="orderCheckpointInputDigest" id="13" type="int64"/>
     <field name="orderCheckpointOutputDigest" id="14" type="int64"/>
+    <!-- The newest checkpoint in the log. No earlier one can still become stable. -->
+    <field name="checkpointIndex" id="15" type="int64"/>
+    <!-- 1 while another site answers the clients. The epoch can then rise without a log entry. -->
+    <field name="standby" id="16" type="int8"/>
   </sbe:message>
 
   <!-- Sequencer to the other sequencers. checkpointIndex is its newest snapshot on disk. Bit i of

@@ -43,6 +43,12 @@ public interface ReplicatedLog extends Agent {
   /** Copies {@code payload} into a new entry and returns its index. Requires {@link #canAppend}. */
   long append(Buffer payload, int offset, int length);
 
+  /**
+   * Like {@link #append}, for an entry of another group's log, which keeps its view and so its
+   * digest.
+   */
+  long appendCopy(long view, Buffer payload, int offset, int length);
+
   /** Starts one disk write for the entries appended so far, and queues them for the followers. */
   void flush();
 

@@ -128,15 +128,16 @@ final class EntryRing {
 
   /**
    * Appends to {@code target} the entries from {@code number} on that have consecutive sequence
-   * numbers, until they reach {@code minBytes}. Thread-safe.
+   * numbers, until they reach {@code lastSequence} or {@code minBytes}. Thread-safe.
    *
    * @return the number of entries, which is 0 if the first was overwritten
    */
-  int copyEntries(long number, int minBytes, BulkMessage target) {
+  int copyEntries(long number, long lastSequence, int minBytes, BulkMessage target) {
     long end = endNumber;
     long start = positions[getSlot(number)];
     long next = number + 1;
     while (next < end
+        && lastSequences[getSlot(next - 1)] < lastSequence
         && positions[getSlot(next)] - start < minBytes
         && firstSequences[getSlot(next)] == lastSequences[getSlot(next - 1)] + 1) {
       next++;

@@ -31,11 +31,17 @@ final class FeedServer implements Network.BulkHandler {
   private static final int RESPONSE_BYTES = 256 << 10;
   private static final int MAX_WAIT_MS = 250;
 
+  /** A standby site is far away, so it needs long answers. One more block must fit a message. */
+  private static final int RANGE_RESPONSE_BYTES = 3 << 19;
+
   /** Limits a subscriber's reads of the files to less than 100 MB/s, while requests arrive. */
   private static final long PAUSE_NS_PER_BYTE = 10;
 
   /** A subscriber that is at most this many records behind counts as up to date. */
   private static final int MAX_LIVE_BACKLOG = 4096;
+
+  /** An answer starts at {@code firstSequence}, and ends once it reaches one of the other two. */
+  private record Extent(long firstSequence, long lastSequence, int minBytes) {}
 
   /** What one connection's thread reuses. Deriving the envelopes' keys is slow. */
   private record Scratch(
@@ -106,8 +112,17 @@ final class FeedServer implements Network.BulkHandler {
     if (sink != null && maxWaitMs > 0 && backlog > 0 && backlog <= MAX_LIVE_BACKLOG) {
       sequence = streamEntries(sink, sequence, maxWaitMs);
     }
+    Extent extent =
+        request.lastSequence() == 0
+            ? new Extent(sequence, Long.MAX_VALUE, RESPONSE_BYTES)
+            : new Extent(sequence, request.lastSequence(), RANGE_RESPONSE_BYTES);
     encodeResponse(
-        files, sequence, subscriber, /* namesNextGap= */ maxWaitMs == 0, arrivalNs, response);
+        files,
+        extent,
+        subscriber,
+        /* namesNextGap= */ maxWaitMs == 0 && request.lastSequence() == 0,
+        arrivalNs,
+        response);
   }
 
   private FetchRequestDecoder openRequest(byte[] bytes) throws IOException {
@@ -147,12 +162,13 @@ final class FeedServer implements Network.BulkHandler {
 
   private void encodeResponse(
       RecordStore files,
-      long sequence,
+      Extent extent,
       SubscriberTable.Subscriber subscriber,
       boolean namesNextGap,
       long arrivalNs,
       BulkMessage response)
       throws IOException {
+    long sequence = extent.firstSequence();
     ResponseEncoder encoder = scratch.get().encoder;
     encoder.beginAnswer(response);
     // This read must precede that of the last sequence number.
@@ -160,8 +176,9 @@ final class FeedServer implements Network.BulkHandler {
     FetchStatus status;
     if (sequence > getLastSequence(files)) {
       status = progress.isLive() ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
-    } else if (encoder.copyFromRing(sequence, RESPONSE_BYTES, response) != 0
-        || copyFromFile(files, sequence, subscriber, response)) {
+    } else if (encoder.copyFromRing(sequence, extent.lastSequence(), extent.minBytes(), response)
+            != 0
+        || copyFromFile(files, extent, subscriber, response)) {
       status = FetchStatus.FOUND;
     } else {
       status = FetchStatus.ABSENT;
@@ -198,8 +215,9 @@ final class FeedServer implements Network.BulkHandler {
   }
 
   private boolean copyFromFile(
-      RecordStore files, long sequence, SubscriberTable.Subscriber subscriber, BulkMessage response)
+      RecordStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage response)
       throws IOException {
+    long sequence = extent.firstSequence();
     RecordFile file = files.findFile(sequence);
     if (file == null) {
       return false;
@@ -213,11 +231,14 @@ final class FeedServer implements Network.BulkHandler {
         new RecordFileReader(files.getDisk(), file.name(), scratch.get().readWindow)) {
       reader.seek(
           sequence, continuesRead ? previous.position() : files.findSeekPosition(file, sequence));
+      long nextSequence;
       do {
-        long nextSequence = reader.readBlock(response).lastSequence() + 1;
+        nextSequence = reader.readBlock(response).lastSequence() + 1;
         subscriber.readPosition =
             new SubscriberTable.ReadPosition(file.name(), nextSequence, reader.getPosition());
-      } while (reader.getPosition() < file.length() && response.getLength() < RESPONSE_BYTES);
+      } while (reader.getPosition() < file.length()
+          && response.getLength() < extent.minBytes()
+          && nextSequence <= extent.lastSequence());
     } catch (IOException e) {
       LOG.warn("Cannot read sequence number {} from {}: {}", sequence, file.name(), e.toString());
       environment.getMetrics().register(Recorder.FAILURE_METRIC).incrementAndGet();

@@ -92,7 +92,7 @@ final class LiveStream {
 
   private boolean trySendEntries(long decidedSequence) {
     encoder.beginAnswer(message);
-    long lastSequence = encoder.copyFromRing(nextSequence, MESSAGE_BYTES, message);
+    long lastSequence = encoder.copyFromRing(nextSequence, Long.MAX_VALUE, MESSAGE_BYTES, message);
     if (lastSequence == 0) {
       return false;
     }

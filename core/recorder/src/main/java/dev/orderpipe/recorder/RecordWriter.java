@@ -133,7 +133,8 @@ final class RecordWriter implements Agent, Worker.Job {
         disk.pause(isJobPaced ? PAUSE_NS : MIN_PAUSE_NS);
       }
       entries.clear();
-      int entryCount = ring.copyEntries(jobNumber, RecordAppender.BLOCK_BYTES, entries);
+      int entryCount =
+          ring.copyEntries(jobNumber, Long.MAX_VALUE, RecordAppender.BLOCK_BYTES, entries);
       appender.appendBlock(entries, isJobPaced ? Compression.DENSE : Compression.FAST);
       jobNumber += entryCount;
     }

@@ -69,16 +69,17 @@ final class ResponseEncoder {
 
   /**
    * Appends the ring's entries from the one with {@code sequence} on, until they reach {@code
-   * minBytes}. Returns their last sequence number, or 0 if the ring lacks {@code sequence}.
+   * lastSequence} or {@code minBytes}. Returns their last sequence number, or 0 if the ring lacks
+   * {@code sequence}.
    */
-  long copyFromRing(long sequence, int minBytes, BulkMessage message) {
+  long copyFromRing(long sequence, long lastSequence, int minBytes, BulkMessage message) {
     long number = ring.findEntry(sequence);
     if (number == EntryRing.NOT_FOUND || ring.getFirstSequence(number) > sequence) {
       return 0;
     }
     int offset = message.claim(RecordBlocks.HEADER_BYTES);
     int previousLength = message.getLength();
-    if (ring.copyEntries(number, minBytes, message) == 0) {
+    if (ring.copyEntries(number, lastSequence, minBytes, message) == 0) {
       message.trim(0, RecordBlocks.HEADER_BYTES);
       return 0;
     }

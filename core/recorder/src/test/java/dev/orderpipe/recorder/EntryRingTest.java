@@ -42,7 +42,7 @@ class EntryRingTest {
     long firstNumber = ring.findEntry(1);
     assertThat((int) ring.getBytesFrom(firstNumber))
         .isBetween(EntryRing.HISTORY_BYTES - 2 * MAX_PAYLOAD_BYTES, EntryRing.HISTORY_BYTES);
-    assertThat(ring.copyEntries(firstNumber - 1, 1, new BulkMessage())).isZero();
+    assertThat(ring.copyEntries(firstNumber - 1, Long.MAX_VALUE, 1, new BulkMessage())).isZero();
     for (long number = firstNumber; number < ring.getEndNumber(); number++) {
       assertEntry(number);
     }
@@ -68,7 +68,7 @@ class EntryRingTest {
 
   private void assertEntry(long number) {
     BulkMessage copy = new BulkMessage();
-    assertThat(ring.copyEntries(number, 1, copy)).isOne();
+    assertThat(ring.copyEntries(number, Long.MAX_VALUE, 1, copy)).isOne();
     byte[] bytes = copy.toByteArray();
     assertThat(Arrays.copyOfRange(bytes, DecidedEntry.HEADER_BYTES, bytes.length - DECISION_COUNT))
         .isEqualTo(createPayload(number));

@@ -25,6 +25,8 @@ final class ClusterView {
   private CheckpointId stableCheckpoint = CheckpointId.INITIAL;
   private CheckpointId orderCheckpoint = CheckpointId.INITIAL;
   private long fallbackIndex;
+  private long checkpointIndex;
+  private boolean standby;
 
   ClusterView(Role stage, PinnedCheckpoints pinned, long minFreeDiskBytes) {
     // Pinned checkpoints are deleted before a low disk would refuse orders.
@@ -43,7 +45,9 @@ final class ClusterView {
     commitIndex = state.commitIndex();
     available = state.available() != 0;
     updateOrderCheckpoint(state);
-    epoch = state.epoch();
+    epoch = Math.max(epoch, state.epoch());
+    checkpointIndex = state.checkpointIndex();
+    standby = state.standby() != 0;
     fallbackIndex = state.fallbackIndex();
 
     if (state.stableIndex() != stableCheckpoint.index()) {
@@ -61,7 +65,7 @@ final class ClusterView {
   /** Each sequencer derives it from the reports that it has received, so the newest is kept. */
   private void updateOrderCheckpoint(ClusterStateDecoder state) {
     if (stageIndex == 0
-        && (state.epoch() != epoch || state.orderCheckpointIndex() > orderCheckpoint.index())) {
+        && (state.epoch() > epoch || state.orderCheckpointIndex() > orderCheckpoint.index())) {
       orderCheckpoint =
           new CheckpointId(
               state.orderCheckpointIndex(),
@@ -94,6 +98,16 @@ final class ClusterView {
   /** Returns 0 until a sequencer has announced its state. */
   int getEpoch() {
     return epoch;
+  }
+
+  boolean isStandby() {
+    return standby;
+  }
+
+  /** Returns whether the checkpoint at {@code index} is stable, or can still become so. */
+  boolean isUsefulCheckpoint(long index) {
+    return index == stableCheckpoint.index()
+        || index >= Math.max(checkpointIndex, stableCheckpoint.index());
   }
 
   CheckpointId getStableCheckpoint() {

@@ -17,6 +17,7 @@ final class ReplyOutput implements StageOutput {
   private final LinkReceiver input;
   private final BatchHistory history;
   private final CatchUpDetector catchUp;
+  private final ClusterView view;
   private long appliedIndex;
   private long releasedIndex;
 
@@ -26,9 +27,10 @@ final class ReplyOutput implements StageOutput {
       LinkReceiver input,
       BatchHistory history,
       CatchUpDetector catchUp,
-      int epoch) {
+      ClusterView view) {
+    this.view = view;
     this.responder = responder;
-    responder.setEpoch(epoch);
+    responder.setEpoch(view.getEpoch());
     this.input = input;
     this.history = history;
     this.catchUp = catchUp;
@@ -72,6 +74,6 @@ final class ReplyOutput implements StageOutput {
 
   private void releaseThrough(long index) {
     releasedIndex = index;
-    responder.releaseReplies(history.getSequence(index), catchUp.isCaughtUp());
+    responder.releaseReplies(history.getSequence(index), catchUp.isCaughtUp() && !view.isStandby());
   }
 }

@@ -98,7 +98,7 @@ final class RunningStage implements Agent, MessageHandler {
     output =
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
-            : new ReplyOutput(responder, link, history, catchUp, epoch);
+            : new ReplyOutput(responder, link, history, catchUp, view);
     decisions =
         responder == null
             ? null
@@ -230,7 +230,7 @@ final class RunningStage implements Agent, MessageHandler {
     if (decisions != null) {
       decisions.addBatch(applier.getOutput(), applier.getOutputDigest());
     }
-    if (applier.isAtCheckpoint() && applier.getIndex() >= view.getStableCheckpoint().index()) {
+    if (applier.isAtCheckpoint() && view.isUsefulCheckpoint(applier.getIndex())) {
       checkpointer.startCheckpoint(applier.getPosition());
     }
   }

@@ -46,7 +46,7 @@ final class WitnessFile implements Worker.Job {
     this.disk = disk;
     this.witness = witness;
     worker = environment.createWorker(NAME, Environment.Priority.BACKGROUND);
-    content.putLong(CLUSTER_ID_OFFSET, witness.getTransportSettings().clusterId());
+    content.putLong(CLUSTER_ID_OFFSET, witness.getTransportSettings().siteId());
     content.putInt(PARTITION_OFFSET, witness.getTransportSettings().partition());
 
     try {

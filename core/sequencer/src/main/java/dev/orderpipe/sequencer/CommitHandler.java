@@ -21,6 +21,7 @@ import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.SiteRecord;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
@@ -46,6 +47,8 @@ final class CommitHandler {
 
   /** The end of the log when this member first was active after a start or a restored snapshot. */
   private long catchUpIndex = Long.MAX_VALUE;
+
+  private long lastDigest;
 
   CommitHandler(
       SequencerState state,
@@ -81,6 +84,7 @@ final class CommitHandler {
     version.activateVersion(state.getActiveVersion());
     restorePoints.recordBase(index, snapshot, state.getStableCheckpoint());
     monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
+    lastDigest = digest;
     catchUpIndex = Long.MAX_VALUE;
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
     applyMembership();
@@ -91,6 +95,7 @@ final class CommitHandler {
   boolean applyEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     ControlRecord record = state.applyBatch(index, digest, payload, offset, length, migration);
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
+    lastDigest = digest;
     restorePoints.recordEntry(state.getLastSequence(), record);
     if (record != null) {
       applySideEffects(index, record);
@@ -100,6 +105,21 @@ final class CommitHandler {
     }
     emitter.onEntry(index, view, digest, payload, offset, length);
     return record != null;
+  }
+
+  long getLastDigest() {
+    return lastDigest;
+  }
+
+  /**
+   * Rewinds to the stable checkpoint if {@code epoch} is new. A standby cannot log a rewind, so its
+   * leader only announces the epoch, and the other sequencers learn it from the replicas' reports.
+   */
+  void raiseEpoch(int epoch) {
+    if (epoch > monitor.getEpoch() && state.getSites().getMap().primary().exists()) {
+      monitor.setEpoch(epoch);
+      restartStream(state.getStableCheckpoint().index(), state.getStableCheckpoint().logDigest());
+    }
   }
 
   RestorePointServer getRestorePoints() {
@@ -115,6 +135,10 @@ final class CommitHandler {
     switch (record) {
       case SessionOpened opened -> clients.notifyClient(opened.sessionId());
       case MembershipChanged _ -> applyMembership();
+      case SiteRecord _ -> {
+        applyMembership();
+        clients.notifyAllClients();
+      }
       case Checkpoint _ -> {
         byte[] snapshot = state.createSnapshot();
         restorePoints.recordCheckpoint(snapshot);
@@ -160,7 +184,7 @@ final class CommitHandler {
   }
 
   private void restartStream(long index, long digest) {
-    monitor.setEpoch(state.getEpoch());
-    emitter.restartAfter(state.getEpoch(), index, digest);
+    monitor.setEpoch(Math.max(monitor.getEpoch(), state.getEpoch()));
+    emitter.restartAfter(monitor.getEpoch(), index, digest);
   }
 }

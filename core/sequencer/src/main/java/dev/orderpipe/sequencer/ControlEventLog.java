@@ -17,6 +17,7 @@ import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.control.state.ControlRecord.VersionActivated;
+import dev.orderpipe.control.state.SiteRecord;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Sessions;
@@ -56,6 +57,7 @@ final class ControlEventLog {
 
   private static Event describeRecord(ControlRecord record) {
     return switch (record) {
+      case SiteRecord site -> new Event(Level.WARN, "site_changes", site.toString());
       case Configure configure ->
           new Event(Level.INFO, "configurations", configure.settings().toString());
       case SessionOpened opened ->

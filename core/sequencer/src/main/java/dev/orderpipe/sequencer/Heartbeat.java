@@ -69,7 +69,8 @@ final class Heartbeat {
     nextClusterStateNs = 0;
   }
 
-  void runTick(boolean caughtUp, long nowNs) {
+  /** With {@code refusesRequests}, clients are told that the partition is unavailable. */
+  void runTick(boolean caughtUp, boolean refusesRequests, long nowNs) {
     if (wasAuditRecordAtLimit != announcer.isAuditRecordAtLimit()) {
       wasAuditRecordAtLimit = !wasAuditRecordAtLimit;
       diskSpace.expireMeasurement(); // The status must show whether a full disk is the cause.
@@ -80,7 +81,7 @@ final class Heartbeat {
     lossProber.probeSuspects();
     updateAvailability(caughtUp && monitor.isAvailable() && announcer.acceptsSessions());
     clients.setClusterTime(monitor.getClusterClock().getAgreedMicros());
-    clients.setSignals(available, monitor.hasLowDisk());
+    clients.setSignals(available && !refusesRequests, monitor.hasLowDisk());
     if (caughtUp && nowNs >= nextClusterStateNs) {
       announcer.sendClusterState(available);
       lastClusterStateNs = nowNs;

@@ -18,7 +18,10 @@ import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.site.SiteAgent;
+import dev.orderpipe.sequencer.site.SitePolicy;
 import dev.orderpipe.sequencer.stream.BatchController;
+import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +31,7 @@ import java.util.List;
  * first the policies' records, which flow control does not limit, and then the clients' input,
  * unless that waits for the next round.
  */
-final class Leader {
+final class Leader implements LogAppender {
   private final List<Policy> policies = new ArrayList<>();
 
   private final RejoinDetector rejoins = new RejoinDetector();
@@ -38,6 +41,7 @@ final class Leader {
   private final SessionIntake intake;
   private final BatchController batching;
   private final LogMigration migration;
+  private final SiteAgent sites;
   private boolean reviewPending;
   private boolean awaitingRound;
 
@@ -50,7 +54,9 @@ final class Leader {
       SessionIntake intake,
       BatchController batching,
       List<Policy> abdicatingPolicies,
-      LogMigration migration) {
+      LogMigration migration,
+      SiteAgent sites) {
+    this.sites = sites;
     this.migration = migration;
     this.log = log;
     this.monitor = monitor;
@@ -59,8 +65,9 @@ final class Leader {
     this.batching = batching;
     batching.startView();
     long nowNs = monitor.getObservedNs();
+    policies.add(new SitePolicy(sites));
     policies.add(new ConfigurePolicy(settings.partition(), environment.getRandom()));
-    policies.add(new VersionPolicy());
+    policies.add(new VersionPolicy(sites::getStandbyMaxVersion));
     policies.add(new MembershipPolicy(nowNs));
     policies.add(
         new CheckpointPolicy(
@@ -75,13 +82,8 @@ final class Leader {
     policies.add((state, _, _) -> needsMigratedCheckpoint(state) ? new Checkpoint() : null);
   }
 
-  /** Reacts to a new assessment of the monitor. */
-  void reviewCluster() {
-    Role unreachableStage = monitor.findStageReachedOnlyByPeer();
-    if (unreachableStage != null) {
-      log.abdicate(
-          "only another member receives the reports of the " + unreachableStage + " stage");
-    }
+  @Override
+  public void reviewCluster() {
     reviewPending = !monitor.isIsolated();
     intake.expireSessions();
     batching.setRejoining(
@@ -89,12 +91,13 @@ final class Leader {
             stamper.getState().getMembership(), monitor, monitor.getObservedNs()));
   }
 
-  /** Returns the number of batches appended. */
-  int stampBatches(long nowNs) {
+  @Override
+  public int appendBatches(long nowNs) {
     intake.getPrefetchGates().advanceGates(nowNs);
     awaitingRound = nowNs < batching.getNextRoundNs() && intake.hasRequests();
     int batchCount = 0;
     while (log.canAppend()
+        && stamper.getState().getSites().isDeciding()
         && (stampMigrationEntry() || stampPolicyRecord() || stampClientInput())) {
       batchCount++;
     }
@@ -107,11 +110,13 @@ final class Leader {
     return batchCount;
   }
 
-  boolean pollCongestion(long nowNs) {
+  @Override
+  public boolean pollCongestion(long nowNs) {
     return batching.pollCongestion(log.getLastIndex(), monitor.getMajorityIndex(Role.REPLY), nowNs);
   }
 
-  long getNextDeadlineNs() {
+  @Override
+  public long getNextDeadlineNs() {
     return Math.min(
         awaitingRound ? batching.getNextRoundNs() : Long.MAX_VALUE,
         intake.getPrefetchGates().getNextDeadlineNs());
@@ -159,6 +164,7 @@ final class Leader {
     return !awaitingRound
         && log.canAppend()
         && stamper.getState().acceptsSessions()
+        && !sites.exceedsLagLimit()
         && stamper.isWindowOpen(monitor.getPipelineIndex())
         && intake.stampNextBatch();
   }

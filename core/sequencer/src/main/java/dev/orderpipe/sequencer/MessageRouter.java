@@ -27,9 +27,15 @@ final class MessageRouter implements MessageHandler {
   private final ClusterMonitor monitor;
   private final BatchController batching;
   private final LinkSender link;
+  private final CommitHandler commits;
 
   MessageRouter(
-      ClientEndpoint clients, ClusterMonitor monitor, BatchController batching, LinkSender link) {
+      ClientEndpoint clients,
+      ClusterMonitor monitor,
+      BatchController batching,
+      LinkSender link,
+      CommitHandler commits) {
+    this.commits = commits;
     this.clients = clients;
     this.monitor = monitor;
     this.batching = batching;
@@ -66,6 +72,7 @@ final class MessageRouter implements MessageHandler {
   }
 
   private void onReplicaReport(NodeId node, long bootId, ReplicaReportDecoder report) {
+    commits.raiseEpoch(report.epoch());
     monitor.onReplicaReport(node, bootId, report);
     if (node.role() == Role.REPLY) {
       batching.recordProgress(node.slot(), report.appliedIndex());

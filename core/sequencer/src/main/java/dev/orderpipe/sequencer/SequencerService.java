@@ -11,6 +11,7 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecordEncoder;
 import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
@@ -34,9 +35,12 @@ import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.BatchingWarmUp;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.site.Learner;
+import dev.orderpipe.sequencer.site.SiteAgent;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Emitter;
 import dev.orderpipe.sequencer.stream.FlowWindow;
+import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +74,9 @@ public final class SequencerService implements NodeService, LogListener {
   private final Heartbeat heartbeat;
   private final MessageRouter router;
   private final SlotReplacer replacer;
-  private @Nullable Leader leader;
+  private final SiteAgent sites;
+  private final FeedClient feed;
+  private @Nullable LogAppender leader;
 
   public SequencerService(
       NodeId self,
@@ -81,7 +87,9 @@ public final class SequencerService implements NodeService, LogListener {
       ReplicatedLog log,
       AuditRecord auditRecord,
       LogMigration migration,
-      Disk dataDisk) {
+      Disk dataDisk,
+      FeedClient feed) {
+    this.feed = feed;
     this.settings = settings;
     this.environment = environment;
     this.transport = transport;
@@ -109,7 +117,8 @@ public final class SequencerService implements NodeService, LogListener {
             migration,
             transport.getActiveVersion(),
             metrics);
-    router = new MessageRouter(clients, monitor, batching, link);
+    router = new MessageRouter(clients, monitor, batching, link, commits);
+    sites = new SiteAgent(self, transport.getSlotChannel(), log, committed, monitor, environment);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
         new Heartbeat(
@@ -167,9 +176,11 @@ public final class SequencerService implements NodeService, LogListener {
     boolean caughtUp = commits.isCaughtUp();
     getRestorePoints().setCaughtUp(caughtUp);
     if (nowNs >= heartbeat.getNextTickNs()) {
-      heartbeat.runTick(caughtUp, nowNs);
+      sites.runTick(caughtUp, nowNs);
+      heartbeat.runTick(caughtUp, sites.exceedsLagLimit(), nowNs);
       stallDetector.recordProgress(log, monitor, nowNs);
       if (leader != null) {
+        abdicateIfCutOff();
         leader.reviewCluster();
       }
       if (leader != null && leader.pollCongestion(nowNs) && heartbeat.isAvailable()) {
@@ -180,12 +191,20 @@ public final class SequencerService implements NodeService, LogListener {
     // Committed batches leave before new ones are stamped, and those before the local write starts.
     emitter.setEnabled(caughtUp);
     workCount += emitter.doWork(nowNs);
-    int batchCount = leader == null ? 0 : leader.stampBatches(nowNs);
+    int batchCount = leader == null ? 0 : leader.appendBatches(nowNs);
     if (batchCount > 0) {
       transport.flush();
     }
     log.flush();
     return workCount + batchCount;
+  }
+
+  private void abdicateIfCutOff() {
+    Role unreachableStage = monitor.findStageReachedOnlyByPeer();
+    if (unreachableStage != null) {
+      log.abdicate(
+          "only another member receives the reports of the " + unreachableStage + " stage");
+    }
   }
 
   @Override
@@ -198,6 +217,7 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
+    boolean wasDeciding = committed.getSites().isDeciding();
     window.recordBatch(index, length);
     batching.recordCommit(index);
 
@@ -208,6 +228,11 @@ public final class SequencerService implements NodeService, LogListener {
       heartbeat.markBusy();
     }
     auditRecord.onEntry(index, getAuditDay());
+    if (leader != null && wasDeciding != committed.getSites().isDeciding()) {
+      // Neither kind of leader appends after such an entry, so the log has no uncommitted one.
+      onLeadershipLost();
+      startLeader();
+    }
     if (index == (committed.isTestCluster() ? 2 : 1)) {
       warnIfSettingsDiffer();
     }
@@ -230,11 +255,36 @@ public final class SequencerService implements NodeService, LogListener {
   private void startLeader() {
     Stamper stamper =
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
+    if (!committed.getSites().isDeciding()) {
+      leader =
+          new Learner(
+              environment,
+              log,
+              monitor,
+              stamper,
+              sites,
+              feed,
+              commits.getLastDigest(),
+              () -> {
+                commits.raiseEpoch(monitor.getEpoch() + 1);
+                heartbeat.requestTick();
+              });
+      return;
+    }
     SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
     List<Policy> policies = List.of(replacer.startLeading(log::abdicate));
     leader =
         new Leader(
-            settings, environment, log, monitor, stamper, intake, batching, policies, migration);
+            settings,
+            environment,
+            log,
+            monitor,
+            stamper,
+            intake,
+            batching,
+            policies,
+            migration,
+            sites);
   }
 
   /** A migration and a close that its downtime has delayed still belong to the release's day. */
@@ -253,6 +303,10 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public void onLeadershipLost() {
+    if (leader != null) {
+      leader.close();
+    }
+    sites.discardCommand();
     leader = null;
     clients.stopIntake();
     replacer.stopLeading();

@@ -38,7 +38,7 @@ record StatusReporter(
         log.isLeader(),
         heartbeat.isAvailable(),
         log.getView(),
-        committed.getEpoch(),
+        monitor.getEpoch(),
         committed.getLastSequence(),
         commits.getRecentDigests(),
         listEjections(),

@@ -6,11 +6,13 @@ import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.consensus.member.LogMember;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.control.state.PartitionSettings;
+import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.RefillConfig;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.simulatedio.SimulatedDisk;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /** Three production sequencers on simulated I/O, in front of three {@link FakeChain}s. */
@@ -120,7 +123,11 @@ final class TestCluster {
             log,
             log::getDurableSnapshotIndex,
             LogMigration.NONE,
-            data);
+            data,
+            new FeedClient(
+                endpoint.process(),
+                endpoint.transport().getSettings(),
+                Key.generate(new SplittableRandom(1))));
     log.setListener(service);
     endpoint.transport().getBulkTransport().listen(log);
     endpoint.startPolling(

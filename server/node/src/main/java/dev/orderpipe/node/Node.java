@@ -73,7 +73,7 @@ public final class Node implements Agent {
     }
     SlotOccupancy occupancy =
         SlotOccupancy.open(
-            identity.cluster().clusterId(),
+            identity.cluster().getSiteId(),
             node,
             environment,
             transport,

@@ -43,7 +43,7 @@ public final class OwnerFile {
   }
 
   public static String formatClusterId(ClusterConfig cluster) {
-    return "cluster_id = " + HexFormat.of().toHexDigits(cluster.clusterId());
+    return "cluster_id = " + HexFormat.of().toHexDigits(cluster.getSiteId());
   }
 
   /** Returns the lines that all nodes of {@code cluster} record, and that may never change. */

@@ -1,11 +1,13 @@
 package dev.orderpipe.node;
 
 import dev.orderpipe.consensus.member.LogMember;
+import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.migration.StageMigration;
 import dev.orderpipe.migration.sequencer.SequencerMigration;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -56,7 +58,8 @@ record ServiceFactory(
             log,
             recorder,
             new SequencerMigration(settings.sequencer().endOfDay()),
-            disks.data());
+            disks.data(),
+            new FeedClient(environment, transport.getSettings(), deriveFeedKey()));
     log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
     transport.getBulkTransport().listen(sequencer.getRestorePoints().createHandler(log));
@@ -72,11 +75,15 @@ record ServiceFactory(
         environment,
         transport,
         cluster.getTransportSettings(node.partition()),
-        identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey(),
+        deriveFeedKey(),
         disks.data(),
         settings.sequencer().minFreeDiskBytes(),
         budget.computeLimits(cluster),
         () -> budget.computeLimits(disks.storedSlotTables().apply(cluster)));
+  }
+
+  private Key deriveFeedKey() {
+    return identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey();
   }
 
   private NodeService createReplica() throws IOException {

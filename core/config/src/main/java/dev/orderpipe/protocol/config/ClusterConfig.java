@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param testCluster whether generated load is permitted. Only the value that the log recorded at
  *     the first start counts.
  * @param currency the ISO 4217 code of all prices and amounts
+ * @param site 0 at the site that {@code init} created, and random at one that {@code standby}
+ *     created
  */
 public record ClusterConfig(
     long clusterId,
@@ -37,7 +39,8 @@ public record ClusterConfig(
     List<PartitionConfig> partitions,
     RefillConfig refill,
     boolean testCluster,
-    String currency) {
+    String currency,
+    long site) {
   public static final String DEFAULT_CURRENCY = "USD";
   public static final long DEFAULT_ACCOUNT_COUNT = 60_000;
   public static final int DEFAULT_GATEWAY_COUNT = 20;
@@ -77,7 +80,24 @@ public record ClusterConfig(
         partitions,
         RefillConfig.createDefault(partitions),
         /* testCluster= */ false,
-        DEFAULT_CURRENCY);
+        DEFAULT_CURRENCY,
+        /* site= */ 0);
+  }
+
+  /** Returns what identifies this site of this cluster in datagrams and in the nodes' files. */
+  public long getSiteId() {
+    return clusterId ^ site;
+  }
+
+  /** Returns the configuration of another site, whose nodes are {@code sitePartitions}. */
+  public ClusterConfig withSite(
+      long newSite, List<PartitionConfig> sitePartitions, RefillConfig siteRefill) {
+    return createCopy(
+        copy -> {
+          copy.site = newSite;
+          copy.partitions = sitePartitions;
+          copy.refill = siteRefill;
+        });
   }
 
   public ClusterConfig withTestCluster(boolean testCluster) {
@@ -159,7 +179,8 @@ public record ClusterConfig(
         compression,
         addresses.slotTable(),
         search.addresses(),
-        search.countPerSearch());
+        search.countPerSearch(),
+        getSiteId());
   }
 
   public SlotTable getSlotTable(int partition) {
@@ -203,11 +224,13 @@ public record ClusterConfig(
         copy.partitions,
         copy.refill,
         copy.testCluster,
-        currency);
+        currency,
+        copy.site);
   }
 
   private final class MutableFields {
     boolean testCluster = testCluster();
+    long site = site();
     long accountCount = accountCount();
     int gatewayCount = gatewayCount();
     int datagramBytes = datagramBytes();

@@ -13,10 +13,16 @@ final class ConfigFormatter {
   private static final String TEST_CLUSTER_LINES =
       "\n# Permits bench. The log records it at the first start, for good.\ntest = true\n";
 
+  private static final String SITE_LINES =
+      "\n"
+          + "# Distinguishes this site from the cluster's other one. Never change it.\n"
+          + "site = \"%016x\"\n";
+
   private ConfigFormatter() {}
 
   static String formatConfig(ClusterConfig config) {
     return formatRoot(config)
+        + (config.site() == 0 ? "" : SITE_LINES.formatted(config.site()))
         + (config.testCluster() ? TEST_CLUSTER_LINES : "")
         + formatRefill(config.refill())
         + formatLimits(config.limits())

@@ -40,6 +40,7 @@ public final class ConfigParser {
   private static ClusterConfig parseRoot(TableReader root) throws ConfigException {
     root.checkKeys(
         "cluster_id",
+        "site",
         "test",
         "currency",
         "accounts",
@@ -79,7 +80,8 @@ public final class ConfigParser {
         root.getBoolean("test", false),
         root.hasKey("currency")
             ? root.parseString("currency", String::strip)
-            : ClusterConfig.DEFAULT_CURRENCY);
+            : ClusterConfig.DEFAULT_CURRENCY,
+        root.hasKey("site") ? root.parseString("site", HexFormat::fromHexDigitsToLong) : 0);
   }
 
   private static RefillConfig parseRefill(

@@ -38,7 +38,7 @@ final class StoredSlotTables {
       return;
     }
     try {
-      new SlotTableFile(config.clusterId(), partition)
+      new SlotTableFile(config.getSiteId(), partition)
           .decodeTable(Files.readAllBytes(file))
           .ifPresent(table -> config = config.withSlotTable(partition, table));
     } catch (IOException e) {

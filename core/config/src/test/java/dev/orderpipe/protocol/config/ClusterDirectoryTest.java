@@ -57,7 +57,8 @@ class ClusterDirectoryTest {
                 5,
                 FailureDomains.of(hosts)),
             /* testCluster= */ true,
-            "JPY");
+            "JPY",
+            /* site= */ -5);
     directory.writeConfig(config);
     assertThat(directory.readConfig()).isEqualTo(config);
   }

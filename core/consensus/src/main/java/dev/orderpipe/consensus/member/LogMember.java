@@ -171,7 +171,12 @@ public final class LogMember
 
   @Override
   public long append(Buffer payload, int offset, int length) {
-    return ordering.append(payload, offset, length);
+    return ordering.append(getView(), payload, offset, length);
+  }
+
+  @Override
+  public long appendCopy(long view, Buffer payload, int offset, int length) {
+    return ordering.append(view, payload, offset, length);
   }
 
   @Override

@@ -51,11 +51,12 @@ public final class Ordering {
         || log.getCommitIndex() == log.getLastIndex();
   }
 
-  public long append(Buffer payload, int offset, int length) {
+  /** {@code entryView} only enters the digest; the protocol compares entries by that. */
+  public long append(long entryView, Buffer payload, int offset, int length) {
     int maxLength = settings.store().maxPayloadBytes();
     check(isLeadingCurrentView(), "only the leader appends");
     check(length <= maxLength, "the payload fits a datagram", length, maxLength);
-    Entry entry = log.appendNew(ledView, payload, offset, length);
+    Entry entry = log.appendNew(entryView, payload, offset, length);
     context
         .messenger()
         .broadcastEntry(

@@ -47,6 +47,25 @@ public interface ClusterHealth {
     return 0;
   }
 
+  /**
+   * Returns the epoch that the replicas are told, which can exceed the logged one after a time as a
+   * standby.
+   */
+  default int getEpoch() {
+    return 0;
+  }
+
+  /** Returns the newest version that all nodes support, or 0 if one does not respond. */
+  default int getCommonMaxVersion() {
+    int version = Integer.MAX_VALUE;
+    for (NodeId node : NodeId.ALL) {
+      version =
+          Math.min(
+              version, getCondition(node) == NodeCondition.UNRESPONSIVE ? 0 : getMaxVersion(node));
+    }
+    return version;
+  }
+
   /** Returns the newest version that the node last reported to support, or 0. */
   default int getMaxVersion(NodeId node) {
     return 0;

@@ -77,6 +77,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     }
   }
 
+  @Override
+  public int getEpoch() {
+    return epoch;
+  }
+
   /** Discards the reports of a slot's replaced occupant. */
   public void resetNode(NodeId node) {
     trackers.resetNode(node);

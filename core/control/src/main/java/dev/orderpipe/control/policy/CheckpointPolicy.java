@@ -109,7 +109,8 @@ public final class CheckpointPolicy implements Policy {
     return anyEmpty && nowNs - stableNs >= Backoff.getDelayNs(REQUEST_DELAY_NS, requestCount);
   }
 
-  private static @Nullable StageDigests findStableDigests(long index, ClusterHealth health) {
+  /** Returns null unless two nodes of every group hold the checkpoint at {@code index}. */
+  public static @Nullable StageDigests findStableDigests(long index, ClusterHealth health) {
     if (health.findMajorityCheckpoint(Role.SEQUENCER, index) == null) {
       return null;
     }

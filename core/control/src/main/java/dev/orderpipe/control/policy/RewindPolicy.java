@@ -57,7 +57,7 @@ public final class RewindPolicy implements Policy {
         NodeId.getGroup(stage).stream().map(health::getCondition).toList());
     rewindCount++;
     lastRecoverableNs = nowNs;
-    return new Rewind(state.getEpoch() + 1, baseIndex);
+    return new Rewind(Math.max(state.getEpoch(), health.getEpoch()) + 1, baseIndex);
   }
 
   /** Returns null while any stage lacks a responsive majority: a replay could not advance. */

@@ -1,11 +1,10 @@
 package dev.orderpipe.control.policy;
 
 import dev.orderpipe.control.health.ClusterHealth;
-import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.control.state.SequencerState;
-import dev.orderpipe.protocol.NodeId;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * it, and otherwise with the active one. So no command can stop a stage (P14).
  */
 public final class VersionPolicy implements Policy {
+  private final IntSupplier standbyMaxVersion;
+
+  /** {@code standbyMaxVersion} is the newest version that all nodes of the standby site support. */
+  public VersionPolicy(IntSupplier standbyMaxVersion) {
+    this.standbyMaxVersion = standbyMaxVersion;
+  }
+
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
@@ -21,11 +27,7 @@ public final class VersionPolicy implements Policy {
       return null;
     }
     boolean isSupported =
-        NodeId.ALL.stream()
-            .allMatch(
-                node ->
-                    health.getCondition(node) != NodeCondition.UNRESPONSIVE
-                        && health.getMaxVersion(node) >= requestedVersion);
+        Math.min(health.getCommonMaxVersion(), standbyMaxVersion.getAsInt()) >= requestedVersion;
     return new VersionActivated(isSupported ? requestedVersion : state.getActiveVersion());
   }
 }

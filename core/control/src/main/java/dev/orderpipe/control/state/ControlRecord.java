@@ -10,7 +10,25 @@ import java.net.InetSocketAddress;
  * SequencerState}. The leader gives each of its own records a batch of its own; only an operator's
  * command shares one with requests.
  */
-public sealed interface ControlRecord {
+public sealed interface ControlRecord
+    permits SiteRecord,
+        ControlRecord.Configure,
+        ControlRecord.SessionOpened,
+        ControlRecord.SessionClosed,
+        ControlRecord.MembershipChanged,
+        ControlRecord.SlotReplaced,
+        ControlRecord.Checkpoint,
+        ControlRecord.CheckpointStable,
+        ControlRecord.Rewind,
+        ControlRecord.EndOfDay,
+        ControlRecord.DayBoundaries,
+        ControlRecord.TradingDayChanged,
+        ControlRecord.UndatedIdLimit,
+        ControlRecord.Resize,
+        ControlRecord.OpenOrderLimit,
+        ControlRecord.ActivateVersion,
+        ControlRecord.VersionActivated,
+        ControlRecord.TestCluster {
   record Configure(PartitionSettings settings, long hashKeyHigh, long hashKeyLow)
       implements ControlRecord {}
 

@@ -47,6 +47,10 @@ public final class ControlRecordDecoder {
 
   /** Decodes the record that {@code batch} is on, which must be valid. */
   public static ControlRecord decodeRecord(BatchReader batch) {
+    SiteRecord siteRecord = SiteRecordCodec.decodeRecord(batch);
+    if (siteRecord != null) {
+      return siteRecord;
+    }
     Buffer buffer = batch.getBuffer();
     int offset = batch.getBodyOffset();
     return switch (RecordType.fromCode(batch.getType())) {

@@ -48,6 +48,10 @@ public final class Membership {
     causes[index] = cause;
   }
 
+  void admitAllNodes() {
+    Arrays.fill(causes, EjectionCause.NONE);
+  }
+
   void setMember(NodeId node, EjectionCause cause, int ejectionCount, long readmissionMicros) {
     causes[node.index()] = cause;
     ejectionCounts[node.index()] = ejectionCount;

@@ -2,7 +2,9 @@ package dev.orderpipe.control.state;
 
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.site.SiteMap;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A stable checkpoint as the start of a new log. Immutable. */
@@ -22,6 +24,27 @@ public final class RestorePoint {
     state.restoreSnapshot(snapshot);
     state.detachFromHistory(digests);
     return new RestorePoint(state.createSnapshot());
+  }
+
+  /** Returns the first state of a restored cluster, whose first leader starts a timeline. */
+  public byte[] encodeRestoredState() {
+    return encodeChangedState(SiteState::markRestored);
+  }
+
+  /** Returns the first state of the standby site that {@link #getSiteMap} names. */
+  public byte[] encodeStandbyState() {
+    return encodeChangedState(SiteState::moveToStandby);
+  }
+
+  private byte[] encodeChangedState(Consumer<SiteState> change) {
+    SequencerState copy = new SequencerState();
+    copy.restoreSnapshot(encodedState);
+    change.accept(copy.getSites());
+    return copy.createSnapshot();
+  }
+
+  public SiteMap getSiteMap() {
+    return state.getSites().getMap();
   }
 
   public byte[] getEncodedState() {

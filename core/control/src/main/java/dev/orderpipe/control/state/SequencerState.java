@@ -29,6 +29,7 @@ import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.protocol.slot.SlotTable;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequencer's replicated state: a pure function of a prefix of the log. Every member holds the
  * committed state. The leader also holds a speculative copy that includes its uncommitted batches.
+ *
+ * <p>The membership, the slot table and the epoch describe the local site's nodes, so the records
+ * with which the other site changed its own have no effect.
  */
 public final class SequencerState {
   private static final int SNAPSHOT_VERSION = 4;
@@ -54,12 +58,14 @@ public final class SequencerState {
   private final SessionTable sessions = new SessionTable();
   private final Membership membership = new Membership();
   private final CalendarState calendar = new CalendarState();
+  private final SiteState sites = new SiteState();
   private @Nullable PartitionSettings settings;
   private boolean testCluster;
   private OpenOrderLimit openOrderLimit = new OpenOrderLimit(0, 0);
   private long maxUndatedIds = Long.MAX_VALUE;
   private SlotTable slotTable = SlotTable.INITIAL;
   private long lastSequence;
+  private long lastTimestampMicros;
 
   /** The last entry in the format of an earlier release, or 0. */
   private long lastLegacyIndex;
@@ -106,6 +112,11 @@ public final class SequencerState {
         "a batch has the active version",
         batch.getFormatVersion(),
         activeVersion);
+    Invariants.check(
+        !sites.getMap().isSealed() || isTimelineStart(),
+        "nothing is decided after a seal",
+        index,
+        lastSequence);
     ControlRecord applied = null;
     while (batch.next()) {
       long expectedNumber = sessions.getNextRequestNumber(batch.getSessionId());
@@ -120,7 +131,7 @@ public final class SequencerState {
       }
       sessions.setNextRequestNumber(batch.getSessionId(), batch.getRequestNumber() + 1);
       ControlRecord record = isLegacy ? legacyDecoder.decodeRecord(batch) : decodeRecord();
-      if (record != null) {
+      if (record != null && (sites.isPrimary() || !concernsOnlyPrimary(record))) {
         applyRecord(record, index, digest);
         applied = record;
       }
@@ -128,8 +139,24 @@ public final class SequencerState {
     if (!(applied instanceof Checkpoint || applied instanceof CheckpointStable)) {
       recordsSinceCheckpoint += batch.getSequence() - lastSequence;
     }
+    lastTimestampMicros = batch.getTimestampMicros();
     lastSequence = batch.getSequence();
     return applied;
+  }
+
+  private boolean isTimelineStart() {
+    boolean isStart =
+        batch.next()
+            && batch.getSessionId() == Sessions.SEQUENCER
+            && batch.getRecordType() == RecordType.TIMELINE_STARTED;
+    batch.reset();
+    return isStart;
+  }
+
+  private static boolean concernsOnlyPrimary(ControlRecord record) {
+    return record instanceof MembershipChanged
+        || record instanceof SlotReplaced
+        || record instanceof Rewind;
   }
 
   /** Returns the current record if it takes effect. */
@@ -174,7 +201,17 @@ public final class SequencerState {
       case OpenOrderLimit limit -> openOrderLimit = limit;
       case ActivateVersion command -> requestedVersion = command.version();
       case VersionActivated activated -> applyVersionActivated(activated.version(), index);
+      case SiteRecord site -> applySiteRecord(site);
       case TestCluster _ -> testCluster |= settings == null;
+    }
+  }
+
+  private void applySiteRecord(SiteRecord record) {
+    sites.applyRecord(record, batch.getSequence());
+    if (record instanceof SiteRecord.SiteSealed) {
+      membership.admitAllNodes(); // A site that only copies the log could not readmit one.
+    } else if (record instanceof SiteRecord.TimelineStarted started && started.losesData()) {
+      sessions.closeAllSessions(batch.getSequence());
     }
   }
 
@@ -227,7 +264,8 @@ public final class SequencerState {
                 + CalendarState.MAX_ENCODED_BYTES
                 + Membership.ENCODED_BYTES
                 + SessionTable.MAX_ENCODED_BYTES
-                + SlotTable.MAX_ENCODED_BYTES);
+                + SlotTable.MAX_ENCODED_BYTES
+                + SiteState.MAX_ENCODED_BYTES);
     output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putLong(lastLegacyIndex).putInt(epoch);
     output.putInt(activeVersion).putInt(requestedVersion).putLong(activationIndex);
     output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
@@ -237,6 +275,7 @@ public final class SequencerState {
     membership.writeTo(output);
     sessions.writeTo(output);
     slotTable.writeTo(output);
+    sites.writeTo(output.putLong(lastTimestampMicros));
     output.putLong(maxUndatedIds).put(Flags.encode(testCluster));
     if (settings != null) {
       output.putInt(settings.partition()).putInt(settings.partitionCount());
@@ -275,6 +314,8 @@ public final class SequencerState {
     membership.readFrom(input);
     sessions.readFrom(input);
     slotTable = SlotTable.readFrom(input);
+    lastTimestampMicros = input.getLong();
+    sites.readFrom(input);
     maxUndatedIds = input.getLong();
     testCluster = input.get() != 0;
     settings = null;
@@ -291,6 +332,7 @@ public final class SequencerState {
     stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, digests);
     fallback = stable;
     slotTable = SlotTable.INITIAL;
+    membership.admitAllNodes();
   }
 
   void setPosition(long lastSequence, int epoch) {
@@ -352,6 +394,15 @@ public final class SequencerState {
 
   public long getLastSequence() {
     return lastSequence;
+  }
+
+  /** Returns the timestamp of the last batch, or 0 directly after a migrated snapshot. */
+  public long getLastTimestampMicros() {
+    return lastTimestampMicros;
+  }
+
+  public SiteState getSites() {
+    return sites;
   }
 
   public CalendarState getCalendar() {

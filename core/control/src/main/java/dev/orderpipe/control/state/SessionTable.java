@@ -95,6 +95,14 @@ public final class SessionTable {
             Session.UNKNOWN_TIME);
   }
 
+  void closeAllSessions(long sequence) {
+    for (int id = 0; id < Sessions.COUNT; id++) {
+      if (sessions[id].isOpen()) {
+        closeSession(id, sequence);
+      }
+    }
+  }
+
   void setNextRequestNumber(int sessionId, long requestNumber) {
     nextRequestNumbers[sessionId] = requestNumber;
   }

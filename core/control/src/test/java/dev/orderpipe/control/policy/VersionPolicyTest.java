@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class VersionPolicyTest {
   private static final NodeId REPLY_3 = NodeId.of(Role.REPLY, 2);
 
-  private final PolicyRunner runner = new PolicyRunner(new VersionPolicy());
+  private int standbyMaxVersion = Integer.MAX_VALUE;
+  private final PolicyRunner runner = new PolicyRunner(new VersionPolicy(() -> standbyMaxVersion));
 
   @BeforeEach
   void upgradeAllNodes() {
@@ -41,6 +42,13 @@ class VersionPolicyTest {
 
     upgradeAllNodes();
     assertThat(runner.runForMillis(100)).isEmpty();
+  }
+
+  @Test
+  void declinesWhileTheStandbyIsOlder() {
+    standbyMaxVersion = 1;
+
+    assertThat(requestVersion(Sessions.FIRST_OPERATOR, 2)).containsExactly(new VersionActivated(1));
   }
 
   @Test

@@ -60,6 +60,9 @@ public final class FeedClient {
   private @Nullable MessageSource stream;
   private long nextNonce;
 
+  /** The end of the range of {@link #fetchRange}, or 0. */
+  private long rangeEndSequence;
+
   public FeedClient(Environment environment, TransportSettings settings, Key feedKey) {
     this(
         environment,
@@ -88,7 +91,7 @@ public final class FeedClient {
   }
 
   /** Returns a client for another thread, which shares the subscriber ID and the addresses. */
-  FeedClient createCopy() {
+  public FeedClient createCopy() {
     return new FeedClient(environment, settings, feedKey, subscriberId, addresses);
   }
 
@@ -119,6 +122,20 @@ public final class FeedClient {
     return fetchWithTicket(sequencer, sequence, maxWaitMs, newTicket);
   }
 
+  /**
+   * Fetches the entries from {@code firstSequence} through {@code lastSequence}, or a prefix of
+   * them.
+   */
+  public Answer fetchRange(InetSocketAddress sequencer, long firstSequence, long lastSequence)
+      throws IOException {
+    rangeEndSequence = lastSequence;
+    try {
+      return fetchEntries(sequencer, firstSequence, /* maxWaitMs= */ 0);
+    } finally {
+      rangeEndSequence = 0;
+    }
+  }
+
   private Answer fetchWithTicket(
       InetSocketAddress sequencer, long sequence, int maxWaitMs, long ticket) throws IOException {
     sendRequest(sequencer, sequence, maxWaitMs, ticket);
@@ -140,7 +157,8 @@ public final class FeedClient {
         .sequence(sequence)
         .maxWaitMs(maxWaitMs)
         .ticket(ticket)
-        .redundant(Flags.encode(isRedundant));
+        .redundant(Flags.encode(isRedundant))
+        .lastSequence(rangeEndSequence);
     requests.signMessage(request);
     stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
   }
@@ -200,7 +218,7 @@ public final class FeedClient {
     this.isRedundant = isRedundant;
   }
 
-  void setTimeoutMs(int timeoutMs) {
+  public void setTimeoutMs(int timeoutMs) {
     this.timeoutMs = timeoutMs;
   }
 

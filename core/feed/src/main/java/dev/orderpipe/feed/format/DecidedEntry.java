@@ -33,6 +33,23 @@ public final class DecidedEntry {
     return header.digest();
   }
 
+  /** Returns the view that stamped the entry. */
+  public long getView() {
+    return header.view();
+  }
+
+  public Buffer getBuffer() {
+    return header.buffer();
+  }
+
+  public int getPayloadOffset() {
+    return header.limit();
+  }
+
+  public int getPayloadLength() {
+    return header.payloadBytes();
+  }
+
   /** Returns the date that was current before this entry, or a legacy entry's day number. */
   public int getTradingDay() {
     return header.tradingDay();

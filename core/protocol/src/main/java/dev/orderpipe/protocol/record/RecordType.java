@@ -87,6 +87,18 @@ public enum RecordType {
   VERSION_ACTIVATED(
       VersionActivatedEncoder.TEMPLATE_ID, VersionActivatedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
 
+  SITE_REGISTERED(
+      SiteRegisteredEncoder.TEMPLATE_ID, SiteRegisteredEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  STANDBY_REMOVED(
+      StandbyRemovedEncoder.TEMPLATE_ID, StandbyRemovedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  STANDBY_LAG_LIMIT(
+      StandbyLagLimitEncoder.TEMPLATE_ID, StandbyLagLimitEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  SITE_SEALED(SiteSealedEncoder.TEMPLATE_ID, SiteSealedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  TIMELINE_STARTED(
+      TimelineStartedEncoder.TEMPLATE_ID, TimelineStartedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  ADMISSION_CHANGED(
+      AdmissionChangedEncoder.TEMPLATE_ID, AdmissionChangedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+
   // ForwardedRequest
   NEW_ORDER(ForwardedRequest.ORDER_CODE, 0, Sender.STAGE),
   NEW_CANCEL(ForwardedRequest.CANCEL_CODE, 0, Sender.STAGE),

@@ -25,7 +25,9 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
   private static final int PARTITION_OFFSET = 1 + Long.BYTES;
   private static final int HEADER_BYTES = PARTITION_OFFSET + 2 * Short.BYTES;
   private static final int MAX_BYTES =
-      HEADER_BYTES + 1 + SlotTable.MAX_ENCODED_BYTES + Authenticator.TAG_BYTES;
+      HEADER_BYTES
+          + Math.max(1 + SlotTable.MAX_ENCODED_BYTES, SiteMessageCodec.MAX_BYTES)
+          + Authenticator.TAG_BYTES;
 
   /** Returns the key of {@code principal}, for a process that holds the node key. */
   public static Key deriveKey(Key nodeKey, int principal) {
@@ -40,6 +42,11 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
     byte[] data = Arrays.copyOf(output.array(), output.position() + Authenticator.TAG_BYTES);
     authenticators.getAuthenticator(principal).sign(data, 0, output.position());
     return data;
+  }
+
+  /** Returns whether the bytes have the type of a {@link SiteMessage}, unauthenticated. */
+  public static boolean isSiteMessage(byte[] data, int offset, int length) {
+    return length > HEADER_BYTES && data[offset + HEADER_BYTES] >= SiteMessageCodec.FIRST_TYPE;
   }
 
   /** Returns the partition that the bytes name, unauthenticated, or -1 for another format. */

@@ -4,7 +4,14 @@ import dev.orderpipe.protocol.NodeId;
 import java.net.InetAddress;
 
 /** A message about the location of a partition's slots. Each may be lost, delayed or repeated. */
-public sealed interface SlotMessage {
+public sealed interface SlotMessage
+    permits SiteMessage,
+        SlotMessage.TableRequest,
+        SlotMessage.TableUpdate,
+        SlotMessage.HostRequest,
+        SlotMessage.HostResponse,
+        SlotMessage.ReplaceRequest,
+        SlotMessage.ReplaceResponse {
   /** To a node or a supervisor, which answers if its table is newer than {@code knownVersion}. */
   record TableRequest(int knownVersion) implements SlotMessage {}
 

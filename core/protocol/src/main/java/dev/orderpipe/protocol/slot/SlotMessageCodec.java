@@ -29,6 +29,7 @@ final class SlotMessageCodec {
 
   static void writeMessage(SlotMessage message, ByteBuffer output) {
     switch (message) {
+      case SiteMessage site -> SiteMessageCodec.writeMessage(site, output);
       case TableRequest(int knownVersion) -> output.put(TABLE_REQUEST).putInt(knownVersion);
       case TableUpdate(SlotTable table) -> table.writeTo(output.put(TABLE_UPDATE));
       case HostRequest(long nonce, NodeId node, int maxNodeCount, long openOrderCapacity) -> {
@@ -83,7 +84,7 @@ final class SlotMessageCodec {
               SlotFields.readAddress(input).getAddress());
       case REPLACE_RESPONSE ->
           new ReplaceResponse(input.getLong(), input.getLong(), VERDICTS.get(input.get()));
-      default -> null;
+      default -> SiteMessageCodec.readFields(type, input);
     };
   }
 }

@@ -102,7 +102,8 @@ final class StatusSender {
     PartitionSettings settings = committed.getSettings();
     encodeCalendar(committed.getCalendar());
     status
-        .view(log.getView())
+        .view(committed.getSites().toClientView(log.getView()))
+        .siteMapVersion(committed.getSites().getMap().version())
         .leaderSlot((byte) log.getLeaderSlot())
         .fromLeader(Flags.encode(log.isLeader()))
         .available(Flags.encode(available))

@@ -5,6 +5,7 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecordEncoder;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Clock;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchWriter;
 
@@ -60,9 +61,24 @@ public final class Stamper {
 
   /** Appends the batch, which must have a record. Requires {@link ReplicatedLog#canAppend}. */
   public void endBatch() {
-    long index = log.append(batch.getBuffer(), 0, batch.getLength());
-    window.recordBatch(index, batch.getLength());
-    state.applyBatch(index, NO_DIGEST, batch.getBuffer(), 0, batch.getLength());
+    applyBatch(
+        log.append(batch.getBuffer(), 0, batch.getLength()),
+        batch.getBuffer(),
+        0,
+        batch.getLength());
+  }
+
+  /**
+   * Appends an entry that another site stamped in {@code view}. Requires {@link
+   * ReplicatedLog#canAppend}.
+   */
+  public void appendCopy(long view, Buffer payload, int offset, int length) {
+    applyBatch(log.appendCopy(view, payload, offset, length), payload, offset, length);
+  }
+
+  private void applyBatch(long index, Buffer payload, int offset, int length) {
+    window.recordBatch(index, length);
+    state.applyBatch(index, NO_DIGEST, payload, offset, length);
   }
 
   /** Appends {@code record} as a batch of its own. */

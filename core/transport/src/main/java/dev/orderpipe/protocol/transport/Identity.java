@@ -56,7 +56,7 @@ record Identity(
         .formatVersion(FORMAT_VERSION)
         .version((short) activeVersion.getVersion())
         .keyId((short) 0)
-        .clusterId(settings.clusterId())
+        .clusterId(directory.getSiteId())
         .partition(settings.partition())
         .source(endpoint)
         .destination(destination)
@@ -94,7 +94,7 @@ record Identity(
 
   /** Returns whether {@code envelope} names this endpoint, and a source that may send to it. */
   private boolean isRecipientOf(EnvelopeDecoder envelope) {
-    if (envelope.clusterId() != settings.clusterId()
+    if (envelope.clusterId() != directory.getSiteId()
         || envelope.partition() != settings.partition()) {
       return false;
     }

@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.slot.Assignment;
 import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetSocketAddress;
@@ -17,9 +18,26 @@ final class NodeDirectory {
   /** A copy of the table's version, which every datagram needs. */
   private volatile int version;
 
+  private volatile long siteId;
+
   NodeDirectory(TransportSettings settings) {
     addresses = new CopyOnWriteArrayList<>(settings.nodeAddresses());
+    siteId = settings.siteId();
     setTable(settings.slotTable());
+  }
+
+  long getSiteId() {
+    return siteId;
+  }
+
+  /** Replaces all addresses. The new site's nodes then supply their slot table. */
+  void setSite(Site site) {
+    for (int index = 0; index < NodeId.COUNT; index++) {
+      addresses.set(index, site.nodeAddresses().get(index));
+      generations.set(index, 0);
+    }
+    siteId = site.id();
+    setTable(SlotTable.INITIAL);
   }
 
   InetSocketAddress getAddress(NodeId node) {

@@ -39,8 +39,7 @@ final class PacketAssembler {
     if (partLength <= 0 || fragment.startOffset() + partLength > fragment.packetLength()) {
       return Rejection.MALFORMED;
     }
-    boolean isRecipient =
-        identity.isNode() && fragment.clusterId() == identity.settings().clusterId();
+    boolean isRecipient = identity.isNode() && fragment.clusterId() == identity.settings().siteId();
     return isRecipient ? null : Rejection.MISDIRECTED;
   }
 

@@ -17,7 +17,7 @@ final class PacketSplitter {
 
   PacketSplitter(TransportSettings settings) {
     datagram = new Buffer(settings.datagramBytes());
-    header.wrap(datagram, 0).format(FORMAT).clusterId(settings.clusterId());
+    header.wrap(datagram, 0).format(FORMAT).clusterId(settings.siteId());
   }
 
   /** Passes each datagram, with its length, to {@code sink}. A packet that fits is not split. */

@@ -1,8 +1,11 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.slot.SiteMessage;
 import dev.orderpipe.protocol.slot.SlotAuthenticators;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
@@ -30,6 +33,11 @@ public final class SlotChannel {
     void onSlotMessage(SlotMessage message, InetSocketAddress source);
   }
 
+  /** Consumes the authentic messages about sites. {@code principal} is that of the datagram. */
+  public interface SiteListener {
+    void onSiteMessage(SiteMessage message, int principal, InetSocketAddress source);
+  }
+
   private static final long EXCHANGE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long GATEWAY_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -44,6 +52,7 @@ public final class SlotChannel {
   private BiConsumer<InetSocketAddress, byte[]> output;
   private Consumer<SlotTable> tableListener = this::adoptTable;
   private MessageListener messageListener = (_, _) -> {};
+  private SiteListener siteListener = (_, _, _) -> {};
   private long nextGatewayRequestNs;
   private long nextSearchNs;
   private int nextSupervisorIndex;
@@ -87,6 +96,21 @@ public final class SlotChannel {
 
   public void setMessageListener(MessageListener listener) {
     messageListener = listener;
+  }
+
+  public void setSiteListener(SiteListener listener) {
+    siteListener = listener;
+  }
+
+  /** Returns the ID of the site whose nodes this transport addresses. */
+  public long getSiteId() {
+    return directory.getSiteId();
+  }
+
+  /** Addresses the nodes of {@code site}, and rejects the datagrams of any other. Clients only. */
+  public void moveToSite(Site site) {
+    Invariants.check(!identity.isNode(), "a node stays at its site");
+    directory.setSite(site);
   }
 
   /** Handles a committed table as if it had been received. */
@@ -168,7 +192,12 @@ public final class SlotChannel {
       InetSocketAddress source, byte[] data, int offset, int length) {
     TransportSettings settings = identity.settings();
     SlotDatagram datagram =
-        SlotDatagram.decode(settings.clusterId(), authenticators, data, offset, length);
+        SlotDatagram.decode(
+            getScopeId(SlotDatagram.isSiteMessage(data, offset, length)),
+            authenticators,
+            data,
+            offset,
+            length);
     if (datagram == null) {
       return Rejection.AUTHENTICATION_FAILURE;
     } else if (datagram.partition() != settings.partition()) {
@@ -183,6 +212,7 @@ public final class SlotChannel {
         }
       }
       case TableUpdate(SlotTable table) -> offerTable(table);
+      case SiteMessage site -> siteListener.onSiteMessage(site, datagram.principal(), source);
       default -> messageListener.onSlotMessage(datagram.message(), source);
     }
     return null;
@@ -200,8 +230,8 @@ public final class SlotChannel {
 
   private static boolean isPermittedAtNode(SlotDatagram datagram) {
     return switch (datagram.message()) {
-      case TableRequest _ -> true;
-      case ReplaceRequest _ -> datagram.principal() == Principals.OPERATOR;
+      case TableRequest _, SiteMessage.MapRequest _ -> true;
+      case ReplaceRequest _, SiteMessage.Command _ -> datagram.principal() == Principals.OPERATOR;
       default -> datagram.principal() == SlotDatagram.NODES;
     };
   }
@@ -209,7 +239,11 @@ public final class SlotChannel {
   private byte[] encodeMessage(int principal, SlotMessage message) {
     TransportSettings settings = identity.settings();
     return new SlotDatagram(settings.partition(), principal, message)
-        .encode(settings.clusterId(), authenticators);
+        .encode(getScopeId(message instanceof SiteMessage), authenticators);
+  }
+
+  private long getScopeId(boolean isSiteMessage) {
+    return isSiteMessage ? identity.settings().clusterId() : directory.getSiteId();
   }
 
   private Key getKey(int principal) {

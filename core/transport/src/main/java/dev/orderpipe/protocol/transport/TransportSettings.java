@@ -15,6 +15,8 @@ import java.util.List;
  * @param slotTable the newest known replacements, which override {@code nodeAddresses}
  * @param supervisorAddresses where to ask for a newer table if no sequencer answers
  * @param supervisorsPerSearch how many of them to ask at a time, in rotation
+ * @param siteId names the site of {@code nodeAddresses} in datagrams; {@code clusterId} at the
+ *     first site
  */
 public record TransportSettings(
     long clusterId,
@@ -24,12 +26,21 @@ public record TransportSettings(
     boolean compressesBursts,
     SlotTable slotTable,
     List<InetSocketAddress> supervisorAddresses,
-    int supervisorsPerSearch) {
+    int supervisorsPerSearch,
+    long siteId) {
   /** Describes a partition without compression, replacements and supervisors. */
   public TransportSettings(
       long clusterId, int partition, List<InetSocketAddress> nodeAddresses, int datagramBytes) {
     this(
-        clusterId, partition, nodeAddresses, datagramBytes, false, SlotTable.INITIAL, List.of(), 0);
+        clusterId,
+        partition,
+        nodeAddresses,
+        datagramBytes,
+        false,
+        SlotTable.INITIAL,
+        List.of(),
+        0,
+        clusterId);
   }
 
   public TransportSettings {

@@ -86,7 +86,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     nodes = config.getNodesOn(host);
     Worker worker = environment.createWorker("slot-table", Environment.Priority.BACKGROUND);
     for (int partition = 0; partition < config.getPartitionCount(); partition++) {
-      SlotTableFile file = new SlotTableFile(config.clusterId(), partition);
+      SlotTableFile file = new SlotTableFile(config.getSiteId(), partition);
       adoptTable(partition, file.readTable(disk).orElse(SlotTable.INITIAL));
       writersByPartition.add(new SlotTableWriter(file, disk, worker, clock));
     }
@@ -155,7 +155,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   @Override
   public void onDatagram(InetSocketAddress source, byte[] data, int offset, int length) {
     SlotDatagram request =
-        SlotDatagram.decode(config.clusterId(), authenticators, data, offset, length);
+        SlotDatagram.decode(config.getSiteId(), authenticators, data, offset, length);
     if (request == null || request.partition() >= config.getPartitionCount()) {
       return;
     }
@@ -163,7 +163,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     if (answer != null) {
       byte[] response =
           new SlotDatagram(request.partition(), request.principal(), answer)
-              .encode(config.clusterId(), authenticators);
+              .encode(config.getSiteId(), authenticators);
       socket.send(source, response, 0, response.length);
     }
   }

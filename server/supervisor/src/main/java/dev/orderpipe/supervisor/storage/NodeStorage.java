@@ -53,7 +53,7 @@ public final class NodeStorage implements Closeable {
   /** Returns the memory-backed directory that outlives the node's process but not a reboot. */
   public static Path getProofDirectory(ClusterConfig cluster, NodeConfig node) {
     return SHARED_MEMORY.resolve(
-        "orderpipe-%016x-%s".formatted(cluster.clusterId(), node.getFileName()));
+        "orderpipe-%016x-%s".formatted(cluster.getSiteId(), node.getFileName()));
   }
 
   /**

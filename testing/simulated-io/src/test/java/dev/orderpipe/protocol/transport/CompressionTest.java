@@ -67,7 +67,8 @@ class CompressionTest {
             /* compressesBursts= */ true,
             SlotTable.INITIAL,
             List.of(),
-            0);
+            0,
+            /* siteId= */ 42);
     return new TestEndpoint(simulation, settings, node, TestEndpoint.NODE_KEY);
   }
 

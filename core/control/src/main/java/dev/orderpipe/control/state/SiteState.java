@@ -1,0 +1,163 @@
+package dev.orderpipe.control.state;
+
+import dev.orderpipe.control.state.SiteRecord.AdmissionChanged;
+import dev.orderpipe.control.state.SiteRecord.SiteRegistered;
+import dev.orderpipe.control.state.SiteRecord.SiteSealed;
+import dev.orderpipe.control.state.SiteRecord.StandbyLagLimit;
+import dev.orderpipe.control.state.SiteRecord.StandbyRemoved;
+import dev.orderpipe.control.state.SiteRecord.TimelineStarted;
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.protocol.site.Timeline;
+import java.nio.ByteBuffer;
+
+/**
+ * The {@link SiteMap} of a log, and which of its sites holds this copy of the log. Both sites have
+ * the same entries, so only {@code localSiteId} makes their states differ.
+ */
+public final class SiteState {
+  static final int MAX_ENCODED_BYTES = SiteMap.MAX_ENCODED_BYTES + Long.BYTES + Integer.BYTES + 1;
+
+  private SiteMap map = SiteMap.INITIAL;
+
+  /** Has no meaning until {@code map} has a primary. */
+  private long localSiteId;
+
+  /** The generation of the newest timeline that the local site started. */
+  private int localGeneration;
+
+  /** Whether the log starts at a backup, and has no timeline of its own yet. */
+  private boolean isRestored;
+
+  SiteState() {}
+
+  public SiteMap getMap() {
+    return map;
+  }
+
+  public SiteRole getRole() {
+    return map.getRole(localSiteId);
+  }
+
+  /**
+   * Returns whether the local site writes the log. Otherwise it may only copy entries, or start a
+   * timeline.
+   */
+  public boolean isDeciding() {
+    return isPrimary() && !map.isSealed() && !isRestored;
+  }
+
+  /** Returns whether the local site started the current timeline, even if that is sealed. */
+  public boolean isPrimary() {
+    return map.isPrimary(localSiteId);
+  }
+
+  public boolean isRestored() {
+    return isRestored;
+  }
+
+  /** Returns {@code view} as clients see it: above all views of the sites of earlier timelines. */
+  public long toClientView(long view) {
+    return Timeline.createId(localGeneration, 0) + view;
+  }
+
+  void applyRecord(SiteRecord record, long sequence) {
+    Timeline timeline = map.timeline();
+    Timeline lastLoss = map.lastLoss();
+    Site primary = map.primary();
+    Site standby = map.standby();
+    int maxLagMillis = map.maxLagMillis();
+    long sealedForId = map.sealedForId();
+    Admission admission = map.admission();
+    switch (record) {
+      case SiteRegistered(Site site) when map.isPrimary(site.id()) -> {
+        localSiteId = primary.exists() ? localSiteId : site.id();
+        primary = site;
+      }
+      case SiteRegistered(Site site) -> {
+        standby = site;
+        maxLagMillis = 0; // The new standby has not started yet.
+      }
+      case StandbyRemoved _ -> {
+        standby = Site.NONE;
+        maxLagMillis = 0;
+      }
+      case StandbyLagLimit limit -> maxLagMillis = limit.maxLagMillis();
+      case SiteSealed sealed -> sealedForId = sealed.sealedForId();
+      case AdmissionChanged changed -> admission = changed.admission();
+      case TimelineStarted started -> {
+        checkSuccessor(started, sequence);
+        timeline = started.timeline();
+        sealedForId = SiteMap.NOT_SEALED;
+        isRestored = false;
+        if (!map.isPrimary(started.siteId())) {
+          primary = map.standby();
+          standby = map.primary();
+        }
+        if (started.losesData()) {
+          lastLoss = timeline;
+          admission = Admission.BLOCKED;
+          maxLagMillis = 0; // The other site has failed.
+        }
+      }
+    }
+    map =
+        new SiteMap(
+            sequence, timeline, lastLoss, primary, standby, maxLagMillis, sealedForId, admission);
+    localGeneration = isPrimary() ? timeline.getGeneration() : localGeneration;
+  }
+
+  private void checkSuccessor(TimelineStarted started, long sequence) {
+    Timeline next = started.timeline();
+    Invariants.check(
+        next.parentId() == map.timeline().id()
+            && next.id() > next.parentId()
+            && next.forkSequence() == sequence - 1,
+        "a timeline continues the current one",
+        next.id(),
+        map.timeline().id());
+    Invariants.check(
+        started.losesData() || map.sealedForId() == SiteMap.SEALED_FOR_STANDBY,
+        "a timeline without a loss follows a seal");
+    Invariants.check(
+        map.getRole(started.siteId()) != SiteRole.REMOVED, "a registered site starts a timeline");
+  }
+
+  /** Makes this the state of the registered standby. */
+  void moveToStandby() {
+    localSiteId = map.standby().id();
+    localGeneration = 0;
+  }
+
+  /** Makes this the state of a new cluster, which has no other site. */
+  void markRestored() {
+    map =
+        new SiteMap(
+            map.version(),
+            map.timeline(),
+            map.lastLoss(),
+            Site.NONE,
+            Site.NONE,
+            0,
+            SiteMap.NOT_SEALED,
+            map.admission());
+    localGeneration = map.timeline().getGeneration();
+    isRestored = true;
+  }
+
+  void writeTo(ByteBuffer output) {
+    map.writeTo(output);
+    output.putLong(localSiteId).putInt(localGeneration).put(Flags.encode(isRestored));
+  }
+
+  void readFrom(ByteBuffer input) {
+    map = SiteMap.readFrom(input);
+    localSiteId = input.getLong();
+    localGeneration = input.getInt();
+    isRestored = input.get() != 0;
+  }
+}

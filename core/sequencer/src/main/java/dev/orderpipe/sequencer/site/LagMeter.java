@@ -1,0 +1,43 @@
+package dev.orderpipe.sequencer.site;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates for how long the primary has had the oldest record that the standby lacks. The log's
+ * timestamps overestimate that after an idle period, and the time since the standby last had
+ * everything overestimates it under load, so the result is the lower of the two.
+ */
+final class LagMeter {
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
+  private final long startNs;
+  private long caughtUpNs = UNKNOWN;
+  private long standbyTimestampMicros = UNKNOWN;
+
+  LagMeter(long nowNs) {
+    startNs = nowNs;
+  }
+
+  /** Records that the standby has everything that the primary had at {@code timeNs}. */
+  void recordCaughtUp(long timeNs) {
+    caughtUpNs = Math.max(caughtUpNs, timeNs);
+  }
+
+  /** Sets the timestamp of the standby's last record. */
+  void setStandbyTimestamp(long timestampMicros) {
+    standbyTimestampMicros = timestampMicros;
+  }
+
+  long computeLagMillis(long primaryClockMicros, long nowNs) {
+    if (standbyTimestampMicros == UNKNOWN) {
+      return TimeUnit.NANOSECONDS.toMillis(nowNs - Math.max(startNs, caughtUpNs));
+    }
+    long lagMillis = TimeUnit.MICROSECONDS.toMillis(primaryClockMicros - standbyTimestampMicros);
+    long sinceCaughtUpMillis =
+        caughtUpNs == UNKNOWN ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.toMillis(nowNs - caughtUpNs);
+    // A negative lag shows that the primary's clock was set back.
+    return lagMillis < 0 && caughtUpNs != UNKNOWN
+        ? sinceCaughtUpMillis
+        : Math.clamp(lagMillis, 0, sinceCaughtUpMillis);
+  }
+}

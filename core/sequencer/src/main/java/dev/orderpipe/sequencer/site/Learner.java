@@ -1,0 +1,191 @@
+package dev.orderpipe.sequencer.site;
+
+import dev.orderpipe.consensus.ReplicatedLog;
+import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.policy.RewindPolicy;
+import dev.orderpipe.control.state.SiteRecord.TimelineStarted;
+import dev.orderpipe.control.state.SiteState;
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.protocol.site.Timeline;
+import dev.orderpipe.protocol.slot.SiteMessage.Action;
+import dev.orderpipe.protocol.slot.SiteMessage.Command;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.sequencer.stream.LogAppender;
+import dev.orderpipe.sequencer.stream.Stamper;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader of a site that does not decide. It appends the other site's entries unchanged, so the
+ * local log is a prefix of that site's, and the local stages compute the same digests. Its only
+ * entry of its own is the {@link TimelineStarted} that makes this site the primary.
+ */
+public final class Learner implements LogAppender {
+  private static final Logger LOG = LoggerFactory.getLogger(Learner.class);
+
+  /** A promotion supersedes a switchover that began from the same timeline. */
+  private static final int PROMOTION_GENERATION_STEP = 2;
+
+  private final ReplicatedLog log;
+  private final ClusterMonitor monitor;
+  private final Stamper stamper;
+  private final SiteAgent agent;
+  private final Runnable rewindAction;
+  private final RandomGenerator random;
+  private final EntryFetcher fetcher;
+  private final CheckpointGate gate;
+  private final RewindPolicy rewinds;
+  private final AtomicLong divergedGauge;
+  private final AtomicLong gapGauge;
+  private long lastDigest;
+  private boolean hasOtherHistory;
+  private boolean isPromotionDue;
+
+  /** {@code rewindAction} restarts the stages from the stable checkpoint without a log entry. */
+  public Learner(
+      Environment environment,
+      ReplicatedLog log,
+      ClusterMonitor monitor,
+      Stamper stamper,
+      SiteAgent agent,
+      FeedClient feed,
+      long lastDigest,
+      Runnable rewindAction) {
+    this.log = log;
+    this.monitor = monitor;
+    this.stamper = stamper;
+    this.agent = agent;
+    this.lastDigest = lastDigest;
+    this.rewindAction = rewindAction;
+    random = environment.getRandom();
+    fetcher = new EntryFetcher(environment, feed, stamper.getState().getLastSequence());
+    gate = new CheckpointGate(monitor);
+    rewinds = new RewindPolicy(monitor.getObservedNs());
+    divergedGauge = environment.getMetrics().register(SiteMetrics.DIVERGED);
+    gapGauge = environment.getMetrics().register(SiteMetrics.HAS_GAP);
+  }
+
+  @Override
+  public void reviewCluster() {
+    long nowNs = monitor.getObservedNs();
+    if (!monitor.isIsolated()
+        && (rewinds.selectRecord(stamper.getState(), monitor, nowNs) != null
+            || gate.pollTimeout(nowNs))) {
+      rewindAction.run();
+    }
+    Command command = agent.pollCommand(getSites().getMap());
+    isPromotionDue |= command != null && command.action() == Action.PROMOTE && permitsPromotion();
+    divergedGauge.set(isDiverged() ? 1 : 0);
+    gapGauge.set(fetcher.hasGap() ? 1 : 0);
+  }
+
+  private boolean permitsPromotion() {
+    boolean isOtherSiteSilent = agent.findRecentStatus() == null;
+    if (getSites().isPrimary()) {
+      return isOtherSiteSilent; // Otherwise the other site decides, or is about to.
+    }
+    // What has already arrived from a lost primary must not be lost too.
+    return !agent.isRemoved()
+        && (!isOtherSiteSilent || isDiverged() || fetcher.peekEntry() == null);
+  }
+
+  @Override
+  public int appendBatches(long nowNs) {
+    int batchCount = 0;
+    while (log.canAppend()
+        && !getSites().isDeciding()
+        && (startTimelineIfDue() || copyNextEntry())) {
+      batchCount++;
+    }
+    Status source = agent.findLastStatus();
+    if (source != null && isFollowing()) {
+      fetcher.requestEntries(agent.getOtherSite(), source, nowNs);
+    }
+    return batchCount;
+  }
+
+  private boolean startTimelineIfDue() {
+    SiteMap map = getSites().getMap();
+    boolean isSwitchover =
+        map.sealedForId() == SiteMap.SEALED_FOR_STANDBY
+            && getSites().getRole() == SiteRole.STANDBY
+            && agent.getNewestTimelineId() == map.timeline().id();
+    if (!isSwitchover && !isPromotionDue && !getSites().isRestored()) {
+      return false;
+    }
+    long newestId =
+        Math.max(Math.max(map.timeline().id(), map.sealedForId()), agent.getNewestTimelineId());
+    long id =
+        Timeline.createId(
+            Timeline.getGeneration(newestId) + (isSwitchover ? 1 : PROMOTION_GENERATION_STEP),
+            random.nextInt());
+    Timeline timeline = new Timeline(id, map.timeline().id(), stamper.getState().getLastSequence());
+    stamper.stampRecord(
+        new TimelineStarted(timeline, agent.getSiteId(), /* losesData= */ !isSwitchover));
+    return true;
+  }
+
+  private boolean copyNextEntry() {
+    DecidedEntry entry = fetcher.peekEntry();
+    for (;
+        entry != null && entry.getLastSequence() <= stamper.getState().getLastSequence();
+        entry = fetcher.peekEntry()) {
+      fetcher.skipEntry();
+    }
+    if (entry == null
+        || !isFollowing()
+        || !stamper.isWindowOpen(monitor.getPipelineIndex())
+        || !gate.admitsEntry(entry, monitor.getObservedNs())) {
+      return false;
+    }
+    if (entry.getIndex() != log.getLastIndex() + 1 || !entry.isSuccessorOf(lastDigest)) {
+      hasOtherHistory = true;
+      LOG.error(
+          "The other site's log does not continue entry {} of this one, which ends at sequence"
+              + " number {}",
+          log.getLastIndex(),
+          stamper.getState().getLastSequence());
+      return false;
+    }
+    stamper.appendCopy(
+        entry.getView(), entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+    lastDigest = entry.getDigest();
+    fetcher.skipEntry();
+    return true;
+  }
+
+  private boolean isFollowing() {
+    return !hasOtherHistory
+        && !agent.isRemoved()
+        && !getSites().isDeciding()
+        && getSites().getRole() != SiteRole.SUPERSEDED;
+  }
+
+  private boolean isDiverged() {
+    return hasOtherHistory || gate.hasMismatch();
+  }
+
+  private SiteState getSites() {
+    return stamper.getState().getSites();
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    return isFollowing() && agent.findLastStatus() != null
+        ? fetcher.getNextDeadlineNs()
+        : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void close() {
+    fetcher.close();
+    divergedGauge.set(0);
+    gapGauge.set(0);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.orderpipe.sequencer.site;
+
+import dev.orderpipe.control.health.ClusterHealth;
+import dev.orderpipe.control.policy.Policy;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.SiteRecord;
+import dev.orderpipe.control.state.SiteRecord.AdmissionChanged;
+import dev.orderpipe.control.state.SiteRecord.SiteRegistered;
+import dev.orderpipe.control.state.SiteRecord.SiteSealed;
+import dev.orderpipe.control.state.SiteRecord.StandbyLagLimit;
+import dev.orderpipe.control.state.SiteRecord.StandbyRemoved;
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.slot.SiteMessage.Command;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.protocol.slot.SlotTable;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the primary's changes of the {@link SiteMap}. It precedes all other policies. */
+public final class SitePolicy implements Policy {
+  /** The lag adds to the delay of the requests that arrive during a switchover. */
+  private static final long MAX_SWITCHOVER_LAG_MILLIS = 500;
+
+  private final SiteAgent agent;
+  private SlotTable registeredTable = SlotTable.INITIAL;
+
+  public SitePolicy(SiteAgent agent) {
+    this.agent = agent;
+  }
+
+  @Override
+  public @Nullable ControlRecord selectRecord(
+      SequencerState state, ClusterHealth health, long nowNs) {
+    SiteMap map = state.getSites().getMap();
+    if (agent.getNewestTimelineId() > map.timeline().id()) {
+      return new SiteSealed(agent.getNewestTimelineId());
+    }
+    if (map.primary().exists() && state.getSlotTable().isNewerThan(registeredTable)) {
+      Site local = agent.getLocalSite();
+      if (!local.equals(map.primary())) {
+        return new SiteRegistered(local);
+      }
+      boolean hasAddresses =
+          state.getSlotTable().assignments().stream()
+              .allMatch(
+                  slot -> slot.address().equals(local.nodeAddresses().get(slot.node().index())));
+      registeredTable = hasAddresses ? state.getSlotTable() : registeredTable;
+    }
+    Command command = agent.pollCommand(map);
+    return command == null || !state.acceptsSessions() ? null : executeCommand(command, map);
+  }
+
+  private @Nullable SiteRecord executeCommand(Command command, SiteMap map) {
+    return switch (command.action()) {
+      case ADD_STANDBY -> selectRegistration(command.standby(), map);
+      case REMOVE_STANDBY -> map.standby().exists() ? new StandbyRemoved() : null;
+      case LIMIT_LAG ->
+          map.standby().exists() && command.maxLagMillis() >= 0
+              ? new StandbyLagLimit(command.maxLagMillis())
+              : null;
+      case SEAL -> isStandbyReady(map) ? new SiteSealed(SiteMap.SEALED_FOR_STANDBY) : null;
+      case ADMIT_OPERATORS ->
+          map.admission() == Admission.BLOCKED
+              ? new AdmissionChanged(Admission.OPERATORS_ONLY)
+              : null;
+      case ADMIT_ALL ->
+          map.admission() == Admission.OPEN ? null : new AdmissionChanged(Admission.OPEN);
+      case QUERY, PROMOTE -> null;
+    };
+  }
+
+  /** The operator repeats the command after the registration of the primary. */
+  private @Nullable SiteRecord selectRegistration(Site standby, SiteMap map) {
+    if (!standby.exists() || standby.id() == agent.getSiteId()) {
+      return null;
+    }
+    return new SiteRegistered(map.primary().exists() ? standby : agent.getLocalSite());
+  }
+
+  private boolean isStandbyReady(SiteMap map) {
+    Status standby = agent.findRecentStatus();
+    return standby != null
+        && standby.available()
+        && standby.map().equals(map)
+        && agent.getLagMillis() <= MAX_SWITCHOVER_LAG_MILLIS;
+  }
+}

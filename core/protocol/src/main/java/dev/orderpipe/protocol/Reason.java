@@ -109,7 +109,12 @@ public enum Reason {
   /** The client was closed. */
   CLOSED(52, REFUSED),
   /** The cluster lacks decisions that this gateway has received: it was reverted or restored. */
-  DECISIONS_LOST(60, REFUSED);
+  DECISIONS_LOST(60, REFUSED),
+  /**
+   * After a data loss, no new order, replace or withdrawal executes until an operator has
+   * reconciled.
+   */
+  RECONCILING(59, REFUSED);
 
   private static final @Nullable Reason[] BY_CODE = new Reason[256];
 
@@ -143,7 +148,7 @@ public enum Reason {
 
   /** Returns whether the cluster gives this answer. The library determines the others itself. */
   public boolean isFromCluster() {
-    return hasSequence() || this == DAY_EXPIRED || this == DAY_NOT_STARTED;
+    return hasSequence() || this == DAY_EXPIRED || this == DAY_NOT_STARTED || this == RECONCILING;
   }
 
   /** Returns whether a result with this reason has a position in its partition's total order. */

@@ -97,7 +97,13 @@ class SequencerStateTest {
             .setSession(Sessions.SEQUENCER, Session.UNUSED, /* nextRequestNumber= */ 8)
             .buildSnapshot();
 
-    assertThat(snapshot).isEqualTo(state.createSnapshot());
+    SequencerState built = new SequencerState();
+    built.restoreSnapshot(snapshot);
+    // The snapshots of earlier releases have no timestamp.
+    assertThat(built)
+        .usingRecursiveComparison()
+        .ignoringFields("batch", "validator", "lastTimestampMicros")
+        .isEqualTo(state);
   }
 
   @Test

@@ -1,8 +1,12 @@
 package dev.orderpipe.stages.order;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.storage.index.FoundEntry;
 import dev.orderpipe.storage.index.KeyColumns;
 import dev.orderpipe.storage.index.LookupBatch;
@@ -139,7 +143,10 @@ final class IdentityRules {
       output.replaceByReason(record, reason);
       return;
     }
-    if (record.isPossibleResend && repeatsPreviousDate(record)) {
+    if (isBlocked(record)) {
+      output.replaceByReason(record, Reason.RECONCILING);
+      return;
+    } else if (record.isPossibleResend && repeatsPreviousDate(record)) {
       reason = Reason.POSSIBLE_DUPLICATE;
     } else if (day < dates.getCurrentDay() && record.kind == PlannedRecord.ORDER) {
       reason = Reason.DAY_CLOSED;
@@ -165,6 +172,8 @@ final class IdentityRules {
       insertAlias(record, original);
     } else if (answerMigratedRequest(record)) {
       return;
+    } else if (isBlocked(record)) {
+      output.replaceByReason(record, Reason.RECONCILING);
     } else if (!hasPermanentCapacity(record.kind)) {
       output.replaceByReason(record, Reason.DAY_REQUIRED);
     } else if (lacksOrderDay(record)) {
@@ -173,6 +182,24 @@ final class IdentityRules {
       insertRequest(record);
       forwardMigratedOrder(record);
     }
+  }
+
+  /**
+   * The abandoned timeline may have accepted a request with this key, so a block must leave the key
+   * unused, for the operator who enters that request again.
+   */
+  private boolean isBlocked(PlannedRecord record) {
+    Admission admission = state.getAdmission();
+    if (admission == Admission.OPEN
+        || (admission == Admission.OPERATORS_ONLY && !Sessions.isGateway(record.sessionId))) {
+      return false;
+    }
+    RecordType type =
+        RecordType.fromCode(
+            BatchLayout.getRecordType(output.getPlannedBuffer(), record.outputOffset));
+    return type == RecordType.NEW_ORDER
+        || type == RecordType.NEW_REPLACE
+        || type == RecordType.NEW_WITHDRAWAL;
   }
 
   private void answerRepeatedKey(PlannedRecord record, FoundEntry original) {

@@ -4,6 +4,7 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
@@ -22,6 +23,7 @@ final class OrderStageState {
   private HashKey hashKey = HashKey.NONE;
   private long maxUndatedIds = Long.MAX_VALUE;
   private int endOfDayCount;
+  private Admission admission = Admission.OPEN;
   private long settingsHash;
 
   /** {@code words} are the result of {@link #readFile}. */
@@ -31,6 +33,7 @@ final class OrderStageState {
       hashKey = new HashKey(words.get(), words.get());
       maxUndatedIds = words.get();
       endOfDayCount = (int) words.get();
+      admission = Admission.fromCode((int) words.get());
       dates.decodeState(words);
     }
     updateSettingsHash();
@@ -98,6 +101,15 @@ final class OrderStageState {
     updateSettingsHash();
   }
 
+  Admission getAdmission() {
+    return admission;
+  }
+
+  void setAdmission(Admission admission) {
+    this.admission = admission;
+    updateSettingsHash();
+  }
+
   /** Returns {@code OK} if it takes effect. A repeated command must not expire newer orders. */
   Reason applyEndOfDay(int number) {
     if (number != endOfDayCount + 1) {
@@ -109,7 +121,9 @@ final class OrderStageState {
   }
 
   private long[] encodeSettings() {
-    return new long[] {hashKey.high(), hashKey.low(), maxUndatedIds, endOfDayCount};
+    return new long[] {
+      hashKey.high(), hashKey.low(), maxUndatedIds, endOfDayCount, admission.getCode()
+    };
   }
 
   private void updateSettingsHash() {

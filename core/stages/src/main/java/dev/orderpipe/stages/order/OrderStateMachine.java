@@ -5,14 +5,17 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.AdmissionChangedDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.protocol.record.TimelineStartedDecoder;
 import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
 import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
+import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
@@ -188,6 +191,15 @@ public final class OrderStateMachine implements StateMachine {
       case UNDATED_ID_LIMIT ->
           state.setMaxUndatedIds(
               buffer.getLong(offset + UndatedIdLimitDecoder.maxUndatedIdsEncodingOffset()));
+      case TIMELINE_STARTED -> {
+        if (buffer.getByte(offset + TimelineStartedDecoder.losesDataEncodingOffset()) != 0) {
+          state.setAdmission(Admission.BLOCKED);
+        }
+      }
+      case ADMISSION_CHANGED ->
+          state.setAdmission(
+              Admission.fromCode(
+                  buffer.getByte(offset + AdmissionChangedDecoder.admissionEncodingOffset())));
       case END_OF_DAY -> {
         Reason reason =
             state.applyEndOfDay(buffer.getInt(offset + EndOfDayDecoder.numberEncodingOffset()));

@@ -46,6 +46,11 @@ public interface Environment {
     return null;
   }
 
+  /** Returns the fastest implementation that this environment has. */
+  default Sha256 createSha256() {
+    return new JdkSha256();
+  }
+
   /** Returns a GMAC that allocates nothing per tag, or null if this environment has none. */
   default @Nullable Gmac createNativeGmac() {
     return null;

@@ -6,6 +6,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Gmac;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
+import dev.orderpipe.io.Sha256;
 import dev.orderpipe.io.Worker;
 import java.io.Closeable;
 import java.util.function.Consumer;
@@ -51,6 +52,11 @@ record PrivateEnvironment(
   @Override
   public void wakeUp() {
     system.wakeUp();
+  }
+
+  @Override
+  public Sha256 createSha256() {
+    return system.createSha256();
   }
 
   @Override

@@ -5,8 +5,6 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.system.linux.NativeFunction;
 import dev.orderpipe.io.system.linux.NativeStruct;
 import dev.orderpipe.io.system.socket.Poller;
-import java.lang.foreign.Arena;
-import java.lang.foreign.SymbolLookup;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,10 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * GMAC by the system's OpenSSL 3. It allocates nothing per tag, and lasts as long as the process.
  */
-@SuppressWarnings("restricted")
 final class OpenSslGmac implements Gmac {
   private static final Logger LOG = LoggerFactory.getLogger(OpenSslGmac.class);
-  private static final String LIBRARY = "libcrypto.so.3";
 
   private static final int EVP_CTRL_AEAD_GET_TAG = 0x10;
 
@@ -30,22 +26,25 @@ final class OpenSslGmac implements Gmac {
   private final NativeFunction control;
   private final long context;
 
-  private OpenSslGmac(SymbolLookup library) {
-    initialize = new NativeFunction(library, "EVP_EncryptInit_ex");
-    update = new NativeFunction(library, "EVP_EncryptUpdate");
-    finish = new NativeFunction(library, "EVP_EncryptFinal_ex");
-    control = new NativeFunction(library, "EVP_CIPHER_CTX_ctrl");
-    context = new NativeFunction(library, "EVP_CIPHER_CTX_new").callForAddress(0, 0);
-    long cipher = new NativeFunction(library, "EVP_aes_256_gcm").callForAddress(0, 0);
+  private OpenSslGmac() {
+    if (!OpenSsl.hasFunction("EVP_aes_256_gcm")) {
+      throw new IllegalArgumentException("cannot load " + OpenSsl.LIBRARY);
+    }
+    initialize = OpenSsl.getFunction("EVP_EncryptInit_ex");
+    update = OpenSsl.getFunction("EVP_EncryptUpdate");
+    finish = OpenSsl.getFunction("EVP_EncryptFinal_ex");
+    control = OpenSsl.getFunction("EVP_CIPHER_CTX_ctrl");
+    context = OpenSsl.getFunction("EVP_CIPHER_CTX_new").callForAddress(0, 0);
+    long cipher = OpenSsl.getFunction("EVP_aes_256_gcm").callForAddress(0, 0);
     if (context == 0 || initialize.call(context, cipher, 0, 0, 0) != 1) {
-      throw new IllegalArgumentException(LIBRARY + " refuses AES-256-GCM");
+      throw new IllegalArgumentException(OpenSsl.LIBRARY + " refuses AES-256-GCM");
     }
   }
 
   /** Returns null if the library is missing or unusable. */
   static @Nullable Gmac tryCreate() {
     try {
-      return new OpenSslGmac(SymbolLookup.libraryLookup(LIBRARY, Arena.global()));
+      return new OpenSslGmac();
     } catch (IllegalArgumentException e) {
       LOG.warn("Large datagrams are authenticated more slowly: {}", e.getMessage());
       return null;

@@ -8,6 +8,7 @@ import dev.orderpipe.io.Gmac;
 import dev.orderpipe.io.LongCycleLog;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
+import dev.orderpipe.io.Sha256;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.io.system.disk.TimedWriter;
 import dev.orderpipe.io.system.disk.UringWriterFactory;
@@ -241,6 +242,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public @Nullable LongCycleLog getLongCycleLog() {
     return longCycles;
+  }
+
+  @Override
+  public Sha256 createSha256() {
+    Sha256 sha256 = usesNativeCalls ? OpenSslSha256.tryCreate() : null;
+    return sha256 == null ? Environment.super.createSha256() : sha256;
   }
 
   @Override

@@ -1,35 +1,32 @@
 package dev.orderpipe.protocol.auth;
 
-import java.security.DigestException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import dev.orderpipe.io.JdkSha256;
+import dev.orderpipe.io.Sha256;
 import java.util.Arrays;
 
 /**
  * Signs and verifies with HMAC-SHA256 (RFC 2104), truncated to 128 bits. Not thread-safe. It calls
- * the JDK's SHA-256 itself because {@link javax.crypto.Mac} allocates for every tag.
+ * SHA-256 itself because {@link javax.crypto.Mac} allocates for every tag.
  */
 public final class Authenticator {
   public static final int TAG_BYTES = 16;
 
-  private static final int HASH_BLOCK_BYTES = 64;
-
-  private final MessageDigest sha256;
-  private final byte[] innerPad;
-  private final byte[] outerPad;
-  private final byte[] computedTag;
+  private final Sha256 sha256;
+  private final byte[] innerState;
+  private final byte[] outerState;
+  private final byte[] computedTag = new byte[Sha256.HASH_BYTES];
 
   /** A tag is valid only for the same {@code key} and {@code purpose}. */
   public Authenticator(Key key, String purpose) {
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this JDK lacks SHA-256", e);
-    }
+    this(new JdkSha256(), key, purpose);
+  }
+
+  /** The authenticators of one thread can share {@code sha256}. */
+  public Authenticator(Sha256 sha256, Key key, String purpose) {
+    this.sha256 = sha256;
     Key derivedKey = key.deriveKey(purpose);
-    innerPad = padKey(derivedKey, 0x36);
-    outerPad = padKey(derivedKey, 0x5c);
-    computedTag = new byte[sha256.getDigestLength()];
+    innerState = sha256.hashFirstBlock(padKey(derivedKey, 0x36));
+    outerState = sha256.hashFirstBlock(padKey(derivedKey, 0x5c));
   }
 
   /** Writes the tag directly behind the {@code length} bytes at {@code offset}. */
@@ -56,25 +53,12 @@ public final class Authenticator {
   }
 
   private void computeTag(byte[] data, int offset, int length) {
-    sha256.update(innerPad);
-
-    sha256.update(data, offset, length);
-    finishHash();
-    sha256.update(outerPad);
-    sha256.update(computedTag);
-    finishHash();
-  }
-
-  private void finishHash() {
-    try {
-      sha256.digest(computedTag, 0, computedTag.length);
-    } catch (DigestException e) {
-      throw new IllegalStateException("computedTag is shorter than the hash", e);
-    }
+    sha256.finishHash(innerState, data, offset, length, computedTag);
+    sha256.finishHash(outerState, computedTag, 0, computedTag.length, computedTag);
   }
 
   private static byte[] padKey(Key key, int padByte) {
-    byte[] pad = Arrays.copyOf(key.toBytes(), HASH_BLOCK_BYTES);
+    byte[] pad = Arrays.copyOf(key.toBytes(), Sha256.BLOCK_BYTES);
     for (int i = 0; i < pad.length; i++) {
       pad[i] = (byte) (pad[i] ^ padByte);
     }

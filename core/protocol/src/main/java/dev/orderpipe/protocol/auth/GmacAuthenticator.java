@@ -27,7 +27,7 @@ public final class GmacAuthenticator {
   private @Nullable Cipher cipher;
 
   public GmacAuthenticator(Environment environment, Key hmacKey) {
-    hmac = new Authenticator(hmacKey, "gmac tag");
+    hmac = new Authenticator(environment.createSha256(), hmacKey, "gmac tag");
     nativeGmac = environment.createNativeGmac();
   }
 

@@ -2,6 +2,7 @@ package dev.orderpipe.protocol.transport;
 
 import static dev.orderpipe.protocol.auth.Authenticator.TAG_BYTES;
 
+import dev.orderpipe.io.Sha256;
 import dev.orderpipe.protocol.auth.Authenticator;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
@@ -21,9 +22,9 @@ final class DatagramTags {
   /** Null for a client's key. */
   private final @Nullable DatagramGmac gmac;
 
-  DatagramTags(Key key, @Nullable DatagramGmac gmac) {
+  DatagramTags(Sha256 sha256, Key key, @Nullable DatagramGmac gmac) {
     this.gmac = gmac;
-    hmac = new Authenticator(key, "datagram");
+    hmac = new Authenticator(sha256, key, "datagram");
   }
 
   /** Writes the tag at {@code messagesEnd}, and returns the packet's length. */

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.io.Sha256;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
@@ -16,6 +17,7 @@ final class GatewayRanges {
   record Range(int firstEndpoint, int extraCount, DatagramTags tags) {}
 
   private final Identity identity;
+  private final Sha256 sha256;
 
   // By endpoint.
   private final @Nullable Key[] keyShares;
@@ -28,7 +30,8 @@ final class GatewayRanges {
   /** At a client: one bit for each node that has addressed a single gateway of the range. */
   private int uninformedNodes;
 
-  GatewayRanges(Identity identity) {
+  GatewayRanges(Identity identity, Sha256 sha256) {
+    this.sha256 = sha256;
     this.identity = identity;
     int endpointCount = identity.isNode() ? Endpoints.COUNT : 0;
     keyShares = new Key[endpointCount];
@@ -48,7 +51,8 @@ final class GatewayRanges {
           IntStream.rangeClosed(firstEndpoint, firstEndpoint + extraCount)
               .mapToObj(this::getKeyShare)
               .toList();
-      candidate = new Range(firstEndpoint, extraCount, new DatagramTags(Key.combine(shares), null));
+      candidate =
+          new Range(firstEndpoint, extraCount, new DatagramTags(sha256, Key.combine(shares), null));
     }
     return candidate;
   }

@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Sha256;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One {@link DatagramTags} per key, which all streams in both directions share. */
 final class PeerTags {
   private final Identity identity;
+  private final Sha256 sha256;
   private final GatewayRanges ranges;
   private final DatagramTags ownKeyTags;
 
@@ -16,10 +18,12 @@ final class PeerTags {
 
   PeerTags(Environment environment, Identity identity) {
     this.identity = identity;
-    ranges = new GatewayRanges(identity);
+    sha256 = environment.createSha256();
+    ranges = new GatewayRanges(identity, sha256);
     Key key = identity.key();
     ownKeyTags =
-        new DatagramTags(key, identity.isNode() ? new DatagramGmac(environment, key) : null);
+        new DatagramTags(
+            sha256, key, identity.isNode() ? new DatagramGmac(environment, key) : null);
     clientTags =
         new DatagramTags
             [identity.extraKeys().isEmpty() ? identity.getPeerCount() : Endpoints.COUNT];
@@ -44,7 +48,7 @@ final class PeerTags {
     }
     DatagramTags tags = clientTags[peer];
     if (tags == null) {
-      tags = new DatagramTags(identity.getClientKey(peer), null);
+      tags = new DatagramTags(sha256, identity.getClientKey(peer), null);
       clientTags[peer] = tags;
     }
     return tags;

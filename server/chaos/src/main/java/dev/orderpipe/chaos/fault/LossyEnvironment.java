@@ -7,6 +7,7 @@ import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Gmac;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Network;
+import dev.orderpipe.io.Sha256;
 import dev.orderpipe.io.Worker;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public final class LossyEnvironment implements Environment {
   @Override
   public Network getNetwork() {
     return network;
+  }
+
+  @Override
+  public Sha256 createSha256() {
+    return delegate.createSha256();
   }
 
   @Override

@@ -14,6 +14,7 @@ public final class Limits {
   public static final int MAX_ID_LENGTH = 64;
   public static final int MAX_SYMBOL_LENGTH = 24;
   public static final int MAX_TRADER_LENGTH = 32;
+  public static final int MAX_INSTRUMENTS = 1_500_000;
   public static final int MAX_MULTIPLIER = 1_000_000;
 
   /** The UTF-8 lengths of the operator name and the cause that an operator command records. */

@@ -21,9 +21,14 @@ import dev.orderpipe.cli.backup.RebuildCommand;
 import dev.orderpipe.cli.backup.RestoreCommand;
 import dev.orderpipe.cli.chaos.ChaosCommand;
 import dev.orderpipe.cli.control.ControlsCommand;
+import dev.orderpipe.cli.control.ExposureLimitCommand;
+import dev.orderpipe.cli.control.InstrumentsCommand;
 import dev.orderpipe.cli.control.KillSwitchCommand;
+import dev.orderpipe.cli.control.MaxPriceAgeCommand;
 import dev.orderpipe.cli.control.OrderLimitCommand;
 import dev.orderpipe.cli.control.ResizeCommand;
+import dev.orderpipe.cli.control.ThrottleCommand;
+import dev.orderpipe.cli.control.VenueConfirmationCommand;
 import dev.orderpipe.cli.gateway.AddClientCommand;
 import dev.orderpipe.cli.gateway.GatewayCommand;
 import dev.orderpipe.cli.monitor.LongCyclesCommand;
@@ -76,6 +81,11 @@ public final class Main {
           EndOfDayCommand.class,
           KillSwitchCommand.class,
           OrderLimitCommand.class,
+          ExposureLimitCommand.class,
+          ThrottleCommand.class,
+          VenueConfirmationCommand.class,
+          InstrumentsCommand.class,
+          MaxPriceAgeCommand.class,
           ControlsCommand.class,
           ResizeCommand.class,
           AuditCommand.class,

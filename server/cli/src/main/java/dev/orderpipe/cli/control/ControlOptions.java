@@ -1,11 +1,14 @@
 package dev.orderpipe.cli.control;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -42,32 +45,50 @@ final class ControlOptions {
     return directory.getDirectory().readConfig();
   }
 
-  /**
-   * Returns once the command has taken effect in every partition that it concerns.
-   *
-   * @param commandFactory takes the operator and the cause
-   */
-  void sendCommand(BiFunction<String, String, Request> commandFactory, boolean namesAccount)
-      throws IOException {
-    Request command;
+  /** Checks an --account of the command line. The cluster checks a named one. */
+  void checkAccount(long account) throws IOException {
+    if (!AccountIds.isNamed(account)) {
+      OptionRanges.checkRange("--account", account, 1, readConfig().accountCount());
+    }
+  }
+
+  /** {@code commandFactory} takes the operator and the cause. */
+  Request createCommand(BiFunction<String, String, Request> commandFactory) {
     try {
-      command = commandFactory.apply(operator, cause);
+      return commandFactory.apply(operator, cause);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }
+  }
+
+  GatewayClient connectOperator() throws IOException {
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
-    try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
-      List<Result> results =
-          namesAccount
-              ? List.of(client.submit(command).join())
-              : client.submitToAllPartitions(command).join();
-      List<Result> failures =
-          results.stream().filter(result -> result.getReason() != Reason.OK).toList();
-      if (!failures.isEmpty()) {
-        throw CommandException.forFailure(
-            "%d of %d partitions did not confirm the command, which is safe to repeat: %s"
-                .formatted(failures.size(), results.size(), failures));
-      }
+    return GatewayClient.connect(access, GatewaySettings.DEFAULT);
+  }
+
+  /** Returns once the command has taken effect in every partition that it concerns. */
+  void sendCommand(BiFunction<String, String, Request> commandFactory, boolean namesAccount)
+      throws IOException {
+    Request command = createCommand(commandFactory);
+    try (GatewayClient client = connectOperator()) {
+      List<Result> results;
+      do {
+        results =
+            namesAccount
+                ? List.of(client.submit(command).join())
+                : client.submitToAllPartitions(command).join();
+        checkResults(results);
+      } while (results.stream().anyMatch(result -> result.getReason() == Reason.PENDING));
+    }
+  }
+
+  static void checkResults(List<Result> results) {
+    List<Result> failures =
+        results.stream().filter(result -> result.getOutcome() != Outcome.ACCEPTED).toList();
+    if (!failures.isEmpty()) {
+      throw CommandException.forFailure(
+          "%d of %d partitions did not confirm the command, which is safe to repeat: %s"
+              .formatted(failures.size(), results.size(), failures));
     }
   }
 }

@@ -1,8 +1,10 @@
 package dev.orderpipe.cli.control;
 
+import dev.orderpipe.cli.support.AccountConverter;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -29,7 +31,11 @@ public final class KillSwitchCommand implements Callable<Integer> {
   }
 
   static final class Scope {
-    @Option(names = "--account", paramLabel = "NUMBER", description = "One account's orders.")
+    @Option(
+        names = "--account",
+        paramLabel = "ACCOUNT",
+        converter = AccountConverter.class,
+        description = "One account's orders.")
     @Nullable Long account;
 
     @Option(names = "--gateway", paramLabel = "ID", description = "One gateway's orders.")
@@ -60,12 +66,21 @@ public final class KillSwitchCommand implements Callable<Integer> {
       description = "Confirms the spelling of a --client that has no file in DIR/clients.")
   private boolean unlisted;
 
+  @Option(
+      names = "--cancel-orders",
+      description = "Also cancel the open orders of the account, client or firm.")
+  private boolean cancelsOrders;
+
   @Override
   public Integer call() throws IOException {
+    if (cancelsOrders && (action == Action.RELEASE || scope.gateway != null)) {
+      throw CommandException.forBadInput(
+          "--cancel-orders needs engage, and --account, --client or --firm");
+    }
     ClusterConfig config = options.readConfig();
     if (scope.account != null) {
-      OptionRanges.checkRange("--account", scope.account, 1, config.accountCount());
-      setSwitch(KillScope.ACCOUNT, scope.account, "account " + scope.account);
+      options.checkAccount(scope.account);
+      setSwitch(KillScope.ACCOUNT, scope.account, "account " + AccountIds.format(scope.account));
     } else if (scope.gateway != null) {
       OptionRanges.checkRange("--gateway", scope.gateway, 1, config.gatewayCount());
       setSwitch(KillScope.GATEWAY, scope.gateway, "gateway " + scope.gateway);
@@ -81,7 +96,7 @@ public final class KillSwitchCommand implements Callable<Integer> {
     boolean engaged = action == Action.ENGAGE;
     options.sendCommand(
         (operator, cause) ->
-            new Request().setKillSwitch(killScope, target, engaged, operator, cause),
+            new Request().setKillSwitch(killScope, target, engaged, cancelsOrders, operator, cause),
         killScope == KillScope.ACCOUNT);
     printResult(description);
   }
@@ -89,7 +104,9 @@ public final class KillSwitchCommand implements Callable<Integer> {
   private void setClientSwitch(String client) throws IOException {
     options.sendCommand(
         (operator, cause) ->
-            new Request().setClientKillSwitch(client, action == Action.ENGAGE, operator, cause),
+            new Request()
+                .setClientKillSwitch(
+                    client, action == Action.ENGAGE, cancelsOrders, operator, cause),
         /* namesAccount= */ false);
     printResult("client " + client);
     // The switch is engaged first, because this machine's client files may be outdated.

@@ -1,9 +1,13 @@
 package dev.orderpipe.cli.traffic;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.orderpipe.cli.support.AccountConverter;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -23,14 +27,19 @@ public final class AccountCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private SingleRequestOptions options;
 
-  @Parameters(index = "1", paramLabel = "NUMBER", description = "The account number.")
+  @Parameters(
+      index = "1",
+      paramLabel = "ACCOUNT",
+      converter = AccountConverter.class,
+      description = "The account's number or name.")
   private long account;
 
   @Override
   public Integer call() throws IOException {
     Result result = options.sendRequest(new Request().setAccountQuery(account));
     if (result.getReason() == Reason.UNKNOWN_ACCOUNT) {
-      throw CommandException.forFailure("account " + account + " does not exist");
+      throw CommandException.forFailure(
+          "account " + AccountIds.format(account) + " does not exist");
     }
     if (result.getReason() != Reason.OK) {
       throw CommandException.forFailure(
@@ -39,7 +48,11 @@ public final class AccountCommand implements Callable<Integer> {
     ObjectNode fields =
         JsonNodeFactory.instance
             .objectNode()
-            .put("account", account)
+            .<ObjectNode>set(
+                "account",
+                AccountIds.isNamed(account)
+                    ? TextNode.valueOf(AccountIds.format(account))
+                    : LongNode.valueOf(account))
             .put("balance", Money.format(result.getBalance()))
             .put("exposure", Money.format(result.getExposure()))
             .put("filled_exposure", Money.format(result.getFilledExposure()))

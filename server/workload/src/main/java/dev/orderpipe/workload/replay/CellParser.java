@@ -1,24 +1,22 @@
 package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.protocol.FieldRules;
-import dev.orderpipe.protocol.Money;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.List;
 import java.util.regex.Pattern;
 
-/** Converts the cells of a {@link CsvTable}'s current row to values. */
-final class CellParser {
+/** The cells of a {@link CsvTable}'s current row, without a spreadsheet's formatting. */
+final class CellParser implements FieldSource {
   private static final Pattern ZERO_DECIMALS = Pattern.compile("\\.0{1,2}$");
   private static final Pattern DIGIT_GROUP =
-      Pattern.compile("\\+?(0*[1-9][0-9]{0,2}|00+)[.,][0-9]{3}");
+      Pattern.compile("[+-]?(0*[1-9][0-9]{0,2}|00+)[.,][0-9]{3}");
 
   /** A single comma without a decimal point could be a decimal comma. */
   private static final Pattern GROUPED_BY_COMMAS =
-      Pattern.compile("[1-9][0-9]{0,2}(,[0-9]{3}){1,6}(,[0-9]{3}|\\.[0-9]+)");
+      Pattern.compile("-?[1-9][0-9]{0,2}(,[0-9]{3}){1,6}(,[0-9]{3}|\\.[0-9]+)");
 
   private static final Pattern GROUPED_BY_POINTS =
-      Pattern.compile("[1-9][0-9]{0,2}(\\.[0-9]{3}){1,6}(,[0-9]+)?");
+      Pattern.compile("-?[1-9][0-9]{0,2}(\\.[0-9]{3}){1,6}(,[0-9]+)?");
 
   private static final Pattern SCIENTIFIC =
       Pattern.compile("[+-]?[0-9]{1,20}(\\.[0-9]{0,20})?[eE][+-]?[0-9]{1,3}");
@@ -29,6 +27,9 @@ final class CellParser {
           "[1-9]([.,][0-9]+)?[eE]\\+[0-9]{1,3}|[1-9][.,][0-9]+[eE][0-9]{1,3}|[0-9]+[.,]00?"
               + "|[1-9][0-9]{0,2}(([,' ][0-9]{3})+|(\\.[0-9]{3}){2,}|(,[0-9]{2})+,[0-9]{3})"
               + "([.,]00?)?");
+
+  private static final Pattern NUMBER_LIKE =
+      Pattern.compile("[+-]?[0-9.,' ]*([0-9][eE][+-]?[0-9]+)?");
 
   private static final String NUMBER_PUNCTUATION = "+.,' ";
   private static final int CENT_DECIMALS = 2;
@@ -42,19 +43,17 @@ final class CellParser {
     this.hasExactIds = hasExactIds;
   }
 
-  boolean isBlank(Column column) {
-    return getText(column).isEmpty();
-  }
-
-  String getText(Column column) {
+  @Override
+  public String getText(Column column) {
     return table.getCell(column).replace('\u00a0', ' ').strip();
   }
 
   /** Spaces are printable, so they are part of an ID. */
-  String parseId(Column column) throws MalformedFileException {
+  @Override
+  public String parseId(Column column) throws MalformedFileException {
     String id = table.getCell(column);
     if (!FieldRules.isValidId(id)) {
-      throw createError(column, FieldRules.ID_RULE);
+      throw createRuleError(column, FieldRules.ID_RULE);
     }
     if (!hasExactIds && isReformattedInteger(id.strip())) {
       throw table.createError(
@@ -74,22 +73,41 @@ final class CellParser {
     return id;
   }
 
-  long parseInteger(Column column, long min, long max) throws MalformedFileException {
+  @Override
+  public long parseInteger(Column column, long min, long max) throws MalformedFileException {
     String text = getPlainNumber(column, /* decimalCount= */ 0);
     long value;
     try {
       value =
           Long.parseLong(text.contains(".") ? ZERO_DECIMALS.matcher(text).replaceFirst("") : text);
     } catch (NumberFormatException _) {
-      throw createError(column, "a 64-bit integer without digit grouping");
+      throw createRuleError(column, "a 64-bit integer without digit grouping");
     }
     if (value < min || value > max) {
-      throw createError(column, "between " + min + " and " + max);
+      throw createRuleError(column, "between " + min + " and " + max);
     }
     return value;
   }
 
-  long parseMoney(Column column) throws MalformedFileException {
+  /** With exact IDs, a cell that looks like a number and is no integer, such as 1E5, is a name. */
+  @Override
+  public String getAccount() throws MalformedFileException {
+    String text = getText(Column.ACCOUNT);
+    if (hasOnlyDigits(text) || !NUMBER_LIKE.matcher(text).matches()) {
+      return text;
+    }
+    try {
+      return Long.toString(parseInteger(Column.ACCOUNT, Long.MIN_VALUE, Long.MAX_VALUE));
+    } catch (MalformedFileException e) {
+      if (hasExactIds) {
+        return text;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public String getNumber(Column column, int decimalCount) throws MalformedFileException {
     if (table.mayGroupDigitsByPoint() && DIGIT_GROUP.matcher(getText(column)).matches()) {
       throw table.createError(
           column,
@@ -98,36 +116,28 @@ final class CellParser {
               + "' is ambiguous in a file with semicolons or tabs; write four decimals, or no"
               + " thousands separator");
     }
-    String text = getPlainNumber(column, Money.DECIMALS);
-    long value;
-    try {
-      value = text.isEmpty() ? 0 : Money.parse(text);
-    } catch (IllegalArgumentException e) {
-      throw table.createError(column, String.valueOf(e.getMessage()));
-    }
-    if (value <= 0) {
-      throw createError(column, "positive");
-    }
-    return value;
+    return getPlainNumber(column, decimalCount);
   }
 
-  <E extends Enum<E>> E parseKeyword(Column column, List<E> keywords, String rule)
-      throws MalformedFileException {
-    String text = getText(column).replace('-', '_').replace(' ', '_');
-    for (E keyword : keywords) {
-      if (keyword.name().equalsIgnoreCase(text)) {
-        return keyword;
-      }
-    }
-    throw createError(column, rule);
-  }
-
-  MalformedFileException createError(Column column, String rule) {
+  @Override
+  public MalformedFileException createError(Column column, String cause) {
     return table.createError(
         column,
-        table.hasColumn(column)
-            ? "must be " + rule + ", but is '" + table.getCell(column) + "'"
-            : "the row needs this column, but the header lacks it");
+        table.hasColumn(column) ? cause : "the row needs this column, but the header lacks it");
+  }
+
+  @Override
+  public MalformedFileException createRuleError(Column column, String rule) {
+    return createError(column, "must be " + rule + ", but is '" + table.getCell(column) + "'");
+  }
+
+  private static boolean hasOnlyDigits(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+        return false;
+      }
+    }
+    return !text.isEmpty();
   }
 
   private boolean isReformattedInteger(String id) {
@@ -159,7 +169,8 @@ final class CellParser {
     }
     BigDecimal written = new BigDecimal(text);
     if (!showsAllDigits(written, decimalCount)) {
-      throw createError(column, "written with all its digits, which a spreadsheet may round off");
+      throw createRuleError(
+          column, "written with all its digits, which a spreadsheet may round off");
     }
     return written.stripTrailingZeros().toPlainString();
   }

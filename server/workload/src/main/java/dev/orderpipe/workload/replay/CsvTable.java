@@ -18,10 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A cursor over the non-empty rows of a request file, as a spreadsheet may have saved it. */
+/** A cursor over the non-empty rows of a CSV file, as a spreadsheet may have saved it. */
 final class CsvTable {
-  private static final List<Column> REQUIRED_COLUMNS =
-      List.of(Column.TIME_US, Column.GATEWAY, Column.TYPE, Column.ACCOUNT, Column.ID);
   private static final List<String> INFORMATIONAL_COLUMNS =
       List.of("note", "notes", "comment", "comments", "remark", "remarks", "memo", "description");
   private static final char BYTE_ORDER_MARK = '\ufeff';
@@ -36,6 +34,8 @@ final class CsvTable {
   /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
   private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
 
+  private final List<Column> knownColumns;
+  private final List<Column> requiredColumns;
   private final CsvReader rows;
   private final char delimiter;
   private final int columnCount;
@@ -43,7 +43,14 @@ final class CsvTable {
   private long lineNumber;
 
   /** Reads the header, which follows any empty rows and titles, and determines the delimiter. */
-  CsvTable(InputStream input, List<String> ignoredColumns) throws IOException {
+  CsvTable(
+      InputStream input,
+      List<Column> knownColumns,
+      List<Column> requiredColumns,
+      List<String> ignoredColumns)
+      throws IOException {
+    this.knownColumns = knownColumns;
+    this.requiredColumns = requiredColumns;
     BufferedReader reader = decodeText(input);
     String header = readHeaderLine(reader);
 
@@ -174,14 +181,13 @@ final class CsvTable {
         return shortHeader;
       } else if (line == null) {
         throw new MalformedFileException(
-            lineNumber,
-            "the file is empty, or lacks a header with the columns " + REQUIRED_COLUMNS);
+            lineNumber, "the file is empty, or lacks a header with the columns " + requiredColumns);
       }
       boolean namesColumns =
-          splitCells(line).filter(cell -> Column.findByHeader(cell).isPresent()).count()
-              >= MIN_HEADER_NAMES;
+          splitCells(line).filter(cell -> findColumn(cell).isPresent()).count()
+              >= Math.min(MIN_HEADER_NAMES, requiredColumns.size());
       boolean isShort =
-          splitCells(maskQuotedText(line.replace("\"\"", ""))).count() < REQUIRED_COLUMNS.size();
+          splitCells(maskQuotedText(line.replace("\"\"", ""))).count() < requiredColumns.size();
       if (namesColumns && isShort) {
         shortHeader = line;
         shortHeaderLineNumber = lineNumber;
@@ -192,7 +198,7 @@ final class CsvTable {
         throw new MalformedFileException(
             lineNumber,
             "the row has too many cells for a title, but is no header with the columns "
-                + REQUIRED_COLUMNS);
+                + requiredColumns);
       }
     }
   }
@@ -215,7 +221,9 @@ final class CsvTable {
       throws MalformedFileException {
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index).strip();
-      Optional<Column> column = Column.findByHeader(name);
+      Optional<Column> column =
+          findColumn(name)
+              .filter(known -> !known.isIgnorable() || !containsName(ignoredColumns, name));
       if (column.isEmpty()
           && !containsName(ignoredColumns, name)
           && !containsName(INFORMATIONAL_COLUMNS, name)) {
@@ -225,9 +233,9 @@ final class CsvTable {
         throw createError(column.get(), "the header has this column twice");
       }
     }
-    for (Column column : REQUIRED_COLUMNS) {
+    for (Column column : requiredColumns) {
       if (!hasColumn(column)) {
-        throw createError(column, "missing; the header needs the columns " + REQUIRED_COLUMNS);
+        throw createError(column, "missing; the header needs the columns " + requiredColumns);
       }
     }
     return names.size();
@@ -235,22 +243,28 @@ final class CsvTable {
 
   /** Two stray quotes, such as ditto marks, make one field of the rows between them. */
   private void checkCellsHideNoRequest() throws MalformedFileException {
-    if (cells.stream().flatMap(cell -> cell.lines().skip(1)).anyMatch(this::mayBeRequest)) {
+    if (cells.stream().flatMap(cell -> cell.lines().skip(1)).anyMatch(this::mayBeRow)) {
       throw new MalformedFileException(
           lineNumber, "a quoted field contains a line that may be a request; remove stray quotes");
     }
   }
 
-  private boolean mayBeRequest(String line) {
+  private boolean mayBeRow(String line) {
     String[] fields = line.split(String.valueOf(delimiter), -1);
-    return fields.length >= REQUIRED_COLUMNS.size()
+    return fields.length >= requiredColumns.size()
         && matchesField(fields, Column.GATEWAY, "[0-9]+")
         && matchesField(fields, Column.TYPE, "[A-Za-z_ -]+");
   }
 
   private boolean matchesField(String[] fields, Column column, String pattern) {
-    int index = indexesByColumn.getOrDefault(column, fields.length);
-    return index < fields.length && fields[index].strip().matches(pattern);
+    Integer index = indexesByColumn.get(column);
+    return index == null || (index < fields.length && fields[index].strip().matches(pattern));
+  }
+
+  private Optional<Column> findColumn(String header) {
+    return knownColumns.stream()
+        .filter(known -> Column.isSameName(known.name(), header))
+        .findFirst();
   }
 
   private void checkUnknownColumnsAreEmpty() throws MalformedFileException {

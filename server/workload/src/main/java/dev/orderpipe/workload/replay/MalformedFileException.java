@@ -3,7 +3,10 @@ package dev.orderpipe.workload.replay;
 import java.io.IOException;
 import java.util.stream.Collectors;
 
-/** A request file breaks a rule. The message has the line, the column if any, and the cause. */
+/**
+ * A request or instrument file breaks a rule. The message has the line, the column if any, and the
+ * cause.
+ */
 public final class MalformedFileException extends IOException {
   MalformedFileException(long lineNumber, String cause) {
     super("line " + lineNumber + ": " + escapeControlCharacters(cause));

@@ -37,7 +37,10 @@ public final class RequestFile implements Closeable {
       LongConsumer progress)
       throws IOException {
     RowParser parser =
-        new RowParser(new CsvTable(input, ignoredColumns), gatewayCount, hasExactIds);
+        new RowParser(
+            new CsvTable(input, Column.OF_REQUESTS, RowParser.REQUIRED_COLUMNS, ignoredColumns),
+            gatewayCount,
+            hasExactIds);
     RequestFile file = new RequestFile();
     try {
       file.spoolRows(parser, progress);

@@ -2,25 +2,28 @@ package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.OrderCapacity;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RejectSubject;
 import dev.orderpipe.protocol.record.Side;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.TimeInForce;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 
 /** A reusable, valid row of a request file, and its binary form in the spool. */
 final class RequestRow {
-  private static final List<RequestType> TYPES = List.of(RequestType.values());
-
   private final AsciiText decodedId = new AsciiText();
   private final AsciiText decodedSymbol = new AsciiText();
+  private final AsciiText decodedTrader = new AsciiText();
   private final AsciiText decodedOrderId = new AsciiText();
 
   long rowNumber;
   long timeMicros;
   int gatewayId;
   int tradingDay;
-  RequestType type = RequestType.ORDER;
+  RecordType type = RecordType.ORDER;
   long account;
   CharSequence id = "";
 
@@ -34,31 +37,51 @@ final class RequestRow {
   /** The price or the amount. */
   long money;
 
+  /** The value of the type's time in force, account type, account status or reject subject. */
+  short keyword;
+
+  long transactTimeMicros;
+  CharSequence trader = "";
+  OrderCapacity capacity = OrderCapacity.UNSPECIFIED;
+
   Request toRequest(Request target) {
-    Request request =
-        switch (type) {
-          case ORDER -> target.setOrder(account, id, symbol, side, quantity, money);
-          case CANCEL ->
-              target.setCancel(
-                  account,
-                  id,
-                  orderId,
-                  symbol.isEmpty() ? null : symbol,
-                  side == Side.NULL_VAL ? null : side);
-          case DEPOSIT -> target.setDeposit(account, id, money);
-          case WITHDRAWAL -> target.setWithdrawal(account, id, money);
-          case FILL -> target.setFill(account, id, orderId, quantity, money, orderDay);
-          case SETTLEMENT -> target.setSettlement(account, id, money);
-          case MASS_CANCEL -> target.setMassCancel(account, id);
-        };
-    return request.setTradingDay(tradingDay);
+    switch (type) {
+      case OPEN_ACCOUNT -> target.setOpenAccount(account, id, AccountType.get(keyword));
+      case SET_ACCOUNT_STATUS -> target.setAccountStatus(account, id, AccountStatus.get(keyword));
+      case VENUE_REJECT -> target.setVenueReject(account, id, orderId, RejectSubject.get(keyword));
+      default ->
+          target.setContent(
+              type,
+              account,
+              id,
+              orderId.isEmpty() ? null : orderId,
+              symbol.isEmpty() ? null : symbol,
+              side,
+              quantity,
+              money);
+    }
+    if (type == RecordType.ORDER && keyword != TimeInForce.DAY.value()) {
+      target.setTimeInForce(TimeInForce.get(keyword));
+    }
+    if (orderDay != Request.UNDATED) {
+      target.setOrderDay(orderDay);
+    }
+    if (transactTimeMicros != 0 || capacity != OrderCapacity.UNSPECIFIED) {
+      target.setTransactTimeMicros(transactTimeMicros).setCapacity(capacity);
+    }
+    if (!trader.isEmpty()) {
+      target.setTrader(trader);
+    }
+    return target.setTradingDay(tradingDay);
   }
 
   /** Overwrites {@code target}, and returns it ready for reading. */
   ByteBuffer encodeTo(ByteBuffer target) {
     target.clear().putLong(rowNumber).putLong(timeMicros).putInt(gatewayId).putInt(tradingDay);
-    target.put((byte) TYPES.indexOf(type)).putLong(account).putInt(orderDay);
+    target.put((byte) type.getCode()).putLong(account).putInt(orderDay);
     target.putShort(side.value()).putLong(quantity).putLong(money);
+    target.putShort(keyword).putLong(transactTimeMicros).putShort(capacity.value());
+    encodeText(trader, target);
     encodeText(id, target);
     encodeText(symbol, target);
     encodeText(orderId, target);
@@ -71,12 +94,16 @@ final class RequestRow {
     timeMicros = source.getLong();
     gatewayId = source.getInt();
     tradingDay = source.getInt();
-    type = TYPES.get(source.get());
+    type = RecordType.fromCode(source.get());
     account = source.getLong();
     orderDay = source.getInt();
     side = Side.get(source.getShort());
     quantity = source.getLong();
     money = source.getLong();
+    keyword = source.getShort();
+    transactTimeMicros = source.getLong();
+    capacity = OrderCapacity.get(source.getShort());
+    trader = decodeText(source, decodedTrader);
     id = decodeText(source, decodedId);
     symbol = decodeText(source, decodedSymbol);
     orderId = decodeText(source, decodedOrderId);

@@ -22,7 +22,7 @@ final class SortedSpool implements Closeable {
   /** Each record is preceded by its key and its length. */
   static final int HEADER_BYTES = Long.BYTES + Short.BYTES;
 
-  static final int MAX_RECORD_BYTES = 256;
+  static final int MAX_RECORD_BYTES = 288;
   private static final int CHUNK_BYTES = 4 << 20;
 
   private final FileChannel file;

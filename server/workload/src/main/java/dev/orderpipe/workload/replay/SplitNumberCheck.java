@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * cell count rules out neither, because a row may omit or add empty cells at its end.
  */
 final class SplitNumberCheck {
-  private static final List<Column> NUMERIC_COLUMNS =
-      List.of(Column.TIME_US, Column.ACCOUNT, Column.QUANTITY, Column.PRICE, Column.AMOUNT);
   private static final int MAX_PART_COUNT = 7;
   private static final Pattern GROUPED_NUMBER =
       Pattern.compile("[+-]?[0-9]{1,3}(,[0-9]{3})+(\\.[0-9]+)?");
@@ -22,17 +20,19 @@ final class SplitNumberCheck {
       Pattern.compile("(?<=[0-9])\\h*+([A-Z]{3}|\\p{Sc})?$");
 
   private final CsvTable table;
+  private final List<Column> numericColumns;
   private final BooleanSupplier rowValidator;
 
-  /** {@code rowValidator} returns whether the current cells of {@code table} are a request. */
-  SplitNumberCheck(CsvTable table, BooleanSupplier rowValidator) {
+  /** {@code rowValidator} returns whether the current cells of {@code table} are a valid row. */
+  SplitNumberCheck(CsvTable table, List<Column> numericColumns, BooleanSupplier rowValidator) {
+    this.numericColumns = numericColumns;
     this.table = table;
     this.rowValidator = rowValidator;
   }
 
   /** Checks the current row, which is valid as it is. */
   void checkRow() throws MalformedFileException {
-    for (Column column : NUMERIC_COLUMNS) {
+    for (Column column : numericColumns) {
       String text = table.getUnquotedPart(column, 0).strip();
       for (int partCount = 2; !text.isEmpty() && partCount <= MAX_PART_COUNT; partCount++) {
         String part = table.getUnquotedPart(column, partCount - 1).stripTrailing();

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.orderpipe.client.AsciiText;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -47,7 +50,7 @@ class RequestFileTest {
             "side",
             "quantity",
             "money")
-        .hasToString("[2, 40, 1, order, 17, A-1, BRK.B, BUY, 10, 4125000]");
+        .hasToString("[2, 40, 1, ORDER, 17, A-1, BRK.B, BUY, 10, 4125000]");
     assertThat(rows.get(2).orderId).hasToString("A-1");
   }
 
@@ -76,11 +79,51 @@ class RequestFileTest {
                         row.orderDay)
                     .toString())
         .containsExactly(
-            "[fill, , NULL_VAL, 3, 20000, A, 20270110]",
-            "[cancel, IBM, SELL, 0, 0, A, 0]",
-            "[withdrawal, , NULL_VAL, 0, 40000, , 0]",
-            "[settlement, , NULL_VAL, 0, 50000, , 0]",
-            "[mass_cancel, , NULL_VAL, 0, 0, , 0]");
+            "[FILL, , NULL_VAL, 3, 20000, A, 20270110]",
+            "[CANCEL, IBM, SELL, 0, 0, A, 0]",
+            "[WITHDRAWAL, , NULL_VAL, 0, 40000, , 0]",
+            "[SETTLEMENT, , NULL_VAL, 0, 50000, , 0]",
+            "[MASS_CANCEL, , NULL_VAL, 0, 0, , 0]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          order        | symbol,side,quantity,price | BRK/B,Sell Short,0.5,0.60125 | SELL_SHORT 0.5 0.60125 0
+          order        | symbol,side,quantity,order_type,time_in_force | A,buy,2,Market,GTC | BUY 2 0.0000 1
+          replace      | order_id,quantity,price    | A,400,191    | NULL_VAL 400 191.0000 0
+          venue_reject | order_id,reject_subject    | A,cancel     | NULL_VAL 0 0.0000 2
+          open_account | account_type               | cash         | NULL_VAL 0 0.0000 1
+          set_balance  | amount                     | 0            | NULL_VAL 0 0.0000 0
+          set_position | symbol,quantity            | A,"-1,200.5" | SELL_SHORT 1200.5 0.0000 0
+          set_position | symbol,quantity            | A,0          | NULL_VAL 0 0.0000 0
+          """)
+  void readsTheFieldsOfABroker(String type, String columns, String cells, String expected)
+      throws IOException {
+    String text =
+        "time_us,gateway,type,account,id,%s\n0,1,%s,acme:1,I,%s".formatted(columns, type, cells);
+
+    RequestRow row = readRows(text).getFirst();
+    assertThat(AccountIds.format(row.account)).isEqualTo("ACME:1");
+    assertThat(
+            "%s %s %s %d"
+                .formatted(
+                    row.side,
+                    Quantities.format(row.quantity),
+                    Prices.format(row.money),
+                    row.keyword))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void readsTheFieldsOfTheAudit() throws IOException {
+    String header = "time_us,gateway,type,account,id,transact_time,trader,capacity\n";
+
+    assertThat(readRows(header + "0,1,mass_cancel,1,M,1970-01-01T01:00:01.5+01:00,T7,agency"))
+        .extracting("transactTimeMicros", "trader", "capacity")
+        .hasToString("[(1500000L, \"T7\", AGENCY)]");
   }
 
   static Stream<Named<String>> createVariants() {
@@ -193,7 +236,8 @@ class RequestFileTest {
           -1,1,deposit,1,a,,,,,1,                       | time_us: must be between 0
           0,21,deposit,1,a,,,,,1,                       | gateway: must be between 1 and 20
           0,1,withdraw,1,a,,,,,1,                       | type: must be one of [order, cancel,
-          0,1,deposit,x,a,,,,,1,                        | account: must be a 64-bit integer
+          0,1,deposit,x y,a,,,,,1,                      | account: 'x y' is not a number, or a name
+          0,1,deposit,1.5,a,,,,,1,                      | account: must be a 64-bit integer
           0,1,deposit,1,,,,,,1,                         | id: must be 1 to 64 printable
           0,1,deposit,1,é,,,,,1,                        | id: must be 1 to 64 printable
           0,1,deposit,1,a,,,,,0,                        | amount: must be positive
@@ -215,9 +259,14 @@ class RequestFileTest {
           0,1,deposit,1,a,,,,,"5,000",                  | amount: '5,000' is not
           0,1,order,1,a,A\033[1m,buy,1,1,,              | but is 'A\\x1b[1m'
           0,1,order,1,a,SYMBOL.OF.25.CHARACTERS.X,buy,1,1,, | symbol: must be 1 to 24
-          0,1,order,1,a,A,hold,1,1,,                    | side: must be buy or sell
-          0,1,order,1,a,A,buy,1.5,1,,                   | quantity: must be a 64-bit integer
-          0,1,order,1,a,A,buy,9223372036854775808,1,,   | quantity: must be a 64-bit integer
+          0,1,order,1,a,A,hold,1,1,,                    | side: must be one of [buy, sell,
+          0,1,order,1,a,A,buy,1.0000005,1,,             | quantity: 1.0000005 has more than 6
+          0,1,order,1,a,A,buy,-1,1,,                    | quantity: must be positive
+          0,1,order,1,a,A,buy,1,,,                      | price: must be positive
+          0,1,set_balance,1,a,,,,,,                     | amount: must be 0 or more
+          0,1,set_position,1,a,A,sell,1,,,              | side: must be buy for a long
+          0,1,set_account_status,1,a,,,,,,              | account_status: the row needs this
+          0,1,order,1,a,A,buy,9223372036854775808,1,,   | quantity: 9223372036854775808 exceeds
           0,1,cancel,1,a,,,,,,                          | order_id: must be 1 to 64
           0,1,cancel,1,a,,,,,,b,c                       | 12 fields, but the header has 11
           0,1,cancel,1,"a,,,,,,b                        | closing quote

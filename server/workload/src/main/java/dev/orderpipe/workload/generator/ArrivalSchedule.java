@@ -59,10 +59,43 @@ public final class ArrivalSchedule {
         "number=" + number + " must be below requestCount=" + requestCount);
   }
 
+  /** Returns the number of requests whose send time is at most {@code timeNs}. */
+  public long countDueRequests(long timeNs) {
+    long count = timeNs < 0 ? 0 : estimateDueCount(timeNs);
+    while (count > 0 && getSendTimeNs(count - 1) > timeNs) {
+      count--;
+    }
+    while (count < requestCount && getSendTimeNs(count) <= timeNs) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Inverts {@link #getSendTimeNs}, apart from its jitter and rounding. */
+  private long estimateDueCount(long timeNs) {
+    long period = timeNs / periodNs;
+    double offset = (double) (timeNs - period * periodNs) / periodNs;
+    double burstStart = getShareBeforeBurst(period) * baseInterval;
+    double timeInBurst = Math.clamp(offset - burstStart, 0, burstShare * burstInterval);
+    double periods = period + timeInBurst / burstInterval + (offset - timeInBurst) / baseInterval;
+    long count = 0;
+    for (Phase phase : phases) {
+      if (periods < phase.seconds() * periodsPerSecond) {
+        return count + (long) (periods * phase.rate() / periodsPerSecond);
+      }
+      periods -= phase.seconds() * periodsPerSecond;
+      count += phase.getRequestCount();
+    }
+    return count;
+  }
+
+  private double getShareBeforeBurst(long period) {
+    return burstOffsets.getFraction(period) * maxShareBeforeBurst;
+  }
+
   /** Returns the time by which {@code sentShare} of the requests of {@code period} are due. */
   private long getTimeNs(long period, double sentShare) {
-    double shareBeforeBurst = burstOffsets.getFraction(period) * maxShareBeforeBurst;
-    double shareInBurst = Math.clamp(sentShare - shareBeforeBurst, 0, burstShare);
+    double shareInBurst = Math.clamp(sentShare - getShareBeforeBurst(period), 0, burstShare);
     double offset = shareInBurst * burstInterval + (sentShare - shareInBurst) * baseInterval;
     return period * periodNs + (long) (offset * periodNs);
   }

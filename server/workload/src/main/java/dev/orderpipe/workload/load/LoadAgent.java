@@ -111,7 +111,8 @@ public final class LoadAgent implements Agent {
 
   private boolean advanceRun(long nowNs) {
     if (sender == null) {
-      sender = new LoadSender(state, gateways, nowNs);
+      sender =
+          new LoadSender(state, gateways, SenderRouting.createOnlyCursor(state.workload()), nowNs);
       steps.add(sender);
     } else if (!state.history().isComplete() || result != null) {
       return false;

@@ -40,6 +40,7 @@ public final class LoadRun {
   private final LoadScope scope;
   private final LoadListener listener;
   private final LoadState state;
+  private final List<int[]> gatewayIdsByThread;
   private final LatencyRecorder latencies;
   private final Duration stallLimit;
   private final Clock clock = new SystemClock();
@@ -63,6 +64,7 @@ public final class LoadRun {
     this.scope = scope;
     this.listener = listener;
     state = LoadState.create(plan, scope.gateways(), scope.accounts());
+    gatewayIdsByThread = scope.divideGateways(state.workload(), plan.sharesSockets());
     latencies = new LatencyRecorder(plan.warmUpSeconds(), plan.timeout(), listener::onSecond);
     stallLimit = plan.timeout().plus(RESOLUTION_TIMEOUT);
   }
@@ -158,10 +160,9 @@ public final class LoadRun {
             .withRequestTimeout(plan.timeout())
             .withTakeOver(takeOver)
             .withTestClusterOnly(true);
-    for (int index = 0; index < scope.threadCount(); index++) {
+    for (int[] gatewayIds : gatewayIdsByThread) {
       loops.add(
-          new GatewayLoop(
-              directory, scope.getGatewayIds(index), settings, plan.tick(), plan.sharesSockets()));
+          new GatewayLoop(directory, gatewayIds, settings, plan.tick(), plan.sharesSockets()));
       loops.getLast().recordLongCycles();
       loops.getLast().awaitConnection();
     }
@@ -226,8 +227,10 @@ public final class LoadRun {
         commonStartTime == null
             ? loops.getFirst().selectStartTimeNs()
             : toMonotonicNs(commonStartTime);
+    SenderRouting routing = new SenderRouting(state.workload(), gatewayIdsByThread);
     for (GatewayLoop loop : loops) {
-      senders.add(new LoadSender(state, loop.getGateways(), startNs));
+      senders.add(
+          new LoadSender(state, loop.getGateways(), routing.createCursor(senders.size()), startNs));
       loop.startInBackground(senders.getLast());
     }
     return startNs;

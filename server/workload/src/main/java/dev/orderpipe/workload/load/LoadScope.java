@@ -2,7 +2,12 @@ package dev.orderpipe.workload.load;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.tuning.HostInspector;
+import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.Workload;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +26,9 @@ public record LoadScope(Range gateways, Range accounts, int threadCount) {
 
   /** For the checker and the JVM's own threads. */
   private static final int RESERVED_CORES = 2;
+
+  private static final int LOAD_SAMPLE_SIZE = 20_000;
+  private static final long LOAD_SAMPLE_STRIDE = 1009;
 
   public LoadScope {
     if (threadCount < 1 || threadCount > gateways.getCount()) {
@@ -63,13 +71,45 @@ public record LoadScope(Range gateways, Range accounts, int threadCount) {
     return Math.clamp(Math.min(count, maxCount), 1, gatewayCount);
   }
 
-  /** Returns consecutive IDs, which can share a socket. */
-  int[] getGatewayIds(int threadIndex) {
-    return IntStream.range(getFirstGatewayId(threadIndex), getFirstGatewayId(threadIndex + 1))
-        .toArray();
+  /**
+   * Returns the gateway IDs of each thread. Gateways that share a socket need consecutive IDs.
+   * Others go, in descending order of their load, to the thread with the least load so far.
+   */
+  List<int[]> divideGateways(Workload workload, boolean sharesSockets) {
+    long[] loads = sampleLoads(workload);
+    long[] threadLoads = new long[threadCount];
+    int[] threadIndexes = new int[loads.length];
+    for (int index :
+        IntStream.range(0, loads.length)
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> -loads[index]))
+            .toList()) {
+      threadIndexes[index] =
+          sharesSockets ? index * threadCount / loads.length : findMinIndex(threadLoads);
+      threadLoads[threadIndexes[index]] += loads[index];
+    }
+    return IntStream.range(0, threadCount)
+        .mapToObj(
+            thread ->
+                IntStream.rangeClosed(gateways.first(), gateways.last())
+                    .filter(id -> threadIndexes[id - gateways.first()] == thread)
+                    .toArray())
+        .toList();
   }
 
-  private int getFirstGatewayId(int threadIndex) {
-    return gateways.first() + threadIndex * gateways.getCount() / threadCount;
+  /** A gateway's socket counts as much as the mean gateway's requests, divided by 4. */
+  private long[] sampleLoads(Workload workload) {
+    long[] loads = new long[gateways.getCount()];
+    Arrays.fill(loads, Math.ceilDiv(LOAD_SAMPLE_SIZE, 4 * loads.length));
+    GeneratedRequest request = new GeneratedRequest(workload);
+    for (int index = 0; index < LOAD_SAMPLE_SIZE; index++) {
+      loads[request.moveTo(index * LOAD_SAMPLE_STRIDE).getGatewayId() - gateways.first()]++;
+    }
+    return loads;
+  }
+
+  private static int findMinIndex(long[] values) {
+    return IntStream.range(0, values.length)
+        .reduce(0, (best, index) -> values[index] < values[best] ? index : best);
   }
 }

@@ -33,6 +33,7 @@ final class LoadSender implements RequestSource {
 
   private final LoadState state;
   private final GatewayGroup gateways;
+  private final SenderRouting.Cursor routing;
   private final long startNs;
   private final GeneratedRequest generated;
   private final RequestFactory factory;
@@ -52,7 +53,8 @@ final class LoadSender implements RequestSource {
   private long unresolvedCount;
   private long resubmitTimeNs;
 
-  LoadSender(LoadState state, GatewayGroup gateways, long startNs) {
+  LoadSender(LoadState state, GatewayGroup gateways, SenderRouting.Cursor routing, long startNs) {
+    this.routing = routing;
     this.state = state;
     this.gateways = gateways;
     this.startNs = startNs;
@@ -70,15 +72,16 @@ final class LoadSender implements RequestSource {
     if (nowNs >= getResubmitDeadlineNs()) {
       resubmitUnknownRequests(nowNs);
     }
-    long limit = nextNumber + MAX_REQUESTS_PER_CALL;
-    long dueCount = countDueRequests(limit, nowNs);
-    if (dueCount > nextNumber) {
-      for (long end = state.history().reserveNumbers(dueCount); nextNumber < end; nextNumber++) {
-        Gateway gateway = gateways.findGateway(generated.moveTo(nextNumber).getGatewayId());
-        if (gateway != null) {
-          submitFirstAttempt(gateway, nowNs);
-        }
-      }
+    if (getSendDeadlineNs(nextNumber) > nowNs) {
+      return false;
+    }
+    long dueCount = state.schedule().countDueRequests(nowNs - startNs);
+    long limit = nextNumber + (long) MAX_REQUESTS_PER_CALL * routing.getSenderCount();
+    nextNumber = Math.max(nextNumber, state.history().reserveNumbers(Math.min(dueCount, limit)));
+    for (long number = routing.pollNumber(nextNumber);
+        number >= 0;
+        number = routing.pollNumber(nextNumber)) {
+      submitFirstAttempt(number, nowNs);
     }
     return nextNumber == limit;
   }
@@ -120,20 +123,6 @@ final class LoadSender implements RequestSource {
     return refusedCount.get();
   }
 
-  /** Searches the schedule, whose evaluation for each request would cost a tenth of sending it. */
-  private long countDueRequests(long limit, long nowNs) {
-    long low = nextNumber;
-    for (long high = getSendDeadlineNs(low) <= nowNs ? limit : low; low < high; ) {
-      long middle = (low + high) >>> 1;
-      if (getSendDeadlineNs(middle) <= nowNs) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
   /** The requests that the old sessions leave unanswered are resubmitted. */
   private void reconnectGateways() {
     reconnectNumber = state.workload().getTraffic().storms().findNextReconnect(nextNumber);
@@ -147,17 +136,18 @@ final class LoadSender implements RequestSource {
     }
   }
 
-  private void submitFirstAttempt(Gateway gateway, long nowNs) {
+  private void submitFirstAttempt(long number, long nowNs) {
+    Gateway gateway = gateways.getGateway(generated.moveTo(number).getGatewayId());
     if (!state.days().hasDays(generated)) {
       int day = gateway.getCurrentDay(generated.getAccount());
       currentDay = day == Request.UNDATED ? currentDay : day;
       state.days().assignDays(generated, currentDay);
     }
     unresolvedCount++;
-    Reason refusal = gateway.submit(factory.createRequest(generated), nextNumber);
+    Reason refusal = gateway.submit(factory.createRequest(generated), number);
     if (refusal != null) {
       answer.setRefusal(refusal);
-      recordAnswer(nextNumber, nowNs);
+      recordAnswer(number, nowNs);
     }
   }
 

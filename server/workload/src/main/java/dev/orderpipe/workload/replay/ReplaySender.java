@@ -10,7 +10,6 @@ import dev.orderpipe.workload.send.GatewayGroup;
 import dev.orderpipe.workload.send.RequestSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 
 /** Sends each row once, at its time. Request numbers count the rows in the order of sending. */
 final class ReplaySender implements RequestSource {
@@ -50,7 +49,7 @@ final class ReplaySender implements RequestSource {
             history.reserveNumbers(Math.min(limit, answeredCount + settings.getMaxPendingRows()));
         nextNumber < end && nextDeadlineNs <= nowNs;
         nextNumber++) {
-      Gateway gateway = Objects.requireNonNull(gateways.findGateway(row.gatewayId));
+      Gateway gateway = gateways.getGateway(row.gatewayId);
       Reason refusal =
           maySend ? gateway.submit(row.toRequest(request), nextNumber) : Reason.UNAVAILABLE;
       if (refusal == Reason.OVERLOADED && !settings.refusesOverload()) {

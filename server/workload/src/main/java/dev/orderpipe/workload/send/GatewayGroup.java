@@ -79,10 +79,9 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     source = newSource;
   }
 
-  /** Returns null if the gateway belongs to another group. */
-  public @Nullable Gateway findGateway(int gatewayId) {
-    int index = indexesById[gatewayId];
-    return index < 0 ? null : gateways.get(index);
+  /** Requires that the gateway belongs to this group. */
+  public Gateway getGateway(int gatewayId) {
+    return gateways.get(indexesById[gatewayId]);
   }
 
   public int getPartitionCount() {

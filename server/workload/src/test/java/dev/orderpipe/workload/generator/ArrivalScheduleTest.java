@@ -20,6 +20,21 @@ class ArrivalScheduleTest {
     assertThat(countByInterval(timesNs, 1_000_000_000)).containsExactly(rate, rate, 3 * rate);
   }
 
+  @Property(tries = 20, seed = "1")
+  void countsTheRequestsThatAreDue(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 900) int rate) {
+    Phase[] phases = {new Phase(rate, 1), new Phase(0, 1), new Phase(3 * rate, 1)};
+    ArrivalSchedule schedule = new ArrivalSchedule(seed, List.of(phases), new Bursts(250, 5, 10));
+    long[] timesNs = getTimesNs(seed, phases);
+
+    for (int number = 0; number < timesNs.length; number++) {
+      assertThat(schedule.countDueRequests(timesNs[number] - 1)).isEqualTo(number);
+      assertThat(schedule.countDueRequests(timesNs[number])).isEqualTo(number + 1);
+    }
+    assertThat(schedule.countDueRequests(1_500_000_000)).isEqualTo(rate);
+    assertThat(schedule.countDueRequests(9_000_000_000L)).isEqualTo(timesNs.length);
+  }
+
   @Example
   void reachesTheBurstRate() {
     int[] countsByMs = countByInterval(getTimesNs(1, new Phase(100_000, 1)), 1_000_000);

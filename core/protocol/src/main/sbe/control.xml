@@ -34,7 +34,8 @@
     <field name="receivedCounts" id="3" type="NodeCounters"/>
     <field name="lostCounts" id="4" type="NodeCounters"/>
     <field name="relay" id="5" type="int8"/>
-    <!-- Whether the client has refused a request as overloaded since its previous probe. -->
+    <!-- Whether the client has refused a request since its previous probe, other than as the excess
+         over a partition that runs at full speed. -->
     <field name="overloaded" id="6" type="int8"/>
   </sbe:message>
 
@@ -104,6 +105,8 @@
     <field name="gatewayEpoch" id="15" type="int64"/>
     <field name="nextRequestNumber" id="13" type="int64"/>
     <field name="requestLimit" id="14" type="int64"/>
+    <!-- From the leader: the smoothed time from a stamp to its commit. It sizes the client's window. -->
+    <field name="commitDelayMicros" id="16" type="uint32"/>
     <!-- From the leader: the messages of the session's holder in this view, wrapping. -->
     <field name="holderMessageCount" id="30" type="int32"/>
     <!-- From the leader, while the session is open: the address from which it was opened. -->

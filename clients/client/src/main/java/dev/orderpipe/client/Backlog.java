@@ -4,6 +4,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchLayout;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The requests that were never transmitted, oldest first. Only these can be refused. */
@@ -16,17 +17,24 @@ final class Backlog {
   private final ArrayDeque<RequestBatch> batches = new ArrayDeque<>();
   private final int capacity;
   private final long requestTimeoutNs;
+  private final long maxDelayNs;
   private final OverloadDetector overload;
   private final BatchPool pool;
   private final ResultReporter reporter;
   private int size;
   private long recordBytes;
   private long newestBatchStartNs;
+  private boolean isSheddingDue;
 
-  Backlog(GatewaySettings settings, BatchPool pool, ResultReporter reporter) {
+  Backlog(
+      GatewaySettings settings,
+      OverloadDetector overload,
+      BatchPool pool,
+      ResultReporter reporter) {
     capacity = settings.queueCapacity();
     requestTimeoutNs = settings.requestTimeout().toNanos();
-    overload = new OverloadDetector(settings.maxQueueDelay());
+    maxDelayNs = settings.maxQueueDelay().toNanos();
+    this.overload = overload;
     this.pool = pool;
     this.reporter = reporter;
   }
@@ -39,10 +47,19 @@ final class Backlog {
     return recordBytes;
   }
 
-  /** Returns whether a new request must be refused. */
-  boolean checkOverload(long serviceTimeNs) {
+  /**
+   * Takes an offered request, and returns whether the backlog has reached its capacity or its delay
+   * limit. {@code serviceTimeNs} does not advance in a failover.
+   */
+  boolean checkLimits(long serviceTimeNs, long nowNs) {
     long delayNs = isEmpty() ? 0 : serviceTimeNs - getOldest().getQueueTimeNs();
-    return overload.checkOverload(serviceTimeNs, delayNs, size) || size >= capacity;
+    overload.recordOffer();
+    isSheddingDue |= overload.pollOverloadStart(delayNs, nowNs);
+    return size >= capacity || (delayNs > maxDelayNs && !isSheddingDue);
+  }
+
+  int size() {
+    return size;
   }
 
   /** Returns whether the request has started a batch. */
@@ -52,12 +69,10 @@ final class Backlog {
     if (batch == null
         || !batch.hasCapacity(recordLength)
         || submitNs - newestBatchStartNs > MAX_BATCH_SPAN_NS) {
-      batch = pool.acquireBatch();
-      batch.setQueueTimeNs(serviceTimeNs);
-      batches.addLast(batch);
+      batch = startBatch(serviceTimeNs);
       newestBatchStartNs = submitNs;
     }
-    batch.addRequest(record, tradingDay, tag, submitNs + requestTimeoutNs);
+    batch.addRequest(record, /* offset= */ 0, tradingDay, tag, submitNs + requestTimeoutNs);
     size++;
     recordBytes += recordLength;
     return batch.size() == 1;
@@ -71,8 +86,13 @@ final class Backlog {
     return batches.getFirst();
   }
 
-  /** The caller takes over the batch. */
-  RequestBatch removeOldest() {
+  /** The caller takes over the batch, and transmits it. */
+  RequestBatch removeForTransmission() {
+    overload.recordTransmission(getOldest().size());
+    return removeOldest();
+  }
+
+  private RequestBatch removeOldest() {
     size -= getOldest().size();
     recordBytes -= getOldest().getRecordBytes();
     return batches.removeFirst();
@@ -80,6 +100,63 @@ final class Backlog {
 
   void refuseExpired(long nowNs) {
     refuseThrough(nowNs, Reason.UNAVAILABLE);
+  }
+
+  boolean isSheddingDue() {
+    return isSheddingDue;
+  }
+
+  /** At the start of an overload, refuses every queued request that is not urgent. */
+  void shedIfDue() {
+    if (!isSheddingDue) {
+      return;
+    }
+    isSheddingDue = false;
+    List<RequestBatch> oldBatches = List.copyOf(batches);
+    batches.clear();
+    size = 0;
+    recordBytes = 0;
+    // The urgent requests must precede those that the result handler submits.
+    oldBatches.forEach(this::copyUrgentRequests);
+    for (RequestBatch batch : oldBatches) {
+      for (int index = 0, offset = 0; index < batch.size(); index++) {
+        if (!RequestClasses.isUrgent(batch.getRecords(), offset)) {
+          reporter.reportFailure(batch, index, Reason.OVERLOADED);
+        }
+        offset += BatchLayout.getRecordLength(batch.getRecords(), offset);
+      }
+      pool.releaseBatch(batch);
+    }
+  }
+
+  private void copyUrgentRequests(RequestBatch source) {
+    Buffer records = source.getRecords();
+    for (int index = 0, offset = 0; index < source.size(); index++) {
+      int recordLength = BatchLayout.getRecordLength(records, offset);
+      if (RequestClasses.isUrgent(records, offset)) {
+        if (batches.isEmpty() || !batches.getLast().hasCapacity(recordLength)) {
+          startBatch(source.getQueueTimeNs());
+        }
+        batches
+            .getLast()
+            .addRequest(
+                records,
+                offset,
+                source.getTradingDay(index),
+                source.getTag(index),
+                source.getDeadlineNs());
+        size++;
+        recordBytes += recordLength;
+      }
+      offset += recordLength;
+    }
+  }
+
+  private RequestBatch startBatch(long serviceTimeNs) {
+    RequestBatch batch = pool.acquireBatch();
+    batch.setQueueTimeNs(serviceTimeNs);
+    batches.addLast(batch);
+    return batch;
   }
 
   void refuseAll(Reason reason) {

@@ -13,8 +13,7 @@ import java.util.function.Consumer;
  * @param queueCapacity the maximum number of requests per partition that wait for transmission
  * @param maxQueueDelay new requests are refused as overloaded while the oldest one that waits for
  *     transmission has waited longer than this. Time in which the partition answers nothing, such
- *     as a failover, does not count. While the queue keeps growing, it is multiplied by the served
- *     share of the load, but by at least 30%, and while the refusals continue by 5%.
+ *     as a failover, does not count. A surge beyond the capacity is refused after a tenth of it.
  * @param maxCoalescingDelay the longest that a request waits to share a datagram with later ones.
  *     It waits only while earlier requests are unanswered.
  * @param takeOver whether connecting fences a running process that holds the gateway ID. Otherwise

@@ -3,74 +3,113 @@ package dev.orderpipe.client;
 import java.time.Duration;
 
 /**
- * Decides from a backlog's delay whether new requests are refused. All times are service times, in
- * which a failover does not count. The backlog of a failover or a burst shrinks, and may reach the
- * full delay limit. In one that keeps growing, a new request will wait longer than the oldest has,
- * so the limit falls to the share of the load that is served. See journal/overload.md.
+ * Decides when a session is overloaded, so that it keeps only a short backlog. A growing backlog
+ * alone does not show that: a slowdown or a failover, which ends by itself, causes one too. So
+ * either the backlog's delay must reach the limit, or the session must see a surge: its load
+ * exceeds every earlier second's while the partition is as fast as ever. See journal/admission.md.
  */
 final class OverloadDetector {
-  private static final int SAMPLES_PER_MAX_DELAY = 10;
+  private static final int SAMPLES_PER_MAX_DELAY = 40;
 
-  /** A stall falls into one sample, so it alone never counts as continued growth. */
-  private static final int MIN_GROWING_SAMPLES = 3;
+  /** The length of a trend, and of the time without a refusal that ends an overload. */
+  private static final int TREND_SAMPLE_COUNT = 4;
 
-  private static final double MIN_GROWING_DELAY_FRACTION = 0.3;
-  private static final double REFUSING_DELAY_FRACTION = 0.05;
+  private static final double MIN_GROWTH_RATIO = 1.125;
+  private static final double MIN_SURGE_RATIO = 1.5;
+  private static final double MIN_FULL_SPEED_RATIO = 0.75;
 
-  /**
-   * A smaller backlog may be one datagram that waits for its coalescing delay. That can exceed the
-   * shortest limit, so refusals would never end.
-   */
-  static final int MIN_REFUSING_SIZE = 256;
+  /** Until the partition has decided this many, it or this process may be slow while compiling. */
+  static final long WARM_UP_REQUEST_COUNT = 1_000_000;
 
   private final long maxDelayNs;
-  private long nextSampleNs;
-  private int sampledSize;
+
+  // Totals, and the rates of their samples.
+  private final RateMeter offered = new RateMeter();
+  private final RateMeter transmitted = new RateMeter();
+  private final RateMeter decided = new RateMeter();
+
+  private long lastSequence;
+  private long sampleStartNs;
+  private long periodStartNs;
+  private boolean hasRefusalInPeriod;
   private int growingSampleCount;
-  private long lastSampleNs;
-  private long sampledDelayNs;
-
-  /** The smoothed ratio of the service rate to the arrival rate, at most 1. */
-  private double servedFraction = 1;
-
-  /** The time until which the shortest limit applies. */
-  private long refusingEndNs;
+  private int surgeSampleCount;
+  private int samplesSinceRefusal;
+  private boolean overloaded;
 
   OverloadDetector(Duration maxQueueDelay) {
     maxDelayNs = maxQueueDelay.toNanos();
   }
 
-  /** Takes a backlog of {@code size} requests, whose oldest has waited for {@code delayNs}. */
-  boolean checkOverload(long nowNs, long delayNs, int size) {
-    if (nowNs >= nextSampleNs) {
-      nextSampleNs = nowNs + maxDelayNs / SAMPLES_PER_MAX_DELAY;
-      growingSampleCount = size > sampledSize ? growingSampleCount + 1 : 0;
-      sampledSize = size;
-      updateServedFraction(nowNs, delayNs);
+  void recordOffer() {
+    offered.add(1);
+  }
+
+  void recordTransmission(int requestCount) {
+    transmitted.add(requestCount);
+  }
+
+  /** Takes the sequence number of a confirmed reply, which counts all sessions' requests. */
+  void recordSequence(long sequence) {
+    decided.add(lastSequence == 0 ? 0 : Math.max(0, sequence - lastSequence));
+    lastSequence = sequence;
+  }
+
+  void recordRefusal() {
+    samplesSinceRefusal = 0;
+    hasRefusalInPeriod = true;
+  }
+
+  /**
+   * Takes the delay of the backlog's oldest request. Returns true once if an overload begins while
+   * the backlog grows, whose requests would then delay all later ones.
+   */
+  boolean pollOverloadStart(long delayNs, long nowNs) {
+    if (nowNs - sampleStartNs > maxDelayNs / SAMPLES_PER_MAX_DELAY) {
+      finishSample(nowNs);
     }
-    if (delayNs == 0 || delayNs <= getDelayLimitNs(nowNs, size)) {
+    if (overloaded || (delayNs <= maxDelayNs && surgeSampleCount < TREND_SAMPLE_COUNT)) {
       return false;
     }
-    refusingEndNs = nowNs + maxDelayNs;
-    return true;
+    overloaded = true;
+    recordRefusal();
+    return growingSampleCount >= TREND_SAMPLE_COUNT;
   }
 
-  /** The delay grows by the fraction of the elapsed time whose arrivals were not served. */
-  private void updateServedFraction(long nowNs, long delayNs) {
-    if (nowNs > lastSampleNs) {
-      double delayGrowth = (double) (delayNs - sampledDelayNs) / (nowNs - lastSampleNs);
-      servedFraction = (servedFraction + Math.clamp(1 - delayGrowth, 0, 1)) / 2;
-    }
-    lastSampleNs = nowNs;
-    sampledDelayNs = delayNs;
+  boolean isOverloaded() {
+    return overloaded;
   }
 
-  private long getDelayLimitNs(long nowNs, int size) {
-    if (nowNs < refusingEndNs && size >= MIN_REFUSING_SIZE) {
-      return (long) (maxDelayNs * REFUSING_DELAY_FRACTION);
+  /** Returns whether the partition now decides clearly fewer requests than it has before. */
+  boolean isPartitionSlow() {
+    return decided.getRate() < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
+  }
+
+  private void finishSample(long nowNs) {
+    long durationNs = nowNs - sampleStartNs;
+    sampleStartNs = nowNs;
+    offered.finishSample(durationNs);
+    transmitted.finishSample(durationNs);
+    decided.finishSample(durationNs);
+    boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
+    growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
+    surgeSampleCount = isGrowing && isSurge() ? surgeSampleCount + 1 : 0;
+    if (overloaded && ++samplesSinceRefusal > TREND_SAMPLE_COUNT) {
+      overloaded = false;
+      surgeSampleCount = 0;
     }
-    return growingSampleCount >= MIN_GROWING_SAMPLES
-        ? (long) (maxDelayNs * Math.max(servedFraction, MIN_GROWING_DELAY_FRACTION))
-        : maxDelayNs;
+    if (nowNs - periodStartNs >= maxDelayNs) {
+      // An overload must not raise the peaks, or the next one would be no surge.
+      transmitted.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
+      decided.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
+      periodStartNs = nowNs;
+      hasRefusalInPeriod = false;
+    }
+  }
+
+  private boolean isSurge() {
+    return offered.getRate() > MIN_SURGE_RATIO * transmitted.getPeakRate()
+        && !isPartitionSlow()
+        && decided.getTotal() >= WARM_UP_REQUEST_COUNT;
   }
 }

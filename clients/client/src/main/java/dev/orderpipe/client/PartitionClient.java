@@ -7,11 +7,10 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
-import dev.orderpipe.protocol.record.BatchLayout;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's session and queues for one partition. */
@@ -27,6 +26,7 @@ final class PartitionClient {
   private final Transport transport;
   private final ControlSender control;
   private final ResultReporter reporter;
+  private final OverloadDetector overload;
   private final Backlog backlog;
   private final RequestWindow window;
   private final ReplyReceiver replies;
@@ -53,7 +53,8 @@ final class PartitionClient {
         new ControlSender(
             transport, link.isLossReporter(principal), sequencers, environment.getMetrics());
     reporter = new ResultReporter(partition, context.handler());
-    backlog = new Backlog(context.settings(), context.pool(), reporter);
+    overload = new OverloadDetector(context.settings().maxQueueDelay());
+    backlog = new Backlog(context.settings(), overload, context.pool(), reporter);
     window = new RequestWindow(context.pool(), reporter);
     replies = new ReplyReceiver(window, progress, control);
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
@@ -70,12 +71,10 @@ final class PartitionClient {
     if (isRefusing()) {
       return Reason.UNAVAILABLE;
     }
-    if (sequencers.hasLowDisk() && needsFreeDisk(record)) {
+    if (sequencers.hasLowDisk() && RequestClasses.needsFreeDisk(record)) {
       return Reason.LOW_DISK;
     }
-    // Retries queued behind timed-out requests would time out too, and so sustain the overload.
-    if (window.hasTimedOutRequest() || backlog.checkOverload(progress.getServiceTimeNs())) {
-      control.recordOverload();
+    if (checkOverload(record, submitNs)) {
       return Reason.OVERLOADED;
     }
 
@@ -92,6 +91,7 @@ final class PartitionClient {
   void runTimers(long nowNs) {
     this.nowNs = nowNs;
     window.reportTimeouts(nowNs);
+    backlog.shedIfDue();
     backlog.refuseExpired(nowNs);
     if (isRefusing()) {
       backlog.refuseAll(Reason.UNAVAILABLE);
@@ -121,7 +121,7 @@ final class PartitionClient {
   }
 
   private long computeDeadlineNs() {
-    if (!backlog.isEmpty() && isRefusing()) {
+    if (backlog.isSheddingDue() || (!backlog.isEmpty() && isRefusing())) {
       return 0;
     }
     long deadlineNs = getProbeDeadlineNs();
@@ -146,6 +146,7 @@ final class PartitionClient {
         && length >= RepliesDecoder.BLOCK_LENGTH) {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
+      overload.recordSequence(replies.getConfirmedSequence());
     } else if (node.role() == Role.SEQUENCER
         && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
@@ -256,6 +257,7 @@ final class PartitionClient {
         sequencers.recordGap(nowNs - window.getOldestTransmissionNs(), nowNs);
       }
       sender.applyStatus(status, nowNs);
+      window.setCommitDelayNs(TimeUnit.MICROSECONDS.toNanos(status.commitDelayMicros()));
       openOrderLimit = status.openOrderLimit();
       undatedIdLimit = status.maxUndatedIds();
     }
@@ -290,13 +292,25 @@ final class PartitionClient {
     }
   }
 
-  /** The disk reserve is for cancels, for fills, which report facts, and for queries. */
-  private static boolean needsFreeDisk(Buffer record) {
-    RecordType type = RecordType.fromCode(BatchLayout.getRecordType(record, 0));
-    return type == RecordType.ORDER
-        || type == RecordType.DEPOSIT
-        || type == RecordType.WITHDRAWAL
-        || type == RecordType.SETTLEMENT;
+  /** In an overload, the backlog need only refill the window, so its delay is half a round trip. */
+  private boolean checkOverload(Buffer record, long submitNs) {
+    // Retries queued behind timed-out requests would time out too, and so sustain the overload.
+    boolean isAtLimit =
+        backlog.checkLimits(progress.getServiceTimeNs(), submitNs) || window.hasTimedOutRequest();
+    boolean isRefused =
+        isAtLimit
+            || (overload.isOverloaded()
+                && backlog.size() >= window.getLimit() / 2
+                && !RequestClasses.isUrgent(record, 0));
+    if (!isRefused) {
+      return false;
+    }
+    overload.recordRefusal();
+    // Another leader would be saturated too, so the leader learns only of a slow partition.
+    if (!overload.isOverloaded() || overload.isPartitionSlow()) {
+      control.recordOverload();
+    }
+    return true;
   }
 
   private boolean isAwaitingAnswer() {

@@ -35,6 +35,7 @@ final class ReplyReceiver {
     if (votes.isOldestConfirmed()) {
       progress.recordReply(window.getOldestTransmissionNs(), nowNs);
       votes.reportConfirmedReplies();
+      window.updateLimit(nowNs);
     }
   }
 
@@ -42,6 +43,10 @@ final class ReplyReceiver {
   void checkStatus(SessionStatusDecoder status, Session session, long nowNs) {
     rollback.checkStatus(
         status, session, votes.getConfirmedSequence(), window.getStartNumber(), nowNs);
+  }
+
+  long getConfirmedSequence() {
+    return votes.getConfirmedSequence();
   }
 
   boolean hasLostDecisions() {

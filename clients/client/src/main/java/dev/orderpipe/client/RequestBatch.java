@@ -19,6 +19,7 @@ final class RequestBatch {
   private long deadlineNs;
   private long startNumber;
   private long queueTimeNs;
+  private int unansweredCount;
 
   RequestBatch(int maxBytes) {
     records = new Buffer(maxBytes);
@@ -33,10 +34,10 @@ final class RequestBatch {
     return count < MAX_REQUESTS && length + recordLength <= records.capacity();
   }
 
-  /** {@code record} starts at offset 0. {@code deadlineNs} becomes that of the whole batch. */
-  void addRequest(Buffer record, int tradingDay, long tag, long deadlineNs) {
-    int recordLength = BatchLayout.getRecordLength(record, 0);
-    records.putBytes(length, record, 0, recordLength);
+  /** {@code deadlineNs} becomes that of the whole batch. */
+  void addRequest(Buffer record, int offset, int tradingDay, long tag, long deadlineNs) {
+    int recordLength = BatchLayout.getRecordLength(record, offset);
+    records.putBytes(length, record, offset, recordLength);
     length += recordLength;
     tags[count] = tag;
     tradingDays[count++] = tradingDay;
@@ -45,6 +46,15 @@ final class RequestBatch {
 
   void setStartNumber(long number) {
     startNumber = number;
+  }
+
+  /** Returns the session's unanswered requests at the first transmission, these included. */
+  int getUnansweredCount() {
+    return unansweredCount;
+  }
+
+  void setUnansweredCount(int requestCount) {
+    unansweredCount = requestCount;
   }
 
   int size() {

@@ -190,7 +190,7 @@ final class RequestSender {
   private void sendMessage(Session session, Outbox outbox, long nowNs) {
     RequestBatch batch = window.peekRetransmission();
     if (batch == null) {
-      batch = window.addBatch(backlog.removeOldest(), nowNs);
+      batch = window.addBatch(backlog.removeForTransmission(), nowNs);
     } else {
       window.cancelRetransmissionsBefore(batch.getEndNumber());
     }
@@ -243,11 +243,12 @@ final class RequestSender {
   }
 
   private boolean hasSendableBatch() {
-    long limit = Math.min(creditLimit, window.getNumberLimit());
+
     RequestBatch batch = window.peekRetransmission();
     if (batch != null) {
-      return batch.getEndNumber() <= limit;
+      return batch.getEndNumber() <= creditLimit;
     }
+    long limit = Math.min(creditLimit, window.getStartNumber() + window.getLimit());
     return !backlog.isEmpty() && window.getEndNumber() + backlog.getOldest().size() <= limit;
   }
 }

@@ -1,6 +1,5 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.reply.ReplyRunReader;
 import java.util.ArrayDeque;
@@ -20,10 +19,13 @@ final class RequestWindow {
   /** A suffix of all batches. */
   private final ArrayDeque<RequestBatch> retransmissions = new ArrayDeque<>();
 
+  private final WindowController controller = new WindowController();
   private final BatchPool pool;
   private final ResultReporter reporter;
   private long startNumber;
   private long endNumber;
+  private int completedUnansweredCount;
+  private long completedTransmissionNs;
 
   RequestWindow(BatchPool pool, ResultReporter reporter) {
     this.pool = pool;
@@ -38,8 +40,21 @@ final class RequestWindow {
     return endNumber;
   }
 
-  long getNumberLimit() {
-    return startNumber + Limits.SESSION_WINDOW;
+  /** Returns the most requests that may be unanswered when a new one is sent. */
+  int getLimit() {
+    return controller.getLimit();
+  }
+
+  void setCommitDelayNs(long delayNs) {
+    controller.setCommitDelayNs(delayNs);
+  }
+
+  /** Adapts the limit to the last batch that {@link #reportReplies} has completed. */
+  void updateLimit(long nowNs) {
+    if (completedUnansweredCount > 0) {
+      controller.recordReply(completedUnansweredCount, nowNs - completedTransmissionNs);
+      completedUnansweredCount = 0;
+    }
   }
 
   boolean isEmpty() {
@@ -56,6 +71,7 @@ final class RequestWindow {
     batch.setQueueTimeNs(nowNs);
     awaited.addLast(batch);
     endNumber = batch.getEndNumber();
+    batch.setUnansweredCount((int) (endNumber - startNumber));
     return batch;
   }
 
@@ -88,6 +104,8 @@ final class RequestWindow {
         startNumber++;
       }
       if (startNumber == batch.getEndNumber()) {
+        completedUnansweredCount = batch.getUnansweredCount();
+        completedTransmissionNs = batch.getQueueTimeNs();
         cancelRetransmissionsBefore(startNumber);
         pool.releaseBatch(getOldestQueue().removeFirst());
       }

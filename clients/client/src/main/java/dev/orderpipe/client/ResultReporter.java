@@ -22,9 +22,13 @@ final class ResultReporter {
    */
   void reportFailures(RequestBatch batch, int firstIndex, Reason reason) {
     for (int index = firstIndex; index < batch.size(); index++) {
-      handler.onResult(
-          batch.getTag(index), result.reset(reason, partition, batch.getTradingDay(index)));
+      reportFailure(batch, index, reason);
     }
+  }
+
+  void reportFailure(RequestBatch batch, int index, Reason reason) {
+    handler.onResult(
+        batch.getTag(index), result.reset(reason, partition, batch.getTradingDay(index)));
   }
 
   /** Reports the confirmed reply that {@code reply} is on, for the request at {@code index}. */

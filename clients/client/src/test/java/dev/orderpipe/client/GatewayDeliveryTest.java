@@ -120,7 +120,9 @@ class GatewayDeliveryTest {
     client.submitDeposits(Limits.SESSION_WINDOW + 10);
     simulation.runFor(ofMillis(500));
     assertThat(partition.records)
-        .hasSizeBetween(Limits.SESSION_WINDOW - RequestBatch.MAX_REQUESTS, Limits.SESSION_WINDOW);
+        .hasSizeBetween(
+            WindowController.QUEUED_REQUEST_COUNT - RequestBatch.MAX_REQUESTS,
+            WindowController.QUEUED_REQUEST_COUNT);
 
     Arrays.fill(partition.replyReasons, Reason.OK);
     assertDeliveredInOrder(Limits.SESSION_WINDOW + 10);

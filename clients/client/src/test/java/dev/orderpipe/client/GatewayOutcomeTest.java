@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.simulatedio.Simulation;
@@ -118,6 +119,32 @@ class GatewayOutcomeTest {
     simulation.runFor(ofSeconds(1));
     assertThat(client.countResults(Reason.OK)).isEqualTo(100L * CREDIT);
     assertThat(client.submitDeposit()).isNull();
+  }
+
+  @Test
+  void overloadRefusesQueuedDepositsButPassesEveryCancelInOrder() throws IOException {
+    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withMaxQueueDelay(ofMillis(40)));
+    simulation.getNetwork().setOutboundDelay(GatewayFixture.PROCESS_NAME, ofMillis(1), ofMillis(1));
+    List<Buffer> cancels = new ArrayList<>();
+    int queuedCount = 0;
+    for (int step = 0; step < 200; step++) {
+      for (int i = 0; i < 3 * CREDIT; i++) {
+        queuedCount += client.submitDeposit() == null ? 1 : 0;
+      }
+      Request cancel = new Request().setCancel(1, "C-" + step, "O-" + step);
+      cancels.add(GatewayFixture.copyRecord(cancel));
+      assertThat(client.submit(cancel)).as("cancel %d", step).isNull();
+      simulation.runFor(ofMillis(1));
+    }
+    simulation.runFor(ofMillis(20));
+
+    assertThat(client.results).hasSize(queuedCount + cancels.size());
+    assertThat(client.countResults(Reason.OVERLOADED)).isPositive();
+    assertThat(partition.records)
+        .hasSize((int) client.countResults(Reason.OK))
+        .filteredOn(record -> RequestClasses.isUrgent(record, 0))
+        .extracting(Buffer::byteArray)
+        .containsExactlyElementsOf(cancels.stream().map(Buffer::byteArray).toList());
   }
 
   @Test

@@ -1,86 +1,105 @@
 package dev.orderpipe.client;
 
-import static dev.orderpipe.client.OverloadDetector.MIN_REFUSING_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.simulatedio.KnownIssue;
 import java.time.Duration;
-import java.util.function.IntUnaryOperator;
+import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** One of 20 equal sessions, in steps of 1 ms. Rates are the session's requests per step. */
 class OverloadDetectorTest {
-  private final OverloadDetector detector = new OverloadDetector(Duration.ofNanos(1000));
+  private static final long STEP_NS = 1_000_000;
+  private static final int NEVER = -1;
+  private static final int PEAK = 20;
+  private static final int CAPACITY = 60;
 
-  @Test
-  void shrinkingBacklogMayReachTheFullDelay() {
-    assertThat(findFirstRefusedDelay(timeNs -> 5000 - timeNs)).isEqualTo(1001);
-  }
+  private final OverloadDetector detector = new OverloadDetector(Duration.ofSeconds(1));
+  private final ArrayDeque<Long> queueTimesNs = new ArrayDeque<>();
+  private long nowNs;
+  private long sequence = 1;
+  private int sessionCount = 20;
 
-  @Test
-  void growingBacklogGetsAShorterLimit() {
-    assertThat(findFirstRefusedDelay(timeNs -> timeNs)).isEqualTo(301);
-  }
-
-  @Test
-  void secondStallIsNotContinuedGrowth() {
-    assertThat(findFirstRefusedDelay(timeNs -> (timeNs < 600 ? 5000 : 9000) - timeNs))
-        .isEqualTo(1001);
-  }
-
-  @Test
-  void shortestLimitAppliesUntilRefusalsEnd() {
-    assertThat(detector.checkOverload(2000, 1001, MIN_REFUSING_SIZE)).isTrue();
-    assertThat(detector.checkOverload(2500, 51, MIN_REFUSING_SIZE)).isTrue();
-    assertThat(detector.checkOverload(2600, 50, MIN_REFUSING_SIZE)).isFalse();
-    assertThat(detector.checkOverload(3500, 1000, MIN_REFUSING_SIZE)).isFalse();
-  }
-
-  @Test
-  void coalescingDelayDoesNotSustainRefusals() {
-    assertThat(detector.checkOverload(2000, 1001, 1)).isTrue();
-    assertThat(detector.checkOverload(2500, 100, MIN_REFUSING_SIZE - 1)).isFalse();
-  }
-
-  /** The cluster serves half of the load for 80% of the delay limit, and then recovers. */
-  @Test
-  void slowdownWithinTheDelayLimitRefusesNothing() {
-    for (int timeNs = 0; timeNs < 800; timeNs++) {
-      assertThat(detector.checkOverload(timeNs, timeNs / 2, timeNs / 2)).isFalse();
-    }
-  }
-
-  /** The cluster serves a tenth of the load for half of the delay limit, and then recovers. */
-  @Test
-  @KnownIssue(
-      cause = "until it ends, it equals an overload in which a new request would wait too long",
-      failure = "refuses during the slowdown")
-  void severeSlowdownWithinTheDelayLimitRefusesNothing() {
-    for (int timeNs = 0; timeNs < 500; timeNs++) {
-      assertThat(detector.checkOverload(timeNs, timeNs * 9L / 10, timeNs * 9 / 10))
-          .as("refuses during the slowdown")
-          .isFalse();
-    }
-  }
-
-  /** A request that arrives at time t is served at t / servedFraction. */
   @ParameterizedTest
-  @ValueSource(doubles = {0.4, 0.5, 0.7, 0.9})
-  void lastingOverloadIsRefusedOnceANewRequestWouldExceedTheDelayLimit(double servedFraction) {
-    int timeNs = 0;
-    while (!detector.checkOverload(timeNs, Math.round(timeNs * (1 - servedFraction)), timeNs)) {
-      timeNs++;
-    }
-    assertThat(timeNs / servedFraction - timeNs).isBetween(990.0, 1050.0);
+  @ValueSource(ints = {0, 2, 10})
+  void slowdownWithinTheDelayLimitRefusesNothing(int slowCapacity) {
+    warmUp();
+    assertThat(findOverloadStart(950, PEAK, slowCapacity)).isEqualTo(NEVER);
+    assertThat(findOverloadStart(2000, PEAK, CAPACITY)).isEqualTo(NEVER);
   }
 
-  /** The oldest request was queued at time 0. */
-  private int findFirstRefusedDelay(IntUnaryOperator sizesByTime) {
-    int timeNs = 0;
-    while (!detector.checkOverload(timeNs, timeNs, sizesByTime.applyAsInt(timeNs))) {
-      timeNs++;
+  @Test
+  void lastingSlowdownIsAnOverloadAtTheDelayLimit() {
+    warmUp();
+    assertThat(findOverloadStart(5000, PEAK, PEAK / 2)).isBetween(2000, 2010);
+    assertThat(detector.isPartitionSlow()).isTrue();
+  }
+
+  @Test
+  void everySurgeIsAnOverloadAfterATenthOfTheDelayLimit() {
+    for (int round = 0; round < 3; round++) {
+      warmUp();
+      assertThat(detector.isOverloaded()).isFalse();
+      assertThat(findOverloadStart(3000, 3 * CAPACITY, CAPACITY)).isBetween(75, 130);
+      assertThat(detector.isOverloaded()).isTrue();
+      assertThat(detector.isPartitionSlow()).isFalse();
     }
-    return timeNs;
+  }
+
+  @Test
+  void shortBurstIsNoSurge() {
+    warmUp();
+    assertThat(findOverloadStart(50, 10 * CAPACITY, CAPACITY)).isEqualTo(NEVER);
+    assertThat(findOverloadStart(2000, PEAK, CAPACITY)).isEqualTo(NEVER);
+  }
+
+  @Test
+  void newPeakDuringASlowdownIsNoSurge() {
+    warmUp();
+    assertThat(findOverloadStart(500, 2 * PEAK, PEAK / 2)).isEqualTo(NEVER);
+  }
+
+  @Test
+  void slowStartIsNoSurge() {
+    assertThat(findOverloadStart(900, PEAK, PEAK / 4)).isEqualTo(NEVER);
+  }
+
+  /** After a failover all sessions get equal rates, which the busiest one's load exceeds. */
+  @Test
+  void otherSessionsBacklogsAreNoSurge() {
+    warmUp();
+    sessionCount = 100;
+    assertThat(findOverloadStart(500, PEAK, PEAK / 2)).isEqualTo(NEVER);
+  }
+
+  private void warmUp() {
+    assertThat(findOverloadStart(3000, PEAK, CAPACITY)).isEqualTo(NEVER);
+  }
+
+  /** Runs all steps, and returns the first one in which the backlog was to be refused. */
+  private int findOverloadStart(int stepCount, int offeredRate, int capacity) {
+    int startStep = NEVER;
+    for (int step = 0; step < stepCount; step++, nowNs += STEP_NS) {
+      for (int i = 0; i < offeredRate; i++) {
+        detector.recordOffer();
+        long delayNs = queueTimesNs.isEmpty() ? 0 : nowNs - queueTimesNs.getFirst();
+        if (detector.pollOverloadStart(delayNs, nowNs)) {
+          queueTimesNs.clear();
+          startStep = startStep == NEVER ? step : startStep;
+        }
+        if (detector.isOverloaded() && queueTimesNs.size() >= 10 * CAPACITY) {
+          detector.recordRefusal();
+        } else {
+          queueTimesNs.add(nowNs);
+        }
+      }
+      for (int i = 0; i < capacity && queueTimesNs.poll() != null; i++) {
+        detector.recordTransmission(1);
+        sequence += sessionCount;
+        detector.recordSequence(sequence);
+      }
+    }
+    return startStep;
   }
 }

@@ -97,6 +97,7 @@ final class CommitHandler {
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
     lastDigest = digest;
     restorePoints.recordEntry(state.getLastSequence(), record);
+    clients.recordCommit(state.getLastSequence());
     if (record != null) {
       applySideEffects(index, record);
       if (index > catchUpIndex) {

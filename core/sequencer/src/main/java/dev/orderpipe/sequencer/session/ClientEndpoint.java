@@ -97,6 +97,10 @@ public final class ClientEndpoint {
     statusSender.setClusterTime(agreedMicros);
   }
 
+  public void recordCommit(long sequence) {
+    statusSender.getCommitDelay().recordCommit(sequence);
+  }
+
   /** Makes the leader send an unsolicited status. */
   public void notifyClient(int sessionId) {
     if (intake != null) {

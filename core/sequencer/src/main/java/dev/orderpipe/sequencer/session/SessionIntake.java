@@ -183,6 +183,7 @@ public final class SessionIntake {
     }
     batcher.fillBatch(stamper.beginBatch(), stamper.getPreferredPayloadBytes());
     stamper.endBatch();
+    statusSender.getCommitDelay().recordStamp(stamper.getState().getLastSequence());
     return true;
   }
 

@@ -25,6 +25,7 @@ final class StatusSender {
   private final SequencerState committed;
   private final Relay relay;
   private final Clock clock;
+  private final CommitDelayMeter commitDelay;
   private boolean available;
   private boolean lowDisk;
   private long clusterTimeMicros = ClusterClock.NO_TIME;
@@ -33,6 +34,7 @@ final class StatusSender {
       ReplicatedLog log, SequencerState committed, Relay relay, Clock clock, int datagramBytes) {
     status.datagramBytes(datagramBytes);
     this.clock = clock;
+    commitDelay = new CommitDelayMeter(clock);
     this.log = log;
     this.committed = committed;
     this.relay = relay;
@@ -44,6 +46,10 @@ final class StatusSender {
     this.available = available;
     this.lowDisk = lowDisk;
     return changed;
+  }
+
+  CommitDelayMeter getCommitDelay() {
+    return commitDelay;
   }
 
   void setClusterTime(long agreedMicros) {
@@ -104,6 +110,7 @@ final class StatusSender {
     status
         .view(committed.getSites().toClientView(log.getView()))
         .siteMapVersion(committed.getSites().getMap().version())
+        .commitDelayMicros(commitDelay.getDelayMicros())
         .leaderSlot((byte) log.getLeaderSlot())
         .fromLeader(Flags.encode(log.isLeader()))
         .available(Flags.encode(available))

@@ -1,0 +1,40 @@
+package dev.orderpipe.client;
+
+/**
+ * Measures a count per nanosecond: in the last sample, and in the highest of the longer periods.
+ */
+final class RateMeter {
+  private long total;
+  private long sampleStartTotal;
+  private long periodStartTotal;
+  private double rate;
+  private double peakRate;
+
+  void add(long count) {
+    total += count;
+  }
+
+  void finishSample(long durationNs) {
+    rate = (double) (total - sampleStartTotal) / durationNs;
+    sampleStartTotal = total;
+  }
+
+  void finishPeriod(long durationNs, boolean countsForPeak) {
+    if (countsForPeak) {
+      peakRate = Math.max(peakRate, (double) (total - periodStartTotal) / durationNs);
+    }
+    periodStartTotal = total;
+  }
+
+  long getTotal() {
+    return total;
+  }
+
+  double getRate() {
+    return rate;
+  }
+
+  double getPeakRate() {
+    return peakRate;
+  }
+}

@@ -1,0 +1,68 @@
+package dev.orderpipe.client;
+
+import static dev.orderpipe.client.WindowController.QUEUED_REQUEST_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.orderpipe.protocol.Limits;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Sessions that always fill their windows, on a pipeline that decides a request per microsecond.
+ */
+class WindowControllerTest {
+  private static final long SERVICE_NS = 1000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {400_000, 3_000_000, 10_000_000})
+  void fillsThePipelineAndQueuesAFixedCount(long baseDelayNs) {
+    WindowController controller = new WindowController();
+    runRounds(baseDelayNs, controller);
+    assertThat(controller.getLimit() - baseDelayNs / SERVICE_NS)
+        .isCloseTo(QUEUED_REQUEST_COUNT, withinPercentage(10));
+  }
+
+  @Test
+  void aLaterSessionGetsAnEqualShare() {
+    WindowController first = new WindowController();
+    WindowController second = new WindowController();
+    runRounds(3_000_000, first);
+    second.recordReply(1, 3_000_000);
+    runRounds(3_000_000, first, second);
+    assertThat(second.getLimit()).isCloseTo(first.getLimit(), withinPercentage(5));
+  }
+
+  @Test
+  void followsASlowerCommit() {
+    WindowController controller = new WindowController();
+    runRounds(400_000, controller);
+    controller.setCommitDelayNs(5_000_000);
+    runRounds(5_400_000, controller);
+    assertThat(controller.getLimit() * SERVICE_NS).isGreaterThan(5_400_000);
+  }
+
+  @Test
+  void neverExceedsTheRepliesThatTheClusterKeeps() {
+    WindowController controller = new WindowController();
+    runRounds(100_000_000, controller);
+    assertThat(controller.getLimit()).isBetween(Limits.SESSION_WINDOW - 4, Limits.SESSION_WINDOW);
+  }
+
+  private static void runRounds(long baseDelayNs, WindowController... controllers) {
+    if (controllers[0].getLimit() == QUEUED_REQUEST_COUNT) {
+      controllers[0].recordReply(1, baseDelayNs);
+    }
+    for (int round = 0; round < 200; round++) {
+      long unansweredCount = 0;
+      for (WindowController controller : controllers) {
+        unansweredCount += controller.getLimit();
+      }
+      for (WindowController controller : controllers) {
+        controller.recordReply(
+            controller.getLimit(), Math.max(baseDelayNs, unansweredCount * SERVICE_NS));
+      }
+    }
+  }
+}

@@ -1,19 +1,30 @@
 package dev.orderpipe.subscriber;
 
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.ExposureLimitDecoder;
+import dev.orderpipe.protocol.record.InstrumentDecoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchClient;
 import dev.orderpipe.protocol.record.KillSwitchDecoder;
+import dev.orderpipe.protocol.record.MaxPriceAgeDecoder;
 import dev.orderpipe.protocol.record.OrderLimitDecoder;
 import dev.orderpipe.protocol.record.ResizeDecoder;
+import dev.orderpipe.protocol.record.ThrottleDecoder;
+import dev.orderpipe.protocol.record.VenueConfirmationDecoder;
+import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.StringJoiner;
 
 /** Copies the fields of the valid operator command that {@code record} is on to an event. */
 final class CommandFields {
+  /** The value of a limit that a command does not name. */
+  static final int UNCHANGED = -1;
+
   private static final int VERSION = EndOfDayDecoder.SCHEMA_VERSION;
 
   private CommandFields() {}
@@ -38,6 +49,11 @@ final class CommandFields {
     putOrigin(command.operator(), command.cause(), event);
     event.client = KillSwitchClient.getName(record);
     putSwitchSetting(command.scope(), command.target(), command.engaged() != 0, event);
+    if (command.cancelsOrders() != 0) {
+      event.cancelScope = command.scope();
+
+      event.setting += ", cancels orders";
+    }
   }
 
   static void putOrderLimit(BatchReader record, FeedEvent event) {
@@ -49,7 +65,13 @@ final class CommandFields {
                 OrderLimitDecoder.BLOCK_LENGTH,
                 VERSION);
     putOrigin(command.operator(), command.cause(), event);
-    putLimitSetting(command.account(), command.maxQuantity(), command.maxValue(), event);
+    putLimitSetting(
+        command.account(),
+        command.maxQuantity(),
+        command.maxValue(),
+        command.collarBasisPoints(),
+        command.maxDuplicates(),
+        event);
   }
 
   static void putResize(BatchReader record, FeedEvent event) {
@@ -72,6 +94,77 @@ final class CommandFields {
     event.setting = "version=" + command.version();
   }
 
+  static void putInstrument(BatchReader record, FeedEvent event) {
+    var command =
+        new InstrumentDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                InstrumentDecoder.BLOCK_LENGTH,
+                VERSION);
+    putOrigin(command.operator(), command.cause(), event);
+    event.symbol = command.symbol();
+    event.price = command.referencePrice();
+    event.setting =
+        "status="
+            + command.status().name().toLowerCase(Locale.ROOT)
+            + " multiplier="
+            + command.multiplier()
+            + " shortable="
+            + (command.shortable() != 0);
+  }
+
+  static void putExposureLimit(BatchReader record, FeedEvent event) {
+    var command =
+        new ExposureLimitDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                ExposureLimitDecoder.BLOCK_LENGTH,
+                VERSION);
+    putOrigin(command.operator(), command.cause(), event);
+    event.setting =
+        (command.group() == AccountIds.NO_GROUP
+                ? "firm"
+                : "group " + AccountIds.formatGroup(command.group()))
+            + ": max_exposure="
+            + (command.amount() < 0 ? "none" : Money.format(command.amount()));
+  }
+
+  static void putThrottle(BatchReader record, FeedEvent event) {
+    var command =
+        new ThrottleDecoder()
+            .wrap(
+                record.getBuffer(), record.getBodyOffset(), ThrottleDecoder.BLOCK_LENGTH, VERSION);
+    putOrigin(command.operator(), command.cause(), event);
+    event.client = command.client();
+    putSetting(KillScope.CLIENT, 0, "orders_per_second=" + command.ordersPerSecond(), event);
+  }
+
+  static void putVenueConfirmation(BatchReader record, FeedEvent event) {
+    var command =
+        new VenueConfirmationDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                VenueConfirmationDecoder.BLOCK_LENGTH,
+                VERSION);
+    putOrigin(command.operator(), command.cause(), event);
+    event.setting = command.enabled() == 0 ? "disabled" : "enabled";
+  }
+
+  static void putMaxPriceAge(BatchReader record, FeedEvent event) {
+    var command =
+        new MaxPriceAgeDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                MaxPriceAgeDecoder.BLOCK_LENGTH,
+                VERSION);
+    putOrigin(command.operator(), command.cause(), event);
+    event.setting = "milliseconds=" + command.milliseconds();
+  }
+
   static void putOrigin(String operator, String cause, FeedEvent event) {
 
     event.operator = operator;
@@ -82,12 +175,28 @@ final class CommandFields {
     putSetting(scope, target, isEngaged ? "engaged" : "released", event);
   }
 
-  static void putLimitSetting(long account, long maxQuantity, long maxValue, FeedEvent event) {
+  static void putLimitSetting(
+      long account,
+      long maxQuantity,
+      long maxValue,
+      int collarBasisPoints,
+      int maxDuplicates,
+      FeedEvent event) {
+    StringJoiner limits = new StringJoiner(" ");
+    if (maxQuantity != UNCHANGED) {
+      limits.add("max_quantity=" + maxQuantity);
+    }
+    if (maxValue != UNCHANGED) {
+      limits.add("max_value=" + Money.format(maxValue));
+    }
+    if (collarBasisPoints != UNCHANGED) {
+      limits.add("collar_percent=" + BigDecimal.valueOf(collarBasisPoints, 2));
+    }
+    if (maxDuplicates != UNCHANGED) {
+      limits.add("max_duplicates=" + maxDuplicates);
+    }
     putSetting(
-        account == 0 ? KillScope.FIRM : KillScope.ACCOUNT,
-        account,
-        "max_quantity=" + maxQuantity + " max_value=" + Money.format(maxValue),
-        event);
+        account == 0 ? KillScope.FIRM : KillScope.ACCOUNT, account, limits.toString(), event);
   }
 
   static void putSizeSetting(
@@ -98,7 +207,7 @@ final class CommandFields {
   }
 
   private static void putSetting(KillScope scope, long target, String setting, FeedEvent event) {
-    String name = scope == KillScope.CLIENT ? event.client : Long.toString(target);
+    String name = scope == KillScope.CLIENT ? event.client : AccountIds.format(target);
     String subject =
         scope.name().toLowerCase(Locale.ROOT) + (scope == KillScope.FIRM ? "" : " " + name);
     event.setting = subject + ": " + setting;

@@ -5,14 +5,32 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.VersionRange;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.GatewayRejectionDecoder;
+import dev.orderpipe.protocol.record.OrderCapacity;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
+import dev.orderpipe.protocol.record.ReferencePriceDecoder;
+import dev.orderpipe.protocol.record.RejectSubject;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.record.RequestVariants;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts one partition's log records to events. For orderpipe's own tools; not thread-safe. */
 public final class EventDecoder {
+  /** Every event type but {@code INVALID} has the name of its record type. */
+  private static final Map<RecordType, EventType> EVENT_TYPES =
+      Stream.of(EventType.values())
+          .filter(type -> type != EventType.INVALID)
+          .collect(
+              Collectors.toUnmodifiableMap(type -> RecordType.valueOf(type.name()), type -> type));
+
   private final RecordValidator validator = new RecordValidator();
   private final RequestReader request = new RequestReader();
   private final LegacyEvents legacy = new LegacyEvents();
@@ -65,14 +83,20 @@ public final class EventDecoder {
 
   private void putFields(BatchReader record, FeedEvent event) {
     switch (event.getType()) {
-      case ORDER, CANCEL, DEPOSIT, WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL ->
-          putRequest(record, event);
       case END_OF_DAY -> CommandFields.putEndOfDay(record, event);
       case KILL_SWITCH -> CommandFields.putKillSwitch(record, event);
       case ORDER_LIMIT -> CommandFields.putOrderLimit(record, event);
       case RESIZE -> CommandFields.putResize(record, event);
       case ACTIVATE_VERSION -> CommandFields.putActivateVersion(record, event);
+      case INSTRUMENT -> CommandFields.putInstrument(record, event);
+      case EXPOSURE_LIMIT -> CommandFields.putExposureLimit(record, event);
+      case THROTTLE -> CommandFields.putThrottle(record, event);
+      case VENUE_CONFIRMATION -> CommandFields.putVenueConfirmation(record, event);
+      case MAX_PRICE_AGE -> CommandFields.putMaxPriceAge(record, event);
+      case REFERENCE_PRICE -> putReferencePrice(record, event);
+      case GATEWAY_REJECTION -> putGatewayRejection(record, event);
       case INVALID -> {}
+      default -> putRequest(record, event);
     }
   }
 
@@ -81,21 +105,7 @@ public final class EventDecoder {
       // A later version may add records of the sequencer.
       return record.getSessionId() == Sessions.SEQUENCER ? null : EventType.INVALID;
     }
-    return switch (record.getRecordType()) {
-      case ORDER -> EventType.ORDER;
-      case CANCEL -> EventType.CANCEL;
-      case DEPOSIT -> EventType.DEPOSIT;
-      case WITHDRAWAL -> EventType.WITHDRAWAL;
-      case FILL -> EventType.FILL;
-      case SETTLEMENT -> EventType.SETTLEMENT;
-      case MASS_CANCEL -> EventType.MASS_CANCEL;
-      case END_OF_DAY -> EventType.END_OF_DAY;
-      case KILL_SWITCH -> EventType.KILL_SWITCH;
-      case ORDER_LIMIT -> EventType.ORDER_LIMIT;
-      case RESIZE -> EventType.RESIZE;
-      case ACTIVATE_VERSION -> EventType.ACTIVATE_VERSION;
-      default -> null;
-    };
+    return EVENT_TYPES.get(record.getRecordType());
   }
 
   private void putRequest(BatchReader record, FeedEvent event) {
@@ -110,8 +120,67 @@ public final class EventDecoder {
     event.amount = request.getAmount();
     event.orderId = request.getOrderId();
     boolean namesUndatedOrder =
-        event.getType() == EventType.CANCEL && request.getOrderDay() == TradingDays.UNDATED_ORDER;
+        !record.getRecordType().isVenueEvent()
+            && request.getOrderDay() == TradingDays.UNDATED_ORDER;
     event.orderDay = namesUndatedOrder ? TradingDays.NONE : request.getOrderDay();
     event.symbol = request.getSymbol().toString();
+    event.transactTimeMicros = request.getTransactTimeMicros();
+    event.trader = request.getTrader().toString();
+    putCapacity(request.getCapacity(), event);
+    putVariant(request.getVariant(), event);
+  }
+
+  private static void putVariant(int variant, FeedEvent event) {
+    switch (event.getType()) {
+      case ORDER -> {
+        event.orderType = RequestVariants.getOrderType(variant);
+        event.timeInForce = RequestVariants.getTimeInForce(variant);
+      }
+      case OPEN_ACCOUNT -> event.accountType = AccountType.get(variant);
+      case SET_ACCOUNT_STATUS -> event.accountStatus = AccountStatus.get(variant);
+      case VENUE_REJECT -> event.rejectSubject = variant == 0 ? null : RejectSubject.get(variant);
+      default -> {}
+    }
+  }
+
+  private static void putCapacity(OrderCapacity capacity, FeedEvent event) {
+    event.capacity =
+        capacity == OrderCapacity.UNSPECIFIED || capacity == OrderCapacity.NULL_VAL
+            ? null
+            : capacity;
+  }
+
+  private static void putReferencePrice(BatchReader record, FeedEvent event) {
+    var update =
+        new ReferencePriceDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                ReferencePriceDecoder.BLOCK_LENGTH,
+                ReferencePriceDecoder.SCHEMA_VERSION);
+    event.price = update.price();
+    event.symbol = update.symbol();
+  }
+
+  private static void putGatewayRejection(BatchReader record, FeedEvent event) {
+    var order =
+        new GatewayRejectionDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                GatewayRejectionDecoder.BLOCK_LENGTH,
+                GatewayRejectionDecoder.SCHEMA_VERSION);
+    event.account = order.account();
+    event.quantity = order.quantity();
+    event.price = order.price();
+    event.transactTimeMicros = order.transactTimeMicros();
+    event.side = order.side();
+    event.rejectSubject = order.isReplace() == 0 ? RejectSubject.ORDER : RejectSubject.REPLACE;
+    putCapacity(order.capacity(), event);
+    event.client = order.client();
+    event.id = order.requestId();
+    event.symbol = order.symbol();
+    event.trader = order.trader();
+    event.cause = order.cause();
   }
 }

@@ -16,6 +16,23 @@ public enum EventType {
   ORDER_LIMIT,
   RESIZE,
   ACTIVATE_VERSION,
+  REPLACE,
+  BUST,
+  VENUE_CANCEL,
+  VENUE_REPLACE,
+  VENUE_REJECT,
+  OPEN_ACCOUNT,
+  SET_ACCOUNT_STATUS,
+  SET_BALANCE,
+  SET_POSITION,
+  REFERENCE_PRICE,
+  /** An order or a replace that a gateway received, but did not submit. The cause says why. */
+  GATEWAY_REJECTION,
+  INSTRUMENT,
+  EXPOSURE_LIMIT,
+  THROTTLE,
+  VENUE_CONFIRMATION,
+  MAX_PRICE_AGE,
   /** A malformed record, or one that its session may not send. It has no fields. */
   INVALID;
 

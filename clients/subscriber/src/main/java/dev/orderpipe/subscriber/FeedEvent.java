@@ -1,14 +1,27 @@
 package dev.orderpipe.subscriber;
 
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.OrderCapacity;
+import dev.orderpipe.protocol.record.OrderType;
+import dev.orderpipe.protocol.record.RejectSubject;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TimeInForce;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request or command with its confirmed decision. It never changes. A field that its type lacks
- * is 0 or empty. Money is a count of 0.0001.
+ * is 0, empty, null or {@code NULL_VAL}. Money is a count of 0.0001.
  */
 public final class FeedEvent {
   private final FeedPosition position;
@@ -35,6 +48,17 @@ public final class FeedEvent {
   String operator = "";
   String cause = "";
   String setting = "";
+  @Nullable OrderType orderType;
+  @Nullable TimeInForce timeInForce;
+  @Nullable AccountType accountType;
+  @Nullable AccountStatus accountStatus;
+  @Nullable RejectSubject rejectSubject;
+  long transactTimeMicros;
+  String trader = "";
+  @Nullable OrderCapacity capacity;
+
+  /** The scope of a kill switch that cancels orders, and otherwise {@code NULL_VAL}. */
+  KillScope cancelScope = KillScope.NULL_VAL;
 
   FeedEvent(FeedPosition position, EventType type, Reason reason, long originalSequence) {
     this.type = type;
@@ -86,7 +110,27 @@ public final class FeedEvent {
 
   /** Returns whether this event expires the earlier {@code order}, if that is still open. */
   public boolean expiresOrder(FeedEvent order) {
-    return type == EventType.END_OF_DAY && isEffective() && order.tradingDay <= tradingDay;
+    return order.timeInForce != TimeInForce.GTC && expiresDayOrders(order.tradingDay);
+  }
+
+  /** Returns whether this event expires the open orders with {@code orderDay} that are not GTC. */
+  public boolean expiresDayOrders(int orderDay) {
+    return type == EventType.END_OF_DAY && isEffective() && orderDay <= tradingDay;
+  }
+
+  /**
+   * Returns whether this event is a mass cancel or a kill switch that cancels the open orders that
+   * {@code orderClient} has sent for {@code orderAccount}.
+   */
+  public boolean cancelsOrders(long orderAccount, String orderClient) {
+    return isEffective()
+        && switch (type == EventType.MASS_CANCEL ? KillScope.ACCOUNT : cancelScope) {
+          case FIRM -> true;
+
+          case ACCOUNT -> orderAccount == account;
+          case CLIENT -> orderClient.equals(client);
+          case GATEWAY, NULL_VAL -> false;
+        };
   }
 
   /** Returns 0 for an operator, and for a scheduled end of day. */
@@ -99,6 +143,7 @@ public final class FeedEvent {
     return tradingDay;
   }
 
+  /** {@link AccountIds#format} gives the number or the name. */
   public long getAccount() {
     return account;
   }
@@ -121,34 +166,89 @@ public final class FeedEvent {
     return side;
   }
 
+  /** Returns whole shares, or throws {@link IllegalStateException} for a fraction. */
   public long getQuantity() {
-    return quantity;
+    return Quantities.toUnits(quantity);
   }
 
+  public BigDecimal getDecimalQuantity() {
+    return Quantities.toDecimal(quantity);
+  }
+
+  /** Returns a count of 0.0001, or throws {@link IllegalStateException} for more decimals. */
   public long getPrice() {
-    return price;
+    return Prices.toUnits(price);
+  }
+
+  /** Returns 0 for a market order. */
+  public BigDecimal getDecimalPrice() {
+    return Prices.toDecimal(price);
+  }
+
+  public @Nullable OrderType getOrderType() {
+    return orderType;
+  }
+
+  public @Nullable TimeInForce getTimeInForce() {
+    return timeInForce;
+  }
+
+  public @Nullable AccountType getAccountType() {
+    return accountType;
+  }
+
+  public @Nullable AccountStatus getAccountStatus() {
+    return accountStatus;
+  }
+
+  /** Returns what a venue or a gateway has rejected, if the event says so. */
+  public @Nullable RejectSubject getRejectSubject() {
+    return rejectSubject;
+  }
+
+  /** Returns the sender's own time of the request, or null if it gave none. */
+  public @Nullable Instant getTransactTime() {
+    return transactTimeMicros == 0
+        ? null
+        : Instant.EPOCH.plus(transactTimeMicros, ChronoUnit.MICROS);
+  }
+
+  public String getTrader() {
+    return trader;
+  }
+
+  public @Nullable OrderCapacity getCapacity() {
+    return capacity;
   }
 
   public long getAmount() {
     return amount;
   }
 
-  /** Returns the ID of the order that a cancel or a fill names. */
+  /** Returns the ID of the order that a cancel, a replace or a venue event names. */
   public String getOrderId() {
     return orderId;
   }
 
-  /** Returns the date of the order that a fill or a cancel names, or 0 if it names none. */
+  /**
+   * Returns the date of the order that {@link #getOrderId} names, or 0 if the request gave none.
+   */
   public int getOrderDay() {
     return orderDay;
   }
 
   /**
    * Returns the day number, counted from 1, of an event from before version 0.4.0, and otherwise 0.
-   * Such an event has no date, so a fill names its order without an order day.
+   * Such an event has no date.
    */
   public int getLegacyDayNumber() {
     return legacyDayNumber;
+  }
+
+  /** Returns the order day with which a venue event names this order or replace. */
+  public int getDayForVenueEvents() {
+    // The cluster takes an epoch day of 1970 for the day number of an earlier release.
+    return legacyDayNumber == 0 ? tradingDay : TradingDays.fromEpochDay(legacyDayNumber);
   }
 
   /** Like {@link #getLegacyDayNumber}, for the order day that a fill named. */
@@ -160,6 +260,7 @@ public final class FeedEvent {
     return operator;
   }
 
+  /** Returns why an operator sent a command, or why a gateway rejected an order. */
   public String getCause() {
     return cause;
   }
@@ -171,6 +272,7 @@ public final class FeedEvent {
 
   @Override
   public String toString() {
-    return "%s %s of account %d at %s: %s".formatted(type, id, account, position, reason);
+    return "%s %s of account %s at %s: %s"
+        .formatted(type, id, AccountIds.format(account), position, reason);
   }
 }

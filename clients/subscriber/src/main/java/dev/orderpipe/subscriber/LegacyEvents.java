@@ -14,7 +14,9 @@ import dev.orderpipe.migration.record.ScratchAccounts;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.KillScope;
+import dev.orderpipe.protocol.record.OrderType;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records that releases 0.1.0 to 0.3.0 logged. Not thread-safe. */
@@ -70,7 +72,12 @@ final class LegacyEvents {
         OrderLimitDecoder command = new OrderLimitDecoder().wrap(buffer, offset, length, VERSION);
         CommandFields.putOrigin(command.operator(), command.cause(), event);
         CommandFields.putLimitSetting(
-            command.account(), command.maxQuantity(), command.maxValue(), event);
+            command.account(),
+            command.maxQuantity(),
+            command.maxValue(),
+            CommandFields.UNCHANGED,
+            CommandFields.UNCHANGED,
+            event);
       }
       case RESIZE -> {
         ResizeDecoder command = new ResizeDecoder().wrap(buffer, offset, length, VERSION);
@@ -95,5 +102,9 @@ final class LegacyEvents {
     event.orderId = request.getOrderId();
     event.legacyOrderDayNumber = request.getOrderDay();
     event.symbol = FieldRules.decodeSymbol(request.getSymbol());
+    if (event.getType() == EventType.ORDER) {
+      event.orderType = OrderType.LIMIT;
+      event.timeInForce = TimeInForce.DAY;
+    }
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an audit exports. A null value does not restrict it.
  *
- * @param id also selects the cancels and fills that name it
+ * @param id also selects the requests that name it
  * @param sequencerName the only sequencer whose files are read
  * @param includesUnproved whether rows before a gap are exported even from the archive
  */
@@ -46,7 +46,8 @@ public record AuditQuery(
   }
 
   boolean includesEvent(FeedEvent event) {
-    return (account == null || account.equals(AuditColumn.ACCOUNT.getValue(event)))
+    return (account == null
+            || (account == event.getAccount() && AuditColumn.ACCOUNT.getValue(event) != null))
         && (id == null
             || id.equals(AuditColumn.ID.getValue(event))
             || id.equals(AuditColumn.ORDER_ID.getValue(event)));

@@ -8,20 +8,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a header, and one line for each event. */
 final class CsvRowWriter implements RowWriter {
 
-  /** The start of a text that a spreadsheet may read as a formula, number, date or truth value. */
-  private static final Pattern CONVERTIBLE_TEXT =
-      Pattern.compile(
-          "(?i)\\P{L}|(?:true|false|"
-              + "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-./, \\d]+)\\z");
-
-  private final Matcher convertibleText = CONVERTIBLE_TEXT.matcher("");
+  private final SpreadsheetText spreadsheet = new SpreadsheetText();
   private final RowValues row = new RowValues();
 
   /** A writer takes a lock for each of a row's many small writes. */
@@ -39,7 +31,10 @@ final class CsvRowWriter implements RowWriter {
     @Nullable Object[] values = row.computeValues(event);
     for (int index = 0; index < values.length; index++) {
       if (values[index] instanceof String text && AuditColumn.ALL.get(index).isFreeText()) {
-        values[index] = protectText(text);
+        values[index] = spreadsheet.protectText(text);
+      } else if (values[index] instanceof String name
+          && AuditColumn.ALL.get(index) == AuditColumn.ACCOUNT) {
+        values[index] = spreadsheet.protectAccountName(name);
       }
     }
     line.setLength(0);
@@ -55,10 +50,5 @@ final class CsvRowWriter implements RowWriter {
   @Override
   public void close() throws IOException {
     writer.close();
-  }
-
-  /** Text that starts with an apostrophe gets one too, so removing the first restores any text. */
-  private String protectText(String text) {
-    return convertibleText.reset(text).lookingAt() ? "'" + text : text;
   }
 }

@@ -7,6 +7,7 @@ import dev.orderpipe.subscriber.FeedEvent;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,9 @@ public final class JsonRowWriter implements RowWriter {
       Object value = values[index];
       if (value != null) {
         json.writeFieldName(NAMES.get(index));
-        if (value instanceof Number number) {
+        if (value instanceof BigDecimal decimal) {
+          json.writeNumber(decimal);
+        } else if (value instanceof Number number) {
           json.writeNumber(number.longValue());
         } else {
           json.writeString(value.toString());

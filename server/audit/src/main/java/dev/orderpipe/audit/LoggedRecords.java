@@ -55,13 +55,15 @@ public final class LoggedRecords {
   }
 
   /**
-   * Returns a test that fails only for requests of other accounts, and is faster than a decoding.
+   * Returns a test that fails only for records that do not name {@code account}, and is faster than
+   * a decoding.
    */
   static Predicate<BatchReader> createAccountFilter(long account) {
     RequestReader request = new RequestReader();
     return record ->
         record.isLegacy()
-            || !record.getRecordType().hasRequestId()
-            || (request.wrap(record).isValid() && request.getAccount() == account);
+            || (record.getRecordType().hasRequestId()
+                ? request.wrap(record).isValid() && request.getAccount() == account
+                : record.getRecordType() != RecordType.REFERENCE_PRICE);
   }
 }

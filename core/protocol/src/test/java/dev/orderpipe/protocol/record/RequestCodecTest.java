@@ -170,7 +170,7 @@ class RequestCodecTest {
         assertThat(request.getTrader().toString()).matches("[ -~]*");
         assertThat(FieldRules.isValidId(request.getId())).isTrue();
         assertThat(FieldRules.isValidId(request.getOrderId())).isTrue();
-        assertThat(request.getSide()).isIn(Side.values());
+        assertThat(request.getSide()).isIn(Side.BUY, Side.SELL, Side.SELL_SHORT, Side.NULL_VAL);
       }
     }
     assertThat(validCount).isBetween(10_000, 100_000);

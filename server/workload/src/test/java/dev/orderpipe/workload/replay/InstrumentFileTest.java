@@ -19,11 +19,8 @@ class InstrumentFileTest {
   @ValueSource(
       strings = {
         "symbol,reference_price,status,multiplier,shortable\nBRK/B,0.60125,halted,100,true\nX,,,,",
-        "\ufeffList\r\n"
-            + "Shortable;Symbol;Reference Price;Status;Multiplier\r\n"
-            + "YES;BRK/B;0,60125;Halted;100\r\n"
-            + ";;\r\n"
-            + "no;X\r\n"
+        "\ufeffList\rShortable;Symbol;Reference Price;Status;Multiplier\r"
+            + "YES;BRK/B;0,60125;Halted;100\r;;\rno;X"
       })
   void readsEveryColumn(String text) throws IOException {
     assertThat(readInstruments(text))

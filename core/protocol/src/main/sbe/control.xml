@@ -126,11 +126,24 @@
   </sbe:message>
 
   <!-- Reply replica to client. Reply runs follow, to the end of the message. The client releases a
-       run once two replicas sent equal bytes in the same epoch. -->
+       run once two replicas sent equal bytes in the same epoch, or one sent it with confirmed = 1,
+       which states that another replica's ReplyProgress has shown an equal digest. -->
   <sbe:message name="Replies" id="11">
     <field name="sessionId" id="1" type="uint16"/>
     <field name="sessionNumber" id="2" type="int64"/>
     <field name="epoch" id="3" type="int32"/>
+    <field name="confirmed" id="4" type="int8"/>
+  </sbe:message>
+
+  <!-- Between reply replicas, while rounds have many sessions. The sender has released the batch
+       that ends at releasedSequence. It has sent the confirmed replies of its own share of the
+       sessions, after deliveredStartSequence and through deliveredEndSequence. -->
+  <sbe:message name="ReplyProgress" id="12">
+    <field name="epoch" id="1" type="int32"/>
+    <field name="releasedSequence" id="2" type="int64"/>
+    <field name="digest" id="3" type="int64"/>
+    <field name="deliveredStartSequence" id="4" type="int64"/>
+    <field name="deliveredEndSequence" id="5" type="int64"/>
   </sbe:message>
 
   <!-- Replica to the sequencer group. EMPTY means that it cannot continue without a newer

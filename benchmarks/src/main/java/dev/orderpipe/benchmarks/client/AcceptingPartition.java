@@ -143,7 +143,8 @@ final class AcceptingPartition implements Agent {
           .wrap(outbox.getBuffer(), offset)
           .sessionId(GATEWAY_ID)
           .sessionNumber(sessionNumber)
-          .epoch(1);
+          .epoch(1)
+          .confirmed((byte) 0);
       outbox.getBuffer().putBytes(replies.limit(), run, 0, runLength);
     }
   }

@@ -31,7 +31,8 @@ final class ReplyReceiver {
     if (window.isEmpty() || !session.matches(replies.sessionId(), replies.sessionNumber())) {
       return;
     }
-    votes.addVotes(replica.slot(), replies.epoch(), buffer, replies.limit(), offset + length);
+    int slot = replies.confirmed() != 0 ? ReplyVotes.CONFIRMED_SLOT : replica.slot();
+votes.addVotes(slot, replies.epoch(), buffer, replies.limit(), offset + length);
     if (votes.isOldestConfirmed()) {
       progress.recordReply(window.getOldestTransmissionNs(), nowNs);
       votes.reportConfirmedReplies();

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest reply runs of each reply replica for the requests of a window. Two equal ones of one
  * epoch confirm them: a run holds the chained digest of all stages, and each replica votes for
- * other upstream replicas.
+ * other upstream replicas. A replica that has made this comparison itself sends a confirmed run.
  */
 final class ReplyVotes {
-  private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[NodeId.GROUP_SIZE];
+  /** The index in {@link #runsBySlot} of the runs that any replica has sent as confirmed. */
+static final int CONFIRMED_SLOT = NodeId.GROUP_SIZE;
+
+private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[CONFIRMED_SLOT + 1];
   private final ReplyRunReader reader = new ReplyRunReader();
   private final RequestWindow window;
   private long confirmedSequence;
@@ -84,11 +87,12 @@ final class ReplyVotes {
     }
   }
 
-  /** Returns a queue whose oldest run answers the oldest request, and equals that of another. */
+  /** Returns a queue whose oldest run answers the oldest request, and is confirmed or equals that of another. */
   private @Nullable ReplyRunQueue findConfirmedQueue() {
     long number = window.getStartNumber();
-    ReplyRunQueue previous = runsBySlot[runsBySlot.length - 1];
-    for (ReplyRunQueue runs : runsBySlot) {
+    if (runsBySlot[CONFIRMED_SLOT].startsAt(number)) { return runsBySlot[CONFIRMED_SLOT]; }
+ReplyRunQueue previous = runsBySlot[NodeId.GROUP_SIZE - 1]; for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+ReplyRunQueue runs = runsBySlot[slot];
       if (runs.startsAt(number) && previous.startsAt(number) && runs.hasSameOldestRun(previous)) {
         return runs;
       }

@@ -68,6 +68,7 @@ final class FakePartition {
 
   boolean available = true;
   boolean lowDisk;
+boolean confirmsReplies;
   boolean testCluster;
   int partitionCount;
   int datagramBytes;
@@ -256,7 +257,7 @@ final class FakePartition {
               .wrap(outbox.getBuffer(), offset)
               .sessionId(sessionId)
               .sessionNumber(sessionNumber)
-              .epoch(replyEpochs[slot]);
+              .epoch(replyEpochs[slot]).confirmed(Flags.encode(confirmsReplies));
       outbox.getBuffer().putBytes(replies.limit(), run, 0, length);
     }
   }

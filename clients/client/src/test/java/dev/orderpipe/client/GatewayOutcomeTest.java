@@ -104,6 +104,16 @@ class GatewayOutcomeTest {
   }
 
   @Test
+  void oneConfirmedReplyIsAnAnswer() throws IOException {
+    GatewayFixture client = connect();
+    Arrays.fill(partition.replyReasons, 1, partition.replyReasons.length, null);
+    partition.confirmsReplies = true;
+    client.submitDeposit();
+    simulation.runFor(ofMillis(1));
+    assertThat(client.countResults(Reason.OK)).isOne();
+  }
+
+  @Test
   void fullQueueRefuses() throws IOException {
     GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withQueueCapacity(5));
     client.submitDeposits(5);

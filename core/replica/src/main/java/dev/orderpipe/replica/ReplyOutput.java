@@ -1,5 +1,6 @@
 package dev.orderpipe.replica;
 
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -10,7 +11,7 @@ import dev.orderpipe.replica.stage.Responder;
 /**
  * Releases the reply stage's output once, in both earlier stages, the replica in this slot or two
  * replicas have computed the batches that it consumed. Equal replies from two reply replicas thus
- * prove two distinct replicas of every stage, and the gateway waits for those.
+ * prove two distinct replicas of every stage, and the gateway, or a replica on its behalf, waits for those.
  */
 final class ReplyOutput implements StageOutput {
   private final Responder responder;
@@ -18,6 +19,7 @@ final class ReplyOutput implements StageOutput {
   private final BatchHistory history;
   private final CatchUpDetector catchUp;
   private final ClusterView view;
+private final NodeId self;
   private long appliedIndex;
   private long releasedIndex;
 
@@ -27,7 +29,8 @@ final class ReplyOutput implements StageOutput {
       LinkReceiver input,
       BatchHistory history,
       CatchUpDetector catchUp,
-      ClusterView view) {
+      ClusterView view, NodeId self) {
+this.self = self;
     this.view = view;
     this.responder = responder;
     responder.setEpoch(view.getEpoch());
@@ -50,7 +53,7 @@ final class ReplyOutput implements StageOutput {
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
-    if (sender.getNode() == null) {
+    if (sender.getNode() == null || type == MessageType.REPLY_PROGRESS) {
       responder.onMessage(sender, type, buffer, offset, length);
     }
   }
@@ -61,19 +64,17 @@ final class ReplyOutput implements StageOutput {
         Math.min(
             appliedIndex, Math.min(input.getEndorsedIndex(), input.getUpstreamEndorsedIndex()));
     if (endorsedIndex <= releasedIndex || !history.contains(endorsedIndex)) {
-      return 0;
-    }
-    releaseThrough(endorsedIndex);
-    return 1;
+      return responder.doWork(nowNs); } releaseThrough(endorsedIndex); return 1 + responder.doWork(nowNs);
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return Long.MAX_VALUE;
+    return responder.getNextDeadlineNs();
   }
 
   private void releaseThrough(long index) {
     releasedIndex = index;
+responder.setEjected(view.isEjected(self));
     responder.releaseReplies(history.getSequence(index), catchUp.isCaughtUp() && !view.isStandby());
   }
 }

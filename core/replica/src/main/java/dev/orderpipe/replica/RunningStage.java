@@ -98,7 +98,7 @@ final class RunningStage implements Agent, MessageHandler {
     output =
         responder == null
             ? new LinkOutput(context, link, view, catchUp, loaded.position())
-            : new ReplyOutput(responder, link, history, catchUp, view);
+            : new ReplyOutput(responder, link, history, catchUp, view, context.self());
     decisions =
         responder == null
             ? null

@@ -32,6 +32,23 @@ final class DeferredResponder implements Responder {
   }
 
   @Override
+  public void setEjected(boolean ejected) {
+    if (target != null) {
+      target.setEjected(ejected);
+    }
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    return target == null ? 0 : target.doWork(nowNs);
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    return target == null ? Long.MAX_VALUE : target.getNextDeadlineNs();
+  }
+
+  @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     if (target != null) {
       target.onMessage(sender, type, buffer, offset, length);

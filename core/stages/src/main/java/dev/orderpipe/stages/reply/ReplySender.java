@@ -1,5 +1,8 @@
 package dev.orderpipe.stages.reply;
 
+import java.util.concurrent.TimeUnit;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
@@ -22,12 +25,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends released replies to their clients. Its progress is local, not replicated state. */
-final class ReplySender implements Responder {
+/**
+ * Sends replies to their clients. Its progress is local, not replicated state. A session belongs to
+ * the share whose number is its ID modulo 3; see {@link ReplyScheduler}.
+ */
+final class ReplySender {
   private static final Logger LOG = LoggerFactory.getLogger(ReplySender.class);
 
   /** Bounds the work that one NAK causes. The client asks again for the rest. */
   private static final int MAX_REPLIES_PER_NAK = 2048;
+
+  /** How long a session that has missed a reply gets a copy from every replica. */
+  private static final long LOSSY_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
   private static final int SMALL_PAYLOAD_BYTES =
       Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES);
@@ -44,8 +53,11 @@ final class ReplySender implements Responder {
   /** A superset of the IDs of the sessions with replies that were not sent. */
   private final BitSet pendingSessionIds;
 
-  /** By session ID: the sequence number through which replies are sent only on request. */
+  /** By session ID: the end of the last transmission, which can be ahead of its share's. */
   private final long[] sentSequences = new long[Sessions.COUNT];
+
+  private final BitSet lossySessionIds = new BitSet(Sessions.COUNT);
+  private final long[] lossyEndTimesNs = new long[Sessions.COUNT];
 
   /** Where a session's latest NAK came from, which replaces the address in the log. */
   private record Route(long sessionNumber, InetSocketAddress address) {}
@@ -55,7 +67,7 @@ final class ReplySender implements Responder {
   private final BlackHoleDetector[] blackHoleDetectors = new BlackHoleDetector[Sessions.COUNT];
 
   private int epoch;
-  private long releasedSequence;
+  
 
   ReplySender(Transport transport, Environment environment, SessionTable sessions) {
     this.transport = transport;
@@ -68,28 +80,39 @@ final class ReplySender implements Responder {
     nakCount = environment.getMetrics().register("reply_naks_received_total");
   }
 
-  @Override
-  public void setEpoch(int epoch) {
+  void setEpoch(int epoch) {
     this.epoch = epoch;
   }
 
-  @Override
-  public void releaseReplies(long endorsedSequence, boolean send) {
-    if (endorsedSequence <= releasedSequence) {
-      return;
-    }
-    releasedSequence = endorsedSequence;
+  /** Sends votes through {@code endSequence}, after each share's {@code shareSequences}. */
+  void sendToAllShares(long[] shareSequences, long endSequence) {
     for (int id = findPendingId(0); id >= 0; id = findPendingId(id + 1)) {
-      if (send) {
-        sendPendingReplies(id);
-      }
-      sentSequences[id] = releasedSequence;
+      sendPendingReplies(id, shareSequences[getShare(id)], endSequence, /* confirmed= */ false);
     }
   }
 
-  @Override
-  public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
-    if (type != MessageType.REPLY_NAK || length < ReplyNakDecoder.BLOCK_LENGTH) {
+  /** Like {@link #sendToAllShares}, for the lossy sessions outside {@code ownShare}. */
+  void sendToLossySessions(int ownShare, long[] shareSequences, long endSequence) {
+    long nowNs = clock.getMonotonicNs();
+    for (int id = lossySessionIds.nextSetBit(0); id >= 0; id = lossySessionIds.nextSetBit(id + 1)) {
+      if (nowNs >= lossyEndTimesNs[id]) {
+        lossySessionIds.clear(id);
+      } else if (getShare(id) != ownShare && pendingSessionIds.get(id)) {
+        sendPendingReplies(id, shareSequences[getShare(id)], endSequence, /* confirmed= */ false);
+      }
+    }
+  }
+
+  void sendConfirmedShare(int share, long startSequence, long endSequence) {
+    for (int id = findPendingId(0); id >= 0; id = findPendingId(id + 1)) {
+      if (getShare(id) == share) {
+        sendPendingReplies(id, startSequence, endSequence, /* confirmed= */ true);
+      }
+    }
+  }
+
+  void answerNak(Sender sender, Buffer buffer, int offset, int length, long releasedSequence) {
+    if (length < ReplyNakDecoder.BLOCK_LENGTH) {
       return;
     }
     nak.wrap(buffer, offset, length, ReplyNakDecoder.SCHEMA_VERSION);
@@ -104,7 +127,7 @@ final class ReplySender implements Responder {
       LOG.info("Replies of session {} now go to {}", session.id(), sender.getAddress());
       routes[session.id()] = new Route(session.number(), sender.getAddress());
     }
-    resendReplies(session, nak.firstRequestNumber());
+    resendReplies(session, nak.firstRequestNumber(), releasedSequence);
   }
 
   private InetSocketAddress getAddress(ClientSession session) {
@@ -114,7 +137,7 @@ final class ReplySender implements Responder {
         : session.address();
   }
 
-  private void resendReplies(ClientSession session, long firstNumber) {
+  private void resendReplies(ClientSession session, long firstNumber, long releasedSequence) {
     ReplyRunQueue runs = session.replies().getRuns();
     int startOffset = runs.findRunEndingAfter(firstNumber);
     int releasedOffset = runs.findRunAfterSequence(runs.getStartOffset(), releasedSequence);
@@ -125,32 +148,36 @@ final class ReplySender implements Responder {
 
       blackHoleDetectors[session.id()].recordResend(
           session.number(), firstNumber, clock.getMonotonicNs());
-      sendRuns(session, runs, startOffset, endOffset);
-      if (endOffset == releasedOffset) {
-        sentSequences[session.id()] = releasedSequence;
-      }
+      sendRuns(session, runs, startOffset, endOffset, /* confirmed= */ false);
+lossySessionIds.set(session.id());
+lossyEndTimesNs[session.id()] = clock.getMonotonicNs() + LOSSY_DURATION_NS;
     }
   }
 
-  private int findPendingId(int fromId) {
+  private static int getShare(int sessionId) {
+return sessionId % NodeId.GROUP_SIZE;
+}
+
+private int findPendingId(int fromId) {
     return pendingSessionIds.nextSetBit(fromId);
   }
 
-  private void sendPendingReplies(int id) {
+  private void sendPendingReplies(int id, long startSequence, long endSequence, boolean confirmed) {
     ClientSession session = sessions.findSession(id);
     if (session == null) {
       pendingSessionIds.clear(id);
       return;
     }
     ReplyRunQueue runs = session.replies().getRuns();
-    int startOffset = runs.findRunAfterSequence(runs.getStartOffset(), sentSequences[id]);
-    int endOffset = runs.findRunAfterSequence(startOffset, releasedSequence);
-    sendRuns(session, runs, startOffset, endOffset);
+    int startOffset = runs.findRunAfterSequence(runs.getStartOffset(), Math.max(startSequence, sentSequences[id]));
+    int endOffset = runs.findRunAfterSequence(startOffset, endSequence);
+sendRuns(session, runs, startOffset, endOffset, confirmed);
+sentSequences[id] = Math.max(sentSequences[id], endSequence);
     pendingSessionIds.set(id, endOffset < runs.getEndOffset());
   }
 
   private void sendRuns(
-      ClientSession session, ReplyRunQueue queue, int startOffset, int endOffset) {
+      ClientSession session, ReplyRunQueue queue, int startOffset, int endOffset, boolean confirmed) {
     Buffer runs = queue.getBuffer();
     boolean needsSmallDatagrams = blackHoleDetectors[session.id()].needsSmallDatagrams(clock);
     int maxLength =
@@ -169,7 +196,7 @@ final class ReplySender implements Responder {
       if (needsSmallDatagrams) {
         outbox.flush();
       }
-      sendMessage(session, outbox, runs, offset, length);
+      sendMessage(session, outbox, runs, offset, length, confirmed);
       if (needsSmallDatagrams) {
         outbox.flush();
       }
@@ -178,13 +205,13 @@ final class ReplySender implements Responder {
   }
 
   private void sendMessage(
-      ClientSession session, Outbox outbox, Buffer runs, int offset, int length) {
+      ClientSession session, Outbox outbox, Buffer runs, int offset, int length, boolean confirmed) {
     int headerOffset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
     header
         .wrap(outbox.getBuffer(), headerOffset)
         .sessionId(session.id())
         .sessionNumber(session.number())
-        .epoch(epoch);
+        .epoch(epoch).confirmed(Flags.encode(confirmed));
     outbox.getBuffer().putBytes(header.limit(), runs, offset, length);
   }
 }

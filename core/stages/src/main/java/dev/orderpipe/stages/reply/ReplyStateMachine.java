@@ -49,11 +49,14 @@ public final class ReplyStateMachine implements StateMachine {
   /** Empty between batches, so a snapshot does not contain it. */
   private final ReplyRunWriter run = new ReplyRunWriter();
 
-  private final Environment environment;
+  private final RecentBatches recentBatches = new RecentBatches();
+private final Environment environment;
   private final FileStore store;
   private final DecisionStore decisions;
   private final SessionTable sessions;
   private final ReplyCounters counters;
+private long lastRunSequence;
+private long lastRunDigest;
 
   private ReplyStateMachine(
       Environment environment, FileStore store, DecisionStore decisions, SessionTable sessions) {
@@ -78,7 +81,7 @@ public final class ReplyStateMachine implements StateMachine {
   public Stage createStage(Transport transport) {
     return new Stage(
         this,
-        new ReplySender(transport, environment, sessions),
+        new ReplyScheduler(transport, environment, sessions, recentBatches),
         (_, type, buffer, offset, length) -> prefetchDecisions(type, buffer, offset, length));
   }
 
@@ -112,9 +115,9 @@ public final class ReplyStateMachine implements StateMachine {
   @Override
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
     int count = 0;
-    while (input.next()) {
-      count = applyRun(input, output, stateHashes, count);
-    }
+    int runCount = 0;
+for (; input.next(); runCount++) { count = applyRun(input, output, stateHashes, count); }
+recentBatches.addBatch(lastRunSequence, lastRunDigest + sessions.getContentHash(), runCount);
     counters.publishCounts();
   }
 
@@ -245,8 +248,9 @@ public final class ReplyStateMachine implements StateMachine {
   /** Discards the replies if their session is not open, as the sequencer's own never is. */
   private void finishReplyRun(BatchReader input) {
     // Equal runs must prove equal digests in the earlier stages too.
-    long digest = getStateHash() + input.getStreamDigest();
-    Buffer finished = run.finishRun(input.getRequestNumber(), input.getSequence(), digest);
+    lastRunDigest = getStateHash() + input.getStreamDigest();
+lastRunSequence = input.getSequence();
+    Buffer finished = run.finishRun(input.getRequestNumber(), lastRunSequence, lastRunDigest);
     ClientSession session = sessions.findSession(input.getSessionId());
     if (session != null) {
       sessions.appendRun(session, finished, input.getOldestUnanswered());

@@ -64,7 +64,11 @@ final class SessionTable {
     return contentHash;
   }
 
-  @Nullable ClientSession findSession(int sessionId) {
+  int getOpenCount() {
+return openIds.cardinality();
+}
+
+@Nullable ClientSession findSession(int sessionId) {
     return sessionId < sessions.length ? sessions[sessionId] : null;
   }
 

@@ -32,7 +32,7 @@ final class ReplyReceiver {
       return;
     }
     int slot = replies.confirmed() != 0 ? ReplyVotes.CONFIRMED_SLOT : replica.slot();
-votes.addVotes(slot, replies.epoch(), buffer, replies.limit(), offset + length);
+    votes.addVotes(slot, replies.epoch(), buffer, replies.limit(), offset + length);
     if (votes.isOldestConfirmed()) {
       progress.recordReply(window.getOldestTransmissionNs(), nowNs);
       votes.reportConfirmedReplies();

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyVotes {
   /** The index in {@link #runsBySlot} of the runs that any replica has sent as confirmed. */
-static final int CONFIRMED_SLOT = NodeId.GROUP_SIZE;
+  static final int CONFIRMED_SLOT = NodeId.GROUP_SIZE;
 
-private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[CONFIRMED_SLOT + 1];
+  private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[CONFIRMED_SLOT + 1];
   private final ReplyRunReader reader = new ReplyRunReader();
   private final RequestWindow window;
   private long confirmedSequence;
@@ -87,12 +87,18 @@ private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[CONFIRMED_SLOT + 1]
     }
   }
 
-  /** Returns a queue whose oldest run answers the oldest request, and is confirmed or equals that of another. */
+  /**
+   * Returns a queue whose oldest run answers the oldest request, and is confirmed or equals that of
+   * another.
+   */
   private @Nullable ReplyRunQueue findConfirmedQueue() {
     long number = window.getStartNumber();
-    if (runsBySlot[CONFIRMED_SLOT].startsAt(number)) { return runsBySlot[CONFIRMED_SLOT]; }
-ReplyRunQueue previous = runsBySlot[NodeId.GROUP_SIZE - 1]; for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-ReplyRunQueue runs = runsBySlot[slot];
+    if (runsBySlot[CONFIRMED_SLOT].startsAt(number)) {
+      return runsBySlot[CONFIRMED_SLOT];
+    }
+    ReplyRunQueue previous = runsBySlot[NodeId.GROUP_SIZE - 1];
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      ReplyRunQueue runs = runsBySlot[slot];
       if (runs.startsAt(number) && previous.startsAt(number) && runs.hasSameOldestRun(previous)) {
         return runs;
       }

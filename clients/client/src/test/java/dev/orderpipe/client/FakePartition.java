@@ -68,7 +68,7 @@ final class FakePartition {
 
   boolean available = true;
   boolean lowDisk;
-boolean confirmsReplies;
+  boolean confirmsReplies;
   boolean testCluster;
   int partitionCount;
   int datagramBytes;
@@ -257,7 +257,8 @@ boolean confirmsReplies;
               .wrap(outbox.getBuffer(), offset)
               .sessionId(sessionId)
               .sessionNumber(sessionNumber)
-              .epoch(replyEpochs[slot]).confirmed(Flags.encode(confirmsReplies));
+              .epoch(replyEpochs[slot])
+              .confirmed(Flags.encode(confirmsReplies));
       outbox.getBuffer().putBytes(replies.limit(), run, 0, length);
     }
   }

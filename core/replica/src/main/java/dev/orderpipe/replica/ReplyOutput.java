@@ -1,8 +1,8 @@
 package dev.orderpipe.replica;
 
-import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.replica.stage.BatchApplier;
@@ -11,7 +11,8 @@ import dev.orderpipe.replica.stage.Responder;
 /**
  * Releases the reply stage's output once, in both earlier stages, the replica in this slot or two
  * replicas have computed the batches that it consumed. Equal replies from two reply replicas thus
- * prove two distinct replicas of every stage, and the gateway, or a replica on its behalf, waits for those.
+ * prove two distinct replicas of every stage, and the gateway, or a replica on its behalf, waits
+ * for those.
  */
 final class ReplyOutput implements StageOutput {
   private final Responder responder;
@@ -19,7 +20,7 @@ final class ReplyOutput implements StageOutput {
   private final BatchHistory history;
   private final CatchUpDetector catchUp;
   private final ClusterView view;
-private final NodeId self;
+  private final NodeId self;
   private long appliedIndex;
   private long releasedIndex;
 
@@ -29,8 +30,9 @@ private final NodeId self;
       LinkReceiver input,
       BatchHistory history,
       CatchUpDetector catchUp,
-      ClusterView view, NodeId self) {
-this.self = self;
+      ClusterView view,
+      NodeId self) {
+    this.self = self;
     this.view = view;
     this.responder = responder;
     responder.setEpoch(view.getEpoch());
@@ -64,7 +66,10 @@ this.self = self;
         Math.min(
             appliedIndex, Math.min(input.getEndorsedIndex(), input.getUpstreamEndorsedIndex()));
     if (endorsedIndex <= releasedIndex || !history.contains(endorsedIndex)) {
-      return responder.doWork(nowNs); } releaseThrough(endorsedIndex); return 1 + responder.doWork(nowNs);
+      return responder.doWork(nowNs);
+    }
+    releaseThrough(endorsedIndex);
+    return 1 + responder.doWork(nowNs);
   }
 
   @Override
@@ -74,7 +79,7 @@ this.self = self;
 
   private void releaseThrough(long index) {
     releasedIndex = index;
-responder.setEjected(view.isEjected(self));
+    responder.setEjected(view.isEjected(self));
     responder.releaseReplies(history.getSequence(index), catchUp.isCaughtUp() && !view.isStandby());
   }
 }

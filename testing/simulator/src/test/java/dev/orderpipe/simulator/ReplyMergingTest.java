@@ -59,8 +59,10 @@ class ReplyMergingTest {
               .getNetwork()
               .setFilter(
                   (source, target, _) -> {
-                    requestCount.addAndGet(source.equals(gateways) && target.equals(leader) ? 1 : 0);
-                    replyCount.addAndGet(source.contains("reply") && target.equals(gateways) ? 1 : 0);
+                    requestCount.addAndGet(
+                        source.equals(gateways) && target.equals(leader) ? 1 : 0);
+                    replyCount.addAndGet(
+                        source.contains("reply") && target.equals(gateways) ? 1 : 0);
                     return true;
                   });
           simulation.runFor(Duration.ofMillis(500));
@@ -82,7 +84,8 @@ class ReplyMergingTest {
           switch (fault) {
             case CRASH -> replica.crash();
             case PAUSE -> replica.getProcess().pause();
-            case WRONG_DECISION -> cluster.getGroup(0, Role.RISK).getFirst().getObserver().setWrongDecisionArmed(true);
+            case WRONG_DECISION ->
+                cluster.getGroup(0, Role.RISK).getFirst().getObserver().setWrongDecisionArmed(true);
           }
           cluster.getSimulation().runFor(Duration.ofMillis(400));
           assertThat(getCount(cluster, "client_reply_naks_total")).isEqualTo(nakCount);

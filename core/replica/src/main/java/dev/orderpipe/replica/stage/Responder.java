@@ -2,7 +2,10 @@ package dev.orderpipe.replica.stage;
 
 import dev.orderpipe.protocol.transport.MessageHandler;
 
-/** Delivers the last stage's output to clients, and handles the messages that clients and its peers send it. */
+/**
+ * Delivers the last stage's output to clients, and handles the messages that clients and its peers
+ * send it.
+ */
 public interface Responder extends MessageHandler {
   /** Precedes the first release. A client combines only the replies of one epoch. */
   void setEpoch(int epoch);

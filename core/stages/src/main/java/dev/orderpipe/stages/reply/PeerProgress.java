@@ -34,7 +34,9 @@ final class PeerProgress {
       latestDigest = report.digest();
     }
     if (report.deliveredEndSequence() > deliveredEndSequence) {
-      long index = batches.findReleasedBatchAfter(Math.max(deliveredEndSequence, report.deliveredStartSequence()));
+      long index =
+          batches.findReleasedBatchAfter(
+              Math.max(deliveredEndSequence, report.deliveredStartSequence()));
       long delayNs = index == RecentBatches.NOT_FOUND ? 0 : nowNs - batches.getReleaseNs(index);
       long sampleNs = Math.min(delayNs, 2 * meanDelayNs + MAX_SAMPLE_EXCESS_NS);
       meanDelayNs += (sampleNs - meanDelayNs) / SMOOTHING_DIVISOR;

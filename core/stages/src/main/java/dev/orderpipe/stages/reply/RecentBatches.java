@@ -1,6 +1,8 @@
 package dev.orderpipe.stages.reply;
 
-/** The ends of the last applied batches. An index counts the batches since this state was loaded. */
+/**
+ * The ends of the last applied batches. An index counts the batches since this state was loaded.
+ */
 final class RecentBatches {
   static final long NOT_FOUND = -1;
 

@@ -19,12 +19,14 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Decides when this replica sends released replies. Normally it sends all at once, and the clients
  * compare the replicas' copies. While rounds have many sessions, the replicas merge their copies
- * instead: they exchange digests, and each sends confirmed replies to its own share of the sessions.
- * A replica sends whatever is still undelivered after a timeout, so one that fails or disagrees
- * causes only that delay. See journal/reply-merging.md.
+ * instead: they exchange digests, and each sends confirmed replies to its own share of the
+ * sessions. A replica sends whatever is still undelivered after a timeout, so one that fails or
+ * disagrees causes only that delay. See journal/reply-merging.md.
  */
 final class ReplyScheduler implements Responder {
-  /** With fewer, three copies cost little, and they save a hop and hide every stall of a replica. */
+  /**
+   * With fewer, three copies cost little, and they save a hop and hide every stall of a replica.
+   */
   static final int MIN_MERGING_SESSION_COUNT = 32;
 
   /** With fewer, the digests would take more datagrams than they save. */
@@ -54,12 +56,12 @@ final class ReplyScheduler implements Responder {
   private final long[] sentSequences = new long[NodeId.GROUP_SIZE];
 
   private int epoch;
-private boolean ejected;
+  private boolean ejected;
   private long releasedSequence;
 
   // The latest range of the own share's replies that were all sent as confirmed.
-private long deliveredStartSequence;
-private long deliveredEndSequence;
+  private long deliveredStartSequence;
+  private long deliveredEndSequence;
 
   /** The end of the last batch that timed out. A peer that is behind it is not waited for. */
   private long expiredSequence;
@@ -87,12 +89,12 @@ private long deliveredEndSequence;
   }
 
   @Override
-public void setEjected(boolean ejected) {
-this.ejected = ejected;
-}
+  public void setEjected(boolean ejected) {
+    this.ejected = ejected;
+  }
 
-@Override
-public void releaseReplies(long endorsedSequence, boolean send) {
+  @Override
+  public void releaseReplies(long endorsedSequence, boolean send) {
     if (endorsedSequence <= releasedSequence) {
       return;
     }
@@ -103,8 +105,12 @@ public void releaseReplies(long endorsedSequence, boolean send) {
     } else if (isMerging()) {
       sendReport();
       transport.flush();
-      if (ejected) { sendVotes(releasedSequence); } else {
-sender.sendToLossySessions(self.slot(), sentSequences, releasedSequence); } } else {
+      if (ejected) {
+        sendVotes(releasedSequence);
+      } else {
+        sender.sendToLossySessions(self.slot(), sentSequences, releasedSequence);
+      }
+    } else {
       sendVotes(releasedSequence);
     }
   }
@@ -152,12 +158,15 @@ sender.sendToLossySessions(self.slot(), sentSequences, releasedSequence); } } el
 
   private int deliverConfirmedReplies(long nowNs) {
     long confirmedSequence =
-        Math.max(getPeer(0).confirmReplies(releasedSequence), getPeer(1).confirmReplies(releasedSequence));
+        Math.max(
+            getPeer(0).confirmReplies(releasedSequence),
+            getPeer(1).confirmReplies(releasedSequence));
     int shareCount = 0;
     long startSequence = sentSequences[self.slot()];
-if (sendConfirmedShare(self.slot(), confirmedSequence)) {
-deliveredStartSequence = startSequence == deliveredEndSequence ? deliveredStartSequence : startSequence;
-deliveredEndSequence = confirmedSequence;
+    if (sendConfirmedShare(self.slot(), confirmedSequence)) {
+      deliveredStartSequence =
+          startSequence == deliveredEndSequence ? deliveredStartSequence : startSequence;
+      deliveredEndSequence = confirmedSequence;
       reportDeadlineNs = Math.min(reportDeadlineNs, nowNs + REPORT_DELAY_NS);
       shareCount++;
     }
@@ -195,7 +204,7 @@ deliveredEndSequence = confirmedSequence;
   }
 
   private void sendVotes(long endSequence) {
-    
+
     sender.sendToAllShares(sentSequences, endSequence);
     for (int share = 0; share < NodeId.GROUP_SIZE; share++) {
       sentSequences[share] = Math.max(sentSequences[share], endSequence);

@@ -1,12 +1,11 @@
 package dev.orderpipe.stages.reply;
 
-import java.util.concurrent.TimeUnit;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.control.RepliesEncoder;
 import dev.orderpipe.protocol.control.ReplyNakDecoder;
@@ -16,10 +15,10 @@ import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
-import dev.orderpipe.replica.stage.Responder;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +66,6 @@ final class ReplySender {
   private final BlackHoleDetector[] blackHoleDetectors = new BlackHoleDetector[Sessions.COUNT];
 
   private int epoch;
-  
 
   ReplySender(Transport transport, Environment environment, SessionTable sessions) {
     this.transport = transport;
@@ -149,16 +147,16 @@ final class ReplySender {
       blackHoleDetectors[session.id()].recordResend(
           session.number(), firstNumber, clock.getMonotonicNs());
       sendRuns(session, runs, startOffset, endOffset, /* confirmed= */ false);
-lossySessionIds.set(session.id());
-lossyEndTimesNs[session.id()] = clock.getMonotonicNs() + LOSSY_DURATION_NS;
+      lossySessionIds.set(session.id());
+      lossyEndTimesNs[session.id()] = clock.getMonotonicNs() + LOSSY_DURATION_NS;
     }
   }
 
   private static int getShare(int sessionId) {
-return sessionId % NodeId.GROUP_SIZE;
-}
+    return sessionId % NodeId.GROUP_SIZE;
+  }
 
-private int findPendingId(int fromId) {
+  private int findPendingId(int fromId) {
     return pendingSessionIds.nextSetBit(fromId);
   }
 
@@ -169,15 +167,21 @@ private int findPendingId(int fromId) {
       return;
     }
     ReplyRunQueue runs = session.replies().getRuns();
-    int startOffset = runs.findRunAfterSequence(runs.getStartOffset(), Math.max(startSequence, sentSequences[id]));
+    int startOffset =
+        runs.findRunAfterSequence(
+            runs.getStartOffset(), Math.max(startSequence, sentSequences[id]));
     int endOffset = runs.findRunAfterSequence(startOffset, endSequence);
-sendRuns(session, runs, startOffset, endOffset, confirmed);
-sentSequences[id] = Math.max(sentSequences[id], endSequence);
+    sendRuns(session, runs, startOffset, endOffset, confirmed);
+    sentSequences[id] = Math.max(sentSequences[id], endSequence);
     pendingSessionIds.set(id, endOffset < runs.getEndOffset());
   }
 
   private void sendRuns(
-      ClientSession session, ReplyRunQueue queue, int startOffset, int endOffset, boolean confirmed) {
+      ClientSession session,
+      ReplyRunQueue queue,
+      int startOffset,
+      int endOffset,
+      boolean confirmed) {
     Buffer runs = queue.getBuffer();
     boolean needsSmallDatagrams = blackHoleDetectors[session.id()].needsSmallDatagrams(clock);
     int maxLength =
@@ -205,13 +209,19 @@ sentSequences[id] = Math.max(sentSequences[id], endSequence);
   }
 
   private void sendMessage(
-      ClientSession session, Outbox outbox, Buffer runs, int offset, int length, boolean confirmed) {
+      ClientSession session,
+      Outbox outbox,
+      Buffer runs,
+      int offset,
+      int length,
+      boolean confirmed) {
     int headerOffset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
     header
         .wrap(outbox.getBuffer(), headerOffset)
         .sessionId(session.id())
         .sessionNumber(session.number())
-        .epoch(epoch).confirmed(Flags.encode(confirmed));
+        .epoch(epoch)
+        .confirmed(Flags.encode(confirmed));
     outbox.getBuffer().putBytes(header.limit(), runs, offset, length);
   }
 }

@@ -50,13 +50,13 @@ public final class ReplyStateMachine implements StateMachine {
   private final ReplyRunWriter run = new ReplyRunWriter();
 
   private final RecentBatches recentBatches = new RecentBatches();
-private final Environment environment;
+  private final Environment environment;
   private final FileStore store;
   private final DecisionStore decisions;
   private final SessionTable sessions;
   private final ReplyCounters counters;
-private long lastRunSequence;
-private long lastRunDigest;
+  private long lastRunSequence;
+  private long lastRunDigest;
 
   private ReplyStateMachine(
       Environment environment, FileStore store, DecisionStore decisions, SessionTable sessions) {
@@ -116,8 +116,10 @@ private long lastRunDigest;
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
     int count = 0;
     int runCount = 0;
-for (; input.next(); runCount++) { count = applyRun(input, output, stateHashes, count); }
-recentBatches.addBatch(lastRunSequence, lastRunDigest + sessions.getContentHash(), runCount);
+    for (; input.next(); runCount++) {
+      count = applyRun(input, output, stateHashes, count);
+    }
+    recentBatches.addBatch(lastRunSequence, lastRunDigest + sessions.getContentHash(), runCount);
     counters.publishCounts();
   }
 
@@ -249,7 +251,7 @@ recentBatches.addBatch(lastRunSequence, lastRunDigest + sessions.getContentHash(
   private void finishReplyRun(BatchReader input) {
     // Equal runs must prove equal digests in the earlier stages too.
     lastRunDigest = getStateHash() + input.getStreamDigest();
-lastRunSequence = input.getSequence();
+    lastRunSequence = input.getSequence();
     Buffer finished = run.finishRun(input.getRequestNumber(), lastRunSequence, lastRunDigest);
     ClientSession session = sessions.findSession(input.getSessionId());
     if (session != null) {

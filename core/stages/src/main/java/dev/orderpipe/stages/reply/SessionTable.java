@@ -65,10 +65,10 @@ final class SessionTable {
   }
 
   int getOpenCount() {
-return openIds.cardinality();
-}
+    return openIds.cardinality();
+  }
 
-@Nullable ClientSession findSession(int sessionId) {
+  @Nullable ClientSession findSession(int sessionId) {
     return sessionId < sessions.length ? sessions[sessionId] : null;
   }
 

@@ -231,6 +231,7 @@ public final class LoadRun {
     for (GatewayLoop loop : loops) {
       senders.add(
           new LoadSender(state, loop.getGateways(), routing.createCursor(senders.size()), startNs));
+      senders.getLast().skipCancelsOfRefusedOrders();
       loop.startInBackground(senders.getLast());
     }
     return startNs;

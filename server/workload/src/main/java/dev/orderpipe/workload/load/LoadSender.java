@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the generated requests of one {@link GatewayGroup} on schedule, and records their answers.
@@ -47,6 +48,8 @@ final class LoadSender implements RequestSource {
   /** The latest date that a gateway knew. A new session has none until its first status. */
   private int currentDay;
 
+  private @Nullable RefusedOrders refusedOrders;
+
   private long nextNumber;
   private long reconnectNumber;
   private boolean isReconnecting;
@@ -62,6 +65,11 @@ final class LoadSender implements RequestSource {
     factory = new RequestFactory(state.workload(), state.days());
     currentDay = state.days().getFirstDay();
     reconnectNumber = state.workload().getTraffic().storms().findNextReconnect(0);
+  }
+
+  /** Counts the cancel of an order that was refused as overloaded as refused too, unsent. */
+  void skipCancelsOfRefusedOrders() {
+    refusedOrders = new RefusedOrders();
   }
 
   @Override
@@ -144,7 +152,10 @@ final class LoadSender implements RequestSource {
       state.days().assignDays(generated, currentDay);
     }
     unresolvedCount++;
-    Reason refusal = gateway.submit(factory.createRequest(generated), number);
+    Reason refusal =
+        refusedOrders != null && refusedOrders.isCancelOfRefusedOrder(generated)
+            ? Reason.OVERLOADED
+            : gateway.submit(factory.createRequest(generated), number);
     if (refusal != null) {
       answer.setRefusal(refusal);
       recordAnswer(number, nowNs);
@@ -180,6 +191,10 @@ final class LoadSender implements RequestSource {
     unresolvedCount--;
     state.history().recordAnswer(number, answer.setTimeNs(nowNs - startNs));
     Reason reason = answer.getReason();
+    if (reason == Reason.OVERLOADED && refusedOrders != null) {
+      refusedOrders.recordRefusal(
+          generated.getNumber() == number ? generated : generated.moveTo(number));
+    }
     if (reason.outcome() != Outcome.UNKNOWN) {
       AtomicLong count = reason.hasSequence() ? decidedCount : refusedCount;
       count.setRelease(count.getPlain() + 1);

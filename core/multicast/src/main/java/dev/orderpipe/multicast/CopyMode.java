@@ -9,9 +9,7 @@ enum CopyMode {
   IMMEDIATE,
   /** The receiver has a source on its own machine, so several rounds share a packet. */
   DEFERRED,
-  /**
-   * The receiver gets the committed log from another sequencer, and only deferred marks from this.
-   */
+  /** The receiver gets the batches from another sender, and only deferred marks from this. */
   MARKS_ONLY;
 
   static CopyMode select(Transport transport, NodeId sender, NodeId receiver) {
@@ -22,6 +20,17 @@ enum CopyMode {
     return transport.isSameHost(source, receiver) && !transport.isSameHost(sender, receiver)
         ? DEFERRED
         : IMMEDIATE;
+  }
+
+  /**
+   * No answer waits for an ejected receiver, and it may be short of processor time. So other
+   * machines send it only the copy that it subscribes to, and coalesce that.
+   */
+  CopyMode adjust(boolean isSubscribed, boolean isEjected) {
+    if (this == IMMEDIATE || !isEjected) {
+      return isSubscribed ? IMMEDIATE : this;
+    }
+    return isSubscribed ? DEFERRED : MARKS_ONLY;
   }
 
   /**

@@ -81,6 +81,11 @@ public final class LinkReceiver implements Agent, MessageHandler {
         && merger.readAcceptedBatch(index, target);
   }
 
+  /** An ejected receiver subscribes to a single sender. */
+  public void setEjected(boolean isEjected) {
+    sourceMonitor.setEjected(isEjected);
+  }
+
   /** Releases the accepted batches through {@code index}. */
   public void consumeThrough(long index) {
     merger.consumeThrough(index);

@@ -40,6 +40,7 @@ public final class LinkSender implements Agent, MessageHandler {
   /** By receiver: the batch through which the stream is sent only in answer to a NAK. */
   private final long[] sentIndexes = new long[NodeId.GROUP_SIZE];
 
+  private final boolean[] isEjectedBySlot = new boolean[NodeId.GROUP_SIZE];
   private final Role receiverRole;
   private final LinkSettings settings;
   private final Transport transport;
@@ -152,8 +153,9 @@ public final class LinkSender implements Agent, MessageHandler {
     schedules[slot].subscribeUntil(endNs);
   }
 
-  /** Selects the retransmission budget of the receiver in {@code slot}. */
+  /** Selects the {@link CopyMode} and retransmission budget of the receiver in {@code slot}. */
   public void setEjected(int slot, boolean isEjected) {
+    isEjectedBySlot[slot] = isEjected;
     retransmitter.setBudget(
         slot, isEjected ? settings.ejectedRepairBytesPerSecond() : settings.repairBytesPerSecond());
   }
@@ -236,9 +238,8 @@ public final class LinkSender implements Agent, MessageHandler {
   }
 
   private CopyMode getMode(int slot, long nowNs) {
-    return schedules[slot].isSubscribed(nowNs)
-        ? CopyMode.IMMEDIATE
-        : CopyMode.select(transport, transport.getNode(), NodeId.of(receiverRole, slot));
+    return CopyMode.select(transport, transport.getNode(), NodeId.of(receiverRole, slot))
+        .adjust(schedules[slot].isSubscribed(nowNs), isEjectedBySlot[slot]);
   }
 
   /** Returns the first batch of the next packet for {@code slot}, which may not exist yet. */

@@ -21,6 +21,7 @@ final class SourceMonitor {
   private static final long MIN_LAG_NS = 1_000_000;
   private static final int MIN_SUBSCRIPTION_NS = 10_000_000;
   private static final int MAX_SUBSCRIPTION_NS = 1_000_000_000;
+  private static final long EJECTED_RENEWAL_NS = 100_000_000;
   private static final int SUBSCRIPTION_PER_LAG = 4;
   private static final long MAX_LOCAL_LAG_NS = 500_000_000;
 
@@ -49,6 +50,7 @@ final class SourceMonitor {
 
   private long sampleNs;
   private long renewalNs;
+  private boolean isEjected;
 
   // The source's latest advance, and the average time between two.
   private long sourceIndex;
@@ -57,7 +59,7 @@ final class SourceMonitor {
 
   private long saturationEndNs;
 
-  /** The sequencer that replaces the source, and the index that it must reach to stay selected. */
+  /** The sender that replaces the source, and the index that it must reach to stay selected. */
   private int substituteSlot;
 
   private long substituteIndex = Long.MAX_VALUE;
@@ -79,6 +81,14 @@ final class SourceMonitor {
   /** Discards the sample, which a rewind may have put far ahead of every sender. */
   void resetSample() {
     sampleIndex = 0;
+  }
+
+  /** An ejected receiver takes one substitute, which must outlast the stalls of a cold JVM. */
+  void setEjected(boolean isEjected) {
+    if (this.isEjected != isEjected) {
+      this.isEjected = isEjected;
+      renewalNs = 0;
+    }
   }
 
   /** Is called after the rings have taken the marks of the sender in {@code slot}. */
@@ -103,7 +113,10 @@ final class SourceMonitor {
     int durationNs =
         Math.clamp(SUBSCRIPTION_PER_LAG * lagNs, MIN_SUBSCRIPTION_NS, MAX_SUBSCRIPTION_NS);
 
-    if (senderRole == Role.SEQUENCER) {
+    if (isEjected) {
+      renewalNs = nowNs + EJECTED_RENEWAL_NS;
+      sendSubscribe(selectSubstitute(slot), MAX_SUBSCRIPTION_NS);
+    } else if (senderRole == Role.SEQUENCER) {
       // A substitute that fails too is replaced at the next renewal.
       renewalNs = nowNs + MIN_SUBSCRIPTION_NS / 2;
       sendSubscribe(selectSubstitute(slot), durationNs);

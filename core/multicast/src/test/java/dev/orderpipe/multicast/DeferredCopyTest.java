@@ -3,6 +3,10 @@ package dev.orderpipe.multicast;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.simulatedio.SimulatedPartition;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.Transport;
+import java.util.stream.IntStream;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +71,26 @@ class DeferredCopyTest {
   }
 
   @Test
+  void ejectedReceiverWithoutSourceGetsOneCoalescedCopy() {
+    TestNode receiver = pipeline.risk.getFirst();
+    pipeline.network.isolate("order-1");
+    pipeline.publishBatches(100);
+    assertThat(countReceivedPackets()).allMatch(count -> count >= 1000);
+
+    pipeline.order.forEach(node -> node.sender.setEjected(0, true));
+    receiver.receiver.setEjected(true);
+    pipeline.publishBatches(2000, TWO_HOPS);
+    long nakCount = receiver.getMetric("link_sent_naks_total");
+
+    // The stream lasts 250 ms, so the marks alone take up to 180 packets.
+    assertThat(countReceivedPackets())
+        .anyMatch(count -> count <= 180)
+        .allMatch(count -> count < 1000);
+    assertThat(receiver.getMetric("link_sent_naks_total")).isEqualTo(nakCount);
+    assertThat(receiver.inputDigests).hasSizeGreaterThan(order.outputDigests.size() - 20);
+  }
+
+  @Test
   void keepsALocalSourceThatLagsUntilItStops() {
     for (int i = 0; i < 100; i++) {
       if (i % 2 == 0) {
@@ -105,6 +129,17 @@ class DeferredCopyTest {
         .containsExactly(true, false, false);
     assertThat(pipeline.risk.subList(1, 3))
         .allMatch(node -> node.inputDigests.equals(pipeline.order.getLast().outputDigests));
+  }
+
+  /** Returns the packets that the first risk replica receives from a peer of its source. */
+  private List<Long> countReceivedPackets() {
+    Transport transport = pipeline.risk.getFirst().transport;
+    List<NodeId> senders = NodeId.getGroup(Role.ORDER).subList(1, 3);
+    List<Long> initialCounts = senders.stream().map(transport::getReceivedCount).toList();
+    pipeline.publishBatches(1000, TWO_HOPS.dividedBy(4));
+    return IntStream.range(0, senders.size())
+        .mapToObj(i -> transport.getReceivedCount(senders.get(i)) - initialCounts.get(i))
+        .toList();
   }
 
   private long countSubscriptions() {

@@ -34,6 +34,7 @@ final class LinkOutput implements StageOutput {
         new LinkSender(
             context.environment(), context.transport(), downstream, context.settings().link());
     sender.reset(view.getEpoch(), start.index(), start.outputDigest());
+    updateEjections();
   }
 
   @Override
@@ -63,11 +64,10 @@ final class LinkOutput implements StageOutput {
 
   @Override
   public void onMessage(Sender source, MessageType type, Buffer buffer, int offset, int length) {
-    NodeId node = source.getNode();
-    if (node != null && node.role() == downstream) {
-      sender.setEjected(node.slot(), view.isEjected(node));
-      sender.onMessage(source, type, buffer, offset, length);
+    if (type == MessageType.CLUSTER_STATE) {
+      updateEjections();
     }
+    sender.onMessage(source, type, buffer, offset, length);
   }
 
   @Override
@@ -88,5 +88,11 @@ final class LinkOutput implements StageOutput {
   @Override
   public void close() {
     sender.close();
+  }
+
+  private void updateEjections() {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      sender.setEjected(slot, view.isEjected(NodeId.of(downstream, slot)));
+    }
   }
 }

@@ -132,6 +132,7 @@ public final class ReplicaService implements NodeService {
     diverged |=
         running != null && clusterState.divergedNonces(context.self().index()) == stateNonce;
     view.updateFrom(clusterState);
+    link.setEjected(view.isEjected(context.self()));
     pinned.recordAnnouncement(slot, clusterState.stableIndex(), clusterState.fallbackIndex());
     throttle.recordSequence(
         clusterState.lastSequence(), context.environment().getClock().getMonotonicNs());

@@ -32,6 +32,7 @@ public final class Checkpointer {
   private final AtomicLong skippedCheckpoints;
   private final AtomicLong failedCheckpoints;
   private final AtomicLong durationMicros;
+  private final AtomicLong captureMicros;
   private final AtomicLong timestampSeconds;
   private CheckpointId durableCheckpoint;
   private List<StoredFile> durableFiles;
@@ -55,6 +56,7 @@ public final class Checkpointer {
     skippedCheckpoints = metrics.register("replica_skipped_checkpoints_total");
     failedCheckpoints = metrics.register("replica_failed_checkpoints_total");
     durationMicros = metrics.register("replica_checkpoint_duration_microseconds");
+    captureMicros = metrics.register("replica_checkpoint_capture_microseconds");
     timestampSeconds = metrics.register("replica_checkpoint_timestamp_seconds");
   }
 
@@ -72,6 +74,7 @@ public final class Checkpointer {
     machine.writeSnapshot(
         files -> writeManifest(new Manifest(position, stateHash, files)),
         failure -> onFailure(position, failure));
+    captureMicros.set(TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNs() - startNs));
   }
 
   /** Returns the newest checkpoint on disk that this state wrote or was loaded from. */

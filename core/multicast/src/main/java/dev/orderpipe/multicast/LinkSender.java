@@ -29,6 +29,9 @@ public final class LinkSender implements Agent, MessageHandler {
 
   private static final long RING_RELEASE_DELAY_NS = 30_000_000_000L;
 
+  /** A third of the time that a {@link RingSizer} covers, so that a repair outruns the stream. */
+  private static final int RING_REPAIR_SECONDS = 2;
+
   private final Buffer message;
   private final BatchEncoder batch = new BatchEncoder();
   private final MarksEncoder marks = new MarksEncoder();
@@ -128,9 +131,13 @@ public final class LinkSender implements Agent, MessageHandler {
     Arrays.fill(sentIndexes, highestIndex);
   }
 
-  /** Raises the ring's capacity to {@code bytes}, but not beyond {@code maxRingBytes}. */
+  /**
+   * Raises the ring's capacity to {@code bytes}, but not beyond {@code maxRingBytes}, and the
+   * retransmission budgets with it.
+   */
   public void growRing(long bytes) {
     allocator.growCapacity(Math.min(bytes, settings.maxRingBytes()));
+    retransmitter.raiseMinBudget(bytes / RING_REPAIR_SECONDS);
   }
 
   /** Removes the batches before {@code index} from the ring. */

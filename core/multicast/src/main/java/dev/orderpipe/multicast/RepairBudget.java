@@ -17,9 +17,10 @@ final class RepairBudget {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  void refill(long nowNs) {
+  void refill(long minBytesPerSecond, long nowNs) {
     double elapsedSeconds = (nowNs - refillTimeNs) / 1e9;
-    availableBytes = Math.min(BURST_BYTES, availableBytes + elapsedSeconds * bytesPerSecond);
+    double addedBytes = elapsedSeconds * Math.max(minBytesPerSecond, bytesPerSecond);
+    availableBytes = Math.min(BURST_BYTES, availableBytes + addedBytes);
     refillTimeNs = nowNs;
   }
 

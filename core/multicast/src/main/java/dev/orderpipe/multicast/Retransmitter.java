@@ -20,6 +20,7 @@ final class Retransmitter {
   private final BatchWindow ring;
   private final AtomicLong retransmittedBatches;
   private final AtomicLong throttledNaks;
+  private long minBytesPerSecond;
 
   Retransmitter(
       Environment environment, Transport transport, BatchWindow ring, long bytesPerSecond) {
@@ -35,10 +36,14 @@ final class Retransmitter {
     budgets[slot].setBytesPerSecond(bytesPerSecond);
   }
 
+  void raiseMinBudget(long bytesPerSecond) {
+    minBytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond);
+  }
+
   void answerNak(NodeId receiver, NakDecoder nak) {
     Outbox outbox = transport.getOutbox(receiver);
     RepairBudget budget = budgets[receiver.slot()];
-    budget.refill(clock.getMonotonicNs());
+    budget.refill(minBytesPerSecond, clock.getMonotonicNs());
     int batchCount = appendBatches(nak, budget, outbox);
     if (batchCount > 0) {
       int offset = outbox.claim(MessageType.REPAIR_END, RepairEndEncoder.BLOCK_LENGTH);

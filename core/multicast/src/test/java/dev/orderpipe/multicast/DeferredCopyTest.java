@@ -2,13 +2,13 @@ package dev.orderpipe.multicast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.simulatedio.SimulatedPartition;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.Transport;
-import java.util.stream.IntStream;
+import dev.orderpipe.simulatedio.SimulatedPartition;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -94,6 +94,17 @@ class LinkRepairTest {
   }
 
   @Test
+  void repairOutrunsAStreamThatExceedsTheConfiguredBudget() {
+    pipeline = new TestPipeline(1, new LinkSettings(8 << 20, 8 << 20, 8192, 1 << 10, 1 << 10));
+    pipeline.order.forEach(node -> node.sender.growRing(64 << 20));
+    pipeline.network.isolate("risk-1");
+    pipeline.publishBatches(2000);
+    pipeline.network.heal();
+    pipeline.publishBatches(1000);
+    assertThat(pipeline.risk.getFirst().inputDigests).hasSizeGreaterThan(2990);
+  }
+
+  @Test
   void requestsFewBatchesTwiceOnSlowPath() {
     pipeline.network.isolate("risk-1");
     pipeline.publishBatches(4000);

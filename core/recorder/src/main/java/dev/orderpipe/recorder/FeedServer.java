@@ -34,7 +34,9 @@ final class FeedServer implements Network.BulkHandler {
   /** A standby site is far away, so it needs long answers. One more block must fit a message. */
   private static final int RANGE_RESPONSE_BYTES = 3 << 19;
 
-  /** Limits a subscriber's reads of the files to less than 100 MB/s, while requests arrive. */
+  /**
+   * Limits a subscriber's reads of the files to 100 MB/s while requests arrive, but no refill's.
+   */
   private static final long PAUSE_NS_PER_BYTE = 10;
 
   /** A subscriber that is at most this many records behind counts as up to date. */
@@ -245,7 +247,7 @@ final class FeedServer implements Network.BulkHandler {
       files.reportSuspectFile(file);
       throw e;
     }
-    if (!progress.isIdle()) {
+    if (!progress.isIdle() && extent.lastSequence() == Long.MAX_VALUE) {
       files.getDisk().pause(response.getLength() * PAUSE_NS_PER_BYTE);
     }
     return true;

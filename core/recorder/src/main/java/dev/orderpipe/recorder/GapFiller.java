@@ -97,9 +97,10 @@ public final class GapFiller {
   private @Nullable BlockCursor fetchEntries(NodeId peer, RecordStore.Gap gap) {
     try {
       FeedClient.Answer answer =
-          client.fetchEntries(slots.getAddress(peer), gap.firstSequence(), 0);
+          client.fetchRange(slots.getAddress(peer), gap.firstSequence(), gap.lastSequence());
       if (answer.status() == FetchStatus.ABSENT && answer.nextSequence() <= gap.lastSequence()) {
-        answer = client.fetchEntries(slots.getAddress(peer), answer.nextSequence(), 0);
+        answer =
+            client.fetchRange(slots.getAddress(peer), answer.nextSequence(), gap.lastSequence());
       }
       if (answer.status() == FetchStatus.ABSENT && answer.nextSequence() > gap.lastSequence()) {
         absenceCounts.merge(gap, 1, Integer::sum);

@@ -20,11 +20,10 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private static final Logger LOG = LoggerFactory.getLogger(RecordMaintenance.class);
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** Limits a refill to about 65 MB/s, and the first verification to 160 MB/s. */
+  /** Limits a refill to 390 MB/s, and the first verification to 160 MB/s. */
   private static final long MIN_REPAIR_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** Spaces deletions, and the steps of a repair that a slow link or disk prolongs. */
-  private static final long BUSY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long DELETION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long LIMITS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -207,14 +206,10 @@ final class RecordMaintenance implements Agent, Worker.Job {
     deadlineNs = startNs + computeIntervalNs();
   }
 
-  /** A repair leaves half of the time to the stream, unless its steps are slow anyway. */
   private long computeIntervalNs() {
     if (hasDiscardedFile) {
-      return BUSY_INTERVAL_NS;
+      return DELETION_INTERVAL_NS;
     }
-    long stepNs = context.environment().getClock().getMonotonicNs() - startNs;
-    return hasProgressed
-        ? Math.clamp(2 * stepNs, MIN_REPAIR_INTERVAL_NS, BUSY_INTERVAL_NS)
-        : INTERVAL_NS;
+    return hasProgressed ? MIN_REPAIR_INTERVAL_NS : INTERVAL_NS;
   }
 }

@@ -22,12 +22,15 @@ import dev.orderpipe.sequencer.AuditRecord;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a sequencer's audit record, and serves the feed from it. It runs on the sequencer's polling
  * thread, which only copies entries and sends the live streams; docs/audit.md describes the design.
  */
 public final class Recorder implements Agent, AuditRecord, MessageHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
   static final String FAILURE_METRIC = "audit_failures_total";
 
   /** An eighth of a reply replica's memory for decisions, which only a sync frees. */
@@ -147,7 +150,10 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     lag.addSample(commitIndex, nowNs);
     boolean hasEnd = isConnected && !isFailing && lag.isCurrent(open.store().getLastIndex());
     completeGauge.set(hasEnd && maintenance.isVerified() && maintenance.isGapless() ? 1 : 0);
-    wasRefilled |= isConnected && isRefilled();
+    if (!wasRefilled && isConnected && isRefilled()) {
+      wasRefilled = true;
+      LOG.info("The audit record has the peers' rows through checkpoint {}", stableIndex);
+    }
   }
 
   @Override

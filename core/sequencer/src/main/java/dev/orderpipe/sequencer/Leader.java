@@ -7,7 +7,6 @@ import dev.orderpipe.control.policy.ConfigurePolicy;
 import dev.orderpipe.control.policy.MembershipPolicy;
 import dev.orderpipe.control.policy.OpenOrderLimitPolicy;
 import dev.orderpipe.control.policy.Policy;
-import dev.orderpipe.control.policy.RejoinDetector;
 import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.control.policy.TradingDayPolicy;
 import dev.orderpipe.control.policy.UndatedIdLimitPolicy;
@@ -34,7 +33,6 @@ import java.util.List;
 final class Leader implements LogAppender {
   private final List<Policy> policies = new ArrayList<>();
 
-  private final RejoinDetector rejoins = new RejoinDetector();
   private final ReplicatedLog log;
   private final ClusterMonitor monitor;
   private final Stamper stamper;
@@ -86,9 +84,6 @@ final class Leader implements LogAppender {
   public void reviewCluster() {
     reviewPending = !monitor.isIsolated();
     intake.expireSessions();
-    batching.setRejoining(
-        rejoins.pollRejoining(
-            stamper.getState().getMembership(), monitor, monitor.getObservedNs()));
   }
 
   @Override

@@ -48,9 +48,6 @@ public final class BatchController {
   private static final int SMOOTHING_DIVISOR = 16;
   private static final long CONGESTION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(35);
 
-  /** Uncompiled code cannot receive back-to-back rounds; see journal/restart-compilation.md. */
-  static final long REJOIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
-
   private final Intervals intervals;
   private final Clock clock;
   private final AtomicLong intervalNs;
@@ -64,7 +61,6 @@ public final class BatchController {
   private long commitIndex;
   private long lastRoundNs;
   private int lastSessionId;
-  private boolean isRejoining;
 
   // The requests that have arrived since the leader's queues were last empty.
   private long queuedBytes;
@@ -132,11 +128,6 @@ public final class BatchController {
     updateInterval();
   }
 
-  /** Spaces rounds that are not full while a restarted node catches up. */
-  public void setRejoining(boolean isRejoining) {
-    this.isRejoining = isRejoining;
-  }
-
   /** Returns the time until which the queued requests should accumulate. */
   public long getNextRoundNs() {
     long minIntervalNs = queuedBytes < SPARSE_ROUND_BYTES ? intervals.sparse().toNanos() : 0;
@@ -159,9 +150,7 @@ public final class BatchController {
 
   private void updateInterval() {
     long pacedNs = INTERVAL_PER_DELAY * (getMedianDelayNs() - UNLOADED_DELAY_NS);
-    long minNs = isRejoining ? REJOIN_INTERVAL_NS : 0;
-    intervalNs.setRelease(
-        Math.max(MIN_INTERVAL_NS, Math.min(Math.max(pacedNs, minNs), intervals.max().toNanos())));
+    intervalNs.setRelease(Math.max(MIN_INTERVAL_NS, Math.min(pacedNs, intervals.max().toNanos())));
   }
 
   private long getMedianDelayNs() {

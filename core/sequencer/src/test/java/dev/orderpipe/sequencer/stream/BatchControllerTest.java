@@ -36,16 +36,6 @@ class BatchControllerTest {
   }
 
   @Test
-  void spacesRoundsOnlyWhileANodeRejoins() {
-    controller.setRejoining(true);
-    runRounds(1, DELAY, 0);
-    assertThat(measureIntervalNs()).isEqualTo(BatchController.REJOIN_INTERVAL_NS);
-    controller.setRejoining(false);
-    runRounds(1, DELAY, 0);
-    assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
-  }
-
-  @Test
   void ignoresSlowestReplica() {
     runRounds(SETTLING_ROUND_COUNT, DELAY, 1);
 

@@ -83,8 +83,11 @@ groups:
         expr: >-
           orderpipe_risk_accounts > 0.8 * orderpipe_risk_max_accounts
           or orderpipe_risk_controls > 0.8 * orderpipe_risk_max_controls
-          or orderpipe_risk_client_kill_switches > 0.8 * orderpipe_risk_max_client_kill_switches
-          or orderpipe_risk_long_symbols > 0.8 * orderpipe_risk_max_long_symbols
+          or orderpipe_risk_client_controls > 0.8 * orderpipe_risk_max_client_controls
+          or orderpipe_risk_positions > 0.8 * orderpipe_risk_max_positions
+          or orderpipe_risk_replaces > 0.8 * orderpipe_risk_max_replaces
+          or orderpipe_risk_groups > 0.8 * orderpipe_risk_max_groups
+          or orderpipe_risk_instruments > 0.8 * orderpipe_risk_max_instruments
           or orderpipe_risk_fill_totals > 0.8 * orderpipe_risk_max_fill_totals
         for: 1m
         labels: {severity: warning}

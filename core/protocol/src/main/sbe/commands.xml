@@ -11,6 +11,23 @@
     <field name="account" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Like AccountQuery, for an OrderPage. cursor is 0, or the nextCursor of the previous page. -->
+  <sbe:message name="OpenOrdersQuery" id="120">
+    <field name="account" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- Like OpenOrdersQuery, for a PositionPage. -->
+  <sbe:message name="PositionsQuery" id="121">
+    <field name="account" id="1" type="int64"/>
+    <field name="cursor" id="2" type="int64"/>
+  </sbe:message>
+
+  <!-- The risk stage emits InstrumentState, or NOT_FOUND without a listing and a price. -->
+  <sbe:message name="InstrumentQuery" id="122">
+    <data name="symbol" id="1" type="Ascii"/>
+  </sbe:message>
+
   <!-- The order stage copies a valid one. The price is positive; see Prices. -->
   <sbe:message name="ReferencePrice" id="100">
     <field name="price" id="1" type="int64"/>

@@ -46,11 +46,14 @@
     <field name="exposure" id="2" type="int64"/>
     <field name="filledExposure" id="3" type="int64"/>
     <field name="openOrderCount" id="4" type="int32"/>
+    <field name="accountType" id="5" type="uint8"/>
+    <field name="status" id="6" type="uint8"/>
   </sbe:message>
 
   <!-- Unless the order is open, the risk stage assumes that the request at sequence is an accepted
        order. The reply stage knows, and corrects the answer. orderDay is the epoch day as sent.
-       filledQuantity is CancelDecisions.NOT_STORED if the totals are unknown. -->
+       filledQuantity is CancelDecisions.NOT_STORED if the totals are unknown. filledValue has
+       the form of a price. -->
   <sbe:message name="OrderState" id="53">
     <field name="sequence" id="1" type="int64"/>
     <field name="orderDay" id="2" type="uint16"/>
@@ -61,8 +64,41 @@
     <field name="openQuantity" id="7" type="int64"/>
     <field name="filledQuantity" id="8" type="int64"/>
     <field name="filledValue" id="9" type="int64"/>
+    <field name="variant" id="11" type="uint8" description="See RequestVariants"/>
+    <field name="isNamedByReplace" id="13" type="int8"/>
+    <field name="pendingOpenQuantity" id="14" type="int64"/>
+    <field name="pendingPrice" id="15" type="int64"/>
     <data name="symbol" id="10" type="Ascii"/>
   </sbe:message>
+
+  <!-- The bodies of OrderState records follow. nextCursor is 0 in the last page. -->
+  <sbe:message name="OrderPage" id="123">
+    <field name="nextCursor" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Like OrderPage, with the bodies of PositionState. -->
+  <sbe:message name="PositionPage" id="124">
+    <field name="nextCursor" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="PositionState" id="125">
+    <field name="quantity" id="1" type="int64"/>
+    <field name="claimedQuantity" id="2" type="int64"/>
+    <field name="collateral" id="3" type="int64"/>
+    <field name="isShort" id="4" type="int8"/>
+    <data name="symbol" id="5" type="Ascii"/>
+  </sbe:message>
+
+  <sbe:message name="InstrumentState" id="126">
+    <field name="referencePrice" id="1" type="int64"/>
+    <field name="priceTimeMicros" id="2" type="int64"/>
+    <field name="multiplier" id="3" type="int32"/>
+    <field name="status" id="4" type="InstrumentStatus"/>
+    <field name="isListed" id="5" type="int8"/>
+    <field name="isShortable" id="6" type="int8"/>
+    <field name="isFresh" id="7" type="int8"/>
+  </sbe:message>
+  <!-- A limit of 0 is not set, except that maxExposure is then -1. -->
   <sbe:message name="ControlState" id="54">
     <field name="nextCursor" id="1" type="int64"/>
     <field name="scope" id="2" type="KillScope"/>
@@ -70,6 +106,13 @@
     <field name="engaged" id="4" type="int8"/>
     <field name="maxQuantity" id="5" type="int64"/>
     <field name="maxValue" id="6" type="int64"/>
+    <field name="collarBasisPoints" id="8" type="int16"/>
+    <field name="maxDuplicates" id="9" type="int16"/>
+    <field name="maxExposure" id="10" type="int64"/>
+    <field name="exposure" id="11" type="int64"/>
+    <field name="ordersPerSecond" id="12" type="int32"/>
+    <field name="venueConfirmation" id="13" type="int8"/>
+    <field name="maxPriceAgeMillis" id="14" type="int32"/>
     <data name="client" id="7" type="Ascii"/>
   </sbe:message>
 

@@ -40,6 +40,7 @@
     <validValue name="GATEWAY">2</validValue>
     <validValue name="ACCOUNT">3</validValue>
     <validValue name="CLIENT">4</validValue>
+    <validValue name="GROUP" description="Only in a ControlState: it has no kill switch">5</validValue>
   </enum>
   <enum name="EjectionCause" encodingType="uint8">
     <validValue name="NONE">0</validValue>

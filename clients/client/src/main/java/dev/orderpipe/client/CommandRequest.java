@@ -54,6 +54,14 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
     return finishRecord(RecordType.REFERENCE_PRICE, endOffset - BODY_OFFSET, 0);
   }
 
+  /**
+   * Makes this a query for {@link Result#getInstrument} in one partition. Any gateway may send it.
+   */
+  public Request setInstrumentQuery(CharSequence symbol) {
+    int endOffset = symbolArgument.convertText(symbol).encodeTo(record, BODY_OFFSET);
+    return finishRecord(RecordType.INSTRUMENT_QUERY, endOffset - BODY_OFFSET, 0);
+  }
+
   /** Makes this the audit's row for an order that the gateway has rejected by itself. */
   public Request setGatewayRejection(GatewayRejection rejection) {
     GatewayRejectionEncoder target = new GatewayRejectionEncoder().wrap(record, BODY_OFFSET);

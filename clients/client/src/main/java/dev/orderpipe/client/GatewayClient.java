@@ -5,6 +5,7 @@ import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Partitions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -83,6 +84,27 @@ public final class GatewayClient implements AutoCloseable {
             .toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Reads all pages of the account's open orders, and returns them by sequence number. The future
+   * fails with a {@link QueryException} if a page is not accepted.
+   */
+  public CompletableFuture<List<OrderState>> listOpenOrders(long account) {
+    return new PageReader<>(
+            cursor -> submit(new Request().setOpenOrdersQuery(account, cursor)),
+            Result::getOpenOrders,
+            Comparator.comparingLong(OrderState::sequence))
+        .readAllPages();
+  }
+
+  /** Like {@link #listOpenOrders}, for its positions by symbol. A long one precedes a short one. */
+  public CompletableFuture<List<Position>> listPositions(long account) {
+    return new PageReader<>(
+            cursor -> submit(new Request().setPositionsQuery(account, cursor)),
+            Result::getPositions,
+            Comparator.comparing(Position::symbol).thenComparing(Position::isShort))
+        .readAllPages();
   }
 
   /** Returns whether every partition has an open session and accepts at least cancels. */

@@ -2,15 +2,26 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ControlStateDecoder;
+import dev.orderpipe.protocol.record.InstrumentStateDecoder;
+import dev.orderpipe.protocol.record.OrderPageDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.PositionPageDecoder;
+import dev.orderpipe.protocol.record.PositionStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.Side;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** Decodes the record that a reply carries beside its reason. */
@@ -34,6 +45,10 @@ final class ReplyDetails {
         result.setFillTotals(
             CancelDecisions.getFilledQuantity(buffer, offset),
             CancelDecisions.getFilledValue(buffer, offset));
+        result.setOrderVersion(
+            CancelDecisions.getOpenQuantity(buffer, offset),
+            CancelDecisions.getPrice(buffer, offset),
+            CancelDecisions.isNamedByReplace(buffer, offset));
       }
       case ACCOUNT_STATE -> {
         account.wrap(buffer, offset, length, VERSION);
@@ -42,11 +57,14 @@ final class ReplyDetails {
             account.exposure(),
             account.openOrderCount(),
             account.filledExposure());
+        result.setAccountKind(
+            AccountType.get(account.accountType()), AccountStatus.get(account.status()));
       }
-      case ORDER_STATE -> {
-        order.wrap(buffer, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION);
-        result.setOrderState(decodeOrderState());
-      }
+      case ORDER_STATE -> result.setOrderState(decodeOrderState(buffer, offset));
+      case ORDER_PAGE -> result.setOpenOrders(decodeOrderPage(buffer, offset, offset + length));
+      case POSITION_PAGE ->
+          result.setPositions(decodePositionPage(buffer, offset, offset + length));
+      case INSTRUMENT_STATE -> result.setInstrument(decodeInstrument(buffer, offset));
       case CONTROL_STATE -> {
         control.wrap(buffer, offset, ControlStateDecoder.BLOCK_LENGTH, VERSION);
         result.setControl(decodeControl());
@@ -55,10 +73,56 @@ final class ReplyDetails {
     }
   }
 
-  private OrderState decodeOrderState() {
+  private Page<OrderState> decodeOrderPage(Buffer buffer, int offset, int endOffset) {
+    List<OrderState> entries = new ArrayList<>();
+    for (int next = offset + OrderPageDecoder.BLOCK_LENGTH;
+        next < endOffset;
+        next = order.limit()) {
+      entries.add(decodeOrderState(buffer, next));
+    }
+    return new Page<>(
+        entries, buffer.getLong(offset + OrderPageDecoder.nextCursorEncodingOffset()));
+  }
+
+  private static Page<Position> decodePositionPage(Buffer buffer, int offset, int endOffset) {
+    List<Position> entries = new ArrayList<>();
+    PositionStateDecoder position = new PositionStateDecoder();
+    for (int next = offset + PositionPageDecoder.BLOCK_LENGTH;
+        next < endOffset;
+        next = position.limit()) {
+      position.wrap(buffer, next, PositionStateDecoder.BLOCK_LENGTH, VERSION);
+      entries.add(
+          new Position(
+              position.symbol(),
+              position.isShort() != 0,
+              Quantities.toDecimal(position.quantity()),
+              Quantities.toDecimal(position.claimedQuantity()),
+              position.collateral()));
+    }
+    return new Page<>(
+        entries, buffer.getLong(offset + PositionPageDecoder.nextCursorEncodingOffset()));
+  }
+
+  private static Instrument decodeInstrument(Buffer buffer, int offset) {
+    InstrumentStateDecoder state =
+        new InstrumentStateDecoder()
+            .wrap(buffer, offset, InstrumentStateDecoder.BLOCK_LENGTH, VERSION);
+    return new Instrument(
+        state.isListed() != 0,
+        state.status(),
+        state.multiplier(),
+        state.isShortable() != 0,
+        state.referencePrice() == 0 ? null : Prices.toDecimal(state.referencePrice()),
+        state.priceTimeMicros(),
+        state.isFresh() != 0);
+  }
+
+  private OrderState decodeOrderState(Buffer buffer, int offset) {
+    order.wrap(buffer, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION);
     String symbol = order.symbol();
+    OrderStatus status = OrderStatus.fromCode(order.status());
     return new OrderState(
-        OrderStatus.fromCode(order.status()),
+        status,
         order.sequence(),
         TradingDays.fromEpochDay(order.orderDay()),
         Objects.requireNonNull(Reason.fromCode(order.decision())),
@@ -67,7 +131,12 @@ final class ReplyDetails {
         order.price(),
         order.openQuantity(),
         order.filledQuantity(),
-        order.filledValue());
+        order.filledValue(),
+        status.isOpen() ? RequestVariants.getOrderType(order.variant()) : null,
+        status.isOpen() ? RequestVariants.getTimeInForce(order.variant()) : null,
+        order.isNamedByReplace() != 0,
+        order.pendingOpenQuantity(),
+        order.pendingPrice());
   }
 
   private Control decodeControl() {
@@ -78,6 +147,13 @@ final class ReplyDetails {
         control.client(),
         control.engaged() != 0,
         control.maxQuantity(),
-        control.maxValue());
+        control.maxValue(),
+        control.collarBasisPoints(),
+        control.maxDuplicates(),
+        control.maxExposure(),
+        control.exposure(),
+        control.ordersPerSecond(),
+        control.venueConfirmation() != 0,
+        control.maxPriceAgeMillis());
   }
 }

@@ -13,8 +13,10 @@ import dev.orderpipe.protocol.record.AccountQueryEncoder;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.OpenOrdersQueryEncoder;
 import dev.orderpipe.protocol.record.OrderCapacity;
 import dev.orderpipe.protocol.record.OrderType;
+import dev.orderpipe.protocol.record.PositionsQueryEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RejectSubject;
 import dev.orderpipe.protocol.record.RequestEncoder;
@@ -279,6 +281,23 @@ public final class Request extends CommandRequest {
   public Request setAccountQuery(long account) {
     accountQuery.account(account);
     return finishRecord(RecordType.ACCOUNT_QUERY, accountQuery.encodedLength(), account);
+  }
+
+  /**
+   * Makes this a query for {@link Result#getOpenOrders}. {@link GatewayClient#listOpenOrders} reads
+   * all pages.
+   *
+   * @param cursor 0, or the {@link Page#nextCursor} of the previous result
+   */
+  public Request setOpenOrdersQuery(long account, long cursor) {
+    new OpenOrdersQueryEncoder().wrap(record, BODY_OFFSET).account(account).cursor(cursor);
+    return finishRecord(RecordType.OPEN_ORDERS_QUERY, OpenOrdersQueryEncoder.BLOCK_LENGTH, account);
+  }
+
+  /** Like {@link #setOpenOrdersQuery}, for {@link Result#getPositions}. */
+  public Request setPositionsQuery(long account, long cursor) {
+    new PositionsQueryEncoder().wrap(record, BODY_OFFSET).account(account).cursor(cursor);
+    return finishRecord(RecordType.POSITIONS_QUERY, PositionsQueryEncoder.BLOCK_LENGTH, account);
   }
 
   /**

@@ -74,6 +74,8 @@ public abstract sealed class RequestRecord permits CommandRequest {
 
   private boolean isPartitionWideCommand() {
     return account == 0
-        && (type.getSender() == RecordType.Sender.OPERATOR || type == RecordType.REFERENCE_PRICE);
+        && (type.getSender() == RecordType.Sender.OPERATOR
+            || type == RecordType.REFERENCE_PRICE
+            || type == RecordType.INSTRUMENT_QUERY);
   }
 }

@@ -1,7 +1,11 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,14 @@ public final class Result {
   private long filledValue;
   private @Nullable OrderState orderState;
   private @Nullable Control control;
+  private long openQuantity;
+  private long price;
+  private boolean isNamedByReplace;
+  private @Nullable AccountType accountType;
+  private @Nullable AccountStatus accountStatus;
+  private @Nullable Page<OrderState> openOrders;
+  private @Nullable Page<Position> positions;
+  private @Nullable Instrument instrument;
 
   Result() {}
 
@@ -88,20 +100,63 @@ public final class Result {
     return openOrderCount;
   }
 
+  /** Returns the type that an accepted account query found; otherwise null. */
+  public @Nullable AccountType getAccountType() {
+    return accountType;
+  }
+
+  public @Nullable AccountStatus getAccountStatus() {
+    return accountStatus;
+  }
+
   /**
-   * Returns the filled quantity, or {@link #NOT_STORED}, of the order that this attempt cancelled;
-   * otherwise 0, also for a duplicate.
+   * Returns the filled quantity, or {@link #NOT_STORED}, of the order whose cancel or replace this
+   * attempt got accepted; otherwise 0, also for a duplicate.
+   *
+   * @throws IllegalStateException if it has a fraction
    */
   public long getFilledQuantity() {
+    return filledQuantity == NOT_STORED ? NOT_STORED : Quantities.toUnits(filledQuantity);
+  }
+
+  /** Like {@link #getFilledQuantity}, in the form of {@link Quantities}. */
+  public long getPackedFilledQuantity() {
     return filledQuantity;
   }
 
-  /** Returns the sum of quantity times price over the fills of {@link #getFilledQuantity}. */
+  /**
+   * Returns the sum of quantity times price over the same fills, without a multiplier.
+   *
+   * @throws IllegalStateException if it has more than 4 decimals
+   */
   public long getFilledValue() {
+    return Prices.toUnits(filledValue);
+  }
+
+  /** Like {@link #getFilledValue}, in the form of {@link Prices}. */
+  public long getPackedFilledValue() {
     return filledValue;
   }
 
-  /** Returns the trading day with which the order that this attempt cancelled was sent. */
+  /**
+   * Returns the open quantity of that order's version that is now in effect; see {@link
+   * Quantities}.
+   */
+  public long getPackedOpenQuantity() {
+    return openQuantity;
+  }
+
+  /** Returns that version's limit, unless a cancel has closed it; see {@link Prices}. */
+  public long getPackedPrice() {
+    return price;
+  }
+
+  /** Returns whether the request named that order by the ID of a replace, and not by its own. */
+  public boolean isNamedByReplace() {
+    return isNamedByReplace;
+  }
+
+  /** Returns the trading day with which that order was sent. */
   public int getOrderDay() {
     return orderDay;
   }
@@ -116,6 +171,21 @@ public final class Result {
     return control;
   }
 
+  /** Returns what an accepted query of open orders found; otherwise null. */
+  public @Nullable Page<OrderState> getOpenOrders() {
+    return openOrders;
+  }
+
+  /** Returns what an accepted query of positions found; otherwise null. */
+  public @Nullable Page<Position> getPositions() {
+    return positions;
+  }
+
+  /** Returns what an accepted instrument query found; otherwise null. */
+  public @Nullable Instrument getInstrument() {
+    return instrument;
+  }
+
   public Result copy() {
     Result copy = new Result().reset(reason, partition, tradingDay);
     copy.setDecision(sequence, duplicate);
@@ -124,6 +194,11 @@ public final class Result {
     copy.orderDay = orderDay;
     copy.orderState = orderState;
     copy.control = control;
+    copy.setOrderVersion(openQuantity, price, isNamedByReplace);
+    copy.setAccountKind(accountType, accountStatus);
+    copy.openOrders = openOrders;
+    copy.positions = positions;
+    copy.instrument = instrument;
     return copy;
   }
 
@@ -143,6 +218,11 @@ public final class Result {
     setFillTotals(0, 0);
     orderState = null;
     control = null;
+    setOrderVersion(0, 0, /* isNamedByReplace= */ false);
+    setAccountKind(null, null);
+    openOrders = null;
+    positions = null;
+    instrument = null;
     return this;
   }
 
@@ -162,6 +242,29 @@ public final class Result {
 
   void setOrderState(OrderState orderState) {
     this.orderState = orderState;
+  }
+
+  void setOrderVersion(long openQuantity, long price, boolean isNamedByReplace) {
+    this.openQuantity = openQuantity;
+    this.price = price;
+    this.isNamedByReplace = isNamedByReplace;
+  }
+
+  void setAccountKind(@Nullable AccountType type, @Nullable AccountStatus status) {
+    accountType = type;
+    accountStatus = status;
+  }
+
+  void setOpenOrders(Page<OrderState> openOrders) {
+    this.openOrders = openOrders;
+  }
+
+  void setPositions(Page<Position> positions) {
+    this.positions = positions;
+  }
+
+  void setInstrument(Instrument instrument) {
+    this.instrument = instrument;
   }
 
   void setControl(Control control) {

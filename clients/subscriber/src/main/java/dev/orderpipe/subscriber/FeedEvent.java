@@ -129,7 +129,7 @@ public final class FeedEvent {
 
           case ACCOUNT -> orderAccount == account;
           case CLIENT -> orderClient.equals(client);
-          case GATEWAY, NULL_VAL -> false;
+          case GATEWAY, GROUP, NULL_VAL -> false;
         };
   }
 

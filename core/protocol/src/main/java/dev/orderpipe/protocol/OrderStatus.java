@@ -11,7 +11,12 @@ public enum OrderStatus {
   CANCELLED(4),
   REJECTED(5),
   /** It was accepted and is not open, and the cause is no longer stored. */
-  CLOSED(6);
+  CLOSED(6),
+  /** It is open, and the venue has yet to answer a cancel or a recall. */
+  PENDING_CANCEL(7),
+  PENDING_REPLACE(8);
+
+  private static final OrderStatus[] VALUES = values();
 
   private final byte code;
 
@@ -20,12 +25,19 @@ public enum OrderStatus {
   }
 
   public static OrderStatus fromCode(byte code) {
-    for (OrderStatus status : values()) {
+    for (OrderStatus status : VALUES) {
       if (status.code == code) {
         return status;
       }
     }
     throw new IllegalArgumentException("code " + code + " is not an order status");
+  }
+
+  public boolean isOpen() {
+    return this == OPEN
+        || this == PARTIALLY_FILLED
+        || this == PENDING_CANCEL
+        || this == PENDING_REPLACE;
   }
 
   public byte code() {

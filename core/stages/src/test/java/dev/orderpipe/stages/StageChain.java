@@ -97,6 +97,11 @@ public final class StageChain implements AutoCloseable {
         : reason;
   }
 
+  /** Returns a reader that is on the risk stage's last output record. */
+  public BatchReader getRiskOutput() {
+    return riskOutput;
+  }
+
   /** Returns the symbol that the last {@link #queryOrder} has found. */
   public String getQueriedSymbol() {
     return decodeOrderState().symbol();

@@ -42,6 +42,7 @@ public final class StageHost implements Agent, AutoCloseable {
   private StateMachine machine;
   private BatchApplier applier;
   private int snapshotFileCount;
+  private long timestampMicros;
 
   public StageHost(Loader loader) throws IOException {
     this.loader = loader;
@@ -52,6 +53,15 @@ public final class StageHost implements Agent, AutoCloseable {
   /** Applies {@code records} as the next batch, and returns the output. */
   public BatchReader applyRecords(List<LoggedRecord> records) throws IOException {
     return applyBatch(createBatch(applier.getSequence() + 1, records));
+  }
+
+  /** Sets the timestamp of the later batches of {@link #applyRecords}. */
+  public void setTimestampMicros(long timestampMicros) {
+    this.timestampMicros = timestampMicros;
+  }
+
+  public StateMachine getMachine() {
+    return machine;
   }
 
   /** Offers {@code records} as a later batch, and lets the workers run. */
@@ -65,10 +75,10 @@ public final class StageHost implements Agent, AutoCloseable {
     machine.prefetchBatch(createBatch(firstSequence, records));
   }
 
-  private static BatchReader createBatch(long firstSequence, List<LoggedRecord> records) {
+  private BatchReader createBatch(long firstSequence, List<LoggedRecord> records) {
     int maxRunBytes = BatchLayout.RUN_HEADER_BYTES + BatchLayout.MAX_RECORD_BYTES;
     BatchWriter batch = new BatchWriter(BatchLayout.HEADER_BYTES + records.size() * maxRunBytes);
-    batch.beginBatch(firstSequence, 0);
+    batch.beginBatch(firstSequence, timestampMicros);
     for (LoggedRecord record : records) {
       batch.beginRun(record.sessionId(), 0, 0);
       batch.appendRecord(record.type(), record.body(), 0, record.length());

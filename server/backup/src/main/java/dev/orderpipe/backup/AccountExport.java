@@ -7,6 +7,8 @@ import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.stages.risk.AccountVisitor;
 import dev.orderpipe.stages.risk.RiskStateMachine;
@@ -123,7 +125,13 @@ public final class AccountExport {
 
     @Override
     public void visitAccount(
-        long account, long balance, long exposure, long filledExposure, long openOrderCount) {
+        long account,
+        AccountType type,
+        AccountStatus status,
+        long balance,
+        long exposure,
+        long filledExposure,
+        long openOrderCount) {
       byAccount.put(account, new State(balance, exposure, filledExposure, openOrderCount));
     }
   }

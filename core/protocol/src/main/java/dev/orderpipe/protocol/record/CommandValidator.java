@@ -37,7 +37,8 @@ final class CommandValidator {
     Buffer buffer = input.getBuffer();
     int offset = input.getBodyOffset();
     return switch (type) {
-      case ACCOUNT_QUERY, CONTROL_QUERY -> hasTexts(input, 0);
+      case ACCOUNT_QUERY, OPEN_ORDERS_QUERY, POSITIONS_QUERY, CONTROL_QUERY -> hasTexts(input, 0);
+      case INSTRUMENT_QUERY -> endsWithName(input, 0, Limits.MAX_SYMBOL_LENGTH);
       case END_OF_DAY, ACTIVATE_VERSION, RESIZE, VENUE_CONFIRMATION ->
           hasTexts(input, COMMAND_TEXT_COUNT);
       case KILL_SWITCH ->

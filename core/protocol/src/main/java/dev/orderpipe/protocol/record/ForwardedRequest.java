@@ -80,6 +80,7 @@ public final class ForwardedRequest {
   private long priceOrAmount;
   private long clientHash;
   private int variant;
+  private boolean isReplace;
   private long ownKeyHigh;
   private int ownKeyLow;
   private int ownEpochDay;
@@ -232,6 +233,7 @@ public final class ForwardedRequest {
       offset += Long.BYTES;
     }
     variant = 0;
+    isReplace = false;
     if ((header & HAS_EXTENSION) != 0) {
       endOffset = readExtension(source, endOffset, input.getType());
     }
@@ -285,6 +287,10 @@ public final class ForwardedRequest {
     return clientHash;
   }
 
+  public boolean isReplace() {
+    return isReplace;
+  }
+
   /** See {@link RequestVariants}. */
   public int getVariant() {
     return variant;
@@ -319,7 +325,8 @@ public final class ForwardedRequest {
   /** Returns the extension's offset. */
   private int readExtension(byte[] source, int endOffset, int typeCode) {
     variant = source[endOffset - 1];
-    if (typeCode != REPLACE_CODE) {
+    isReplace = typeCode == REPLACE_CODE;
+    if (!isReplace) {
       return endOffset - 1;
     }
     int offset = endOffset - 1 - OWN_IDENTITY_BYTES;

@@ -15,6 +15,8 @@ final class OutputSizes {
       case "FILL", "BUST" -> ForwardedRequest.MAX_FILL_BYTES;
       case "REPLACE" -> ForwardedRequest.MAX_REPLACE_BYTES;
       case "ACCOUNT_QUERY" -> AccountStateEncoder.BLOCK_LENGTH;
+      case "OPEN_ORDERS_QUERY", "POSITIONS_QUERY" -> BatchLayout.MAX_BODY_BYTES;
+      case "INSTRUMENT_QUERY" -> InstrumentStateEncoder.BLOCK_LENGTH;
       case "ORDER_STATUS_QUERY" -> OrderStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_SYMBOL_LENGTH;
       case "CONTROL_QUERY" -> ControlStateEncoder.BLOCK_LENGTH + 1 + Limits.MAX_ID_LENGTH;
       default -> ForwardedRequest.MAX_TRANSFER_BYTES;

@@ -38,6 +38,12 @@ public enum RecordType {
 
   // commands.xml
   ACCOUNT_QUERY(AccountQueryEncoder.TEMPLATE_ID, AccountQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  OPEN_ORDERS_QUERY(
+      OpenOrdersQueryEncoder.TEMPLATE_ID, OpenOrdersQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  POSITIONS_QUERY(
+      PositionsQueryEncoder.TEMPLATE_ID, PositionsQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
+  INSTRUMENT_QUERY(
+      InstrumentQueryEncoder.TEMPLATE_ID, InstrumentQueryEncoder.BLOCK_LENGTH, Sender.CLIENT),
   END_OF_DAY(EndOfDayEncoder.TEMPLATE_ID, EndOfDayEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   KILL_SWITCH(KillSwitchEncoder.TEMPLATE_ID, KillSwitchEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   ORDER_LIMIT(OrderLimitEncoder.TEMPLATE_ID, OrderLimitEncoder.BLOCK_LENGTH, Sender.OPERATOR),
@@ -125,6 +131,10 @@ public enum RecordType {
   ACCOUNT_STATE(AccountStateEncoder.TEMPLATE_ID, AccountStateEncoder.BLOCK_LENGTH, Sender.STAGE),
   ORDER_STATE(OrderStateEncoder.TEMPLATE_ID, OrderStateEncoder.BLOCK_LENGTH, Sender.STAGE),
   CONTROL_STATE(ControlStateEncoder.TEMPLATE_ID, ControlStateEncoder.BLOCK_LENGTH, Sender.STAGE),
+  ORDER_PAGE(OrderPageEncoder.TEMPLATE_ID, OrderPageEncoder.BLOCK_LENGTH, Sender.STAGE),
+  POSITION_PAGE(PositionPageEncoder.TEMPLATE_ID, PositionPageEncoder.BLOCK_LENGTH, Sender.STAGE),
+  INSTRUMENT_STATE(
+      InstrumentStateEncoder.TEMPLATE_ID, InstrumentStateEncoder.BLOCK_LENGTH, Sender.STAGE),
   REPLY(ReplyEncoder.TEMPLATE_ID, ReplyEncoder.BLOCK_LENGTH, Sender.STAGE),
 
   /** Any other code, which only a faulty client sends. */

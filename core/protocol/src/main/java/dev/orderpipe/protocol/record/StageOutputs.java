@@ -11,7 +11,10 @@ public final class StageOutputs {
   /** The bits of a {@code Decision}'s byte that hold the reason code. */
   public static final int REASON_MASK = 0x3f;
 
-  /** Is set in the {@code Decision} of an order, which a status query can then find. */
+  /**
+   * Is set in the {@code Decision} of an order or an accepted replace, which a status query can
+   * then find.
+   */
   public static final int ORDER_FLAG = 0x40;
 
   /** Is set in the {@code Decision} of a request that the permanent index holds. */
@@ -22,8 +25,11 @@ public final class StageOutputs {
   /** Appends the decision of a request that the index holds. */
   public static void appendDecision(
       BatchWriter output, Reason reason, boolean isOrder, boolean isPermanent) {
-    output.appendDecisionByte(
-        reason.code() | (isOrder ? ORDER_FLAG : 0) | (isPermanent ? PERMANENT_FLAG : 0));
+    output.appendDecisionByte(encodeDecision(reason, isOrder, isPermanent));
+  }
+
+  public static int encodeDecision(Reason reason, boolean isOrder, boolean isPermanent) {
+    return reason.code() | (isOrder ? ORDER_FLAG : 0) | (isPermanent ? PERMANENT_FLAG : 0);
   }
 
   public static void appendRetry(BatchWriter output, long originalSequence) {

@@ -8,8 +8,7 @@ import dev.orderpipe.protocol.record.RetryEncoder;
 
 /** A reusable builder of one run at offset 0 of its buffer; see {@link ReplyRuns}. */
 public final class ReplyRunWriter {
-  private static final int MAX_REPLY_BYTES =
-      1 + BatchLayout.RECORD_HEADER_BYTES + RecordType.CONTROL_QUERY.getMaxOutputBytes();
+  private static final int MAX_REPLY_BYTES = 1 + BatchLayout.MAX_RECORD_BYTES;
 
   private final Buffer buffer = new Buffer(ReplyRuns.MAX_BYTES);
   private final ReplyRunEncoder header = new ReplyRunEncoder().wrap(buffer, 0);

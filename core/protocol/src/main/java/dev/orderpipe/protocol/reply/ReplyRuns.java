@@ -13,7 +13,7 @@ public final class ReplyRuns {
   static final int HEADER_BYTES = ReplyRunEncoder.BLOCK_LENGTH;
 
   /** Fits the smallest datagram. */
-  static final int MAX_BYTES = 512;
+  static final int MAX_BYTES = 672;
 
   static final int REASON_MASK = 0x3f;
 

@@ -169,7 +169,8 @@ public final class ReplyStateMachine implements StateMachine {
         return;
       }
       case ORDER_STATE -> reason = addOrderState(input);
-      case ACCOUNT_STATE, CONTROL_STATE -> addDetail(OK, input);
+      case ACCOUNT_STATE, CONTROL_STATE, ORDER_PAGE, POSITION_PAGE, INSTRUMENT_STATE ->
+          addDetail(OK, input);
       default -> {
         applyControlEntry(input);
         run.addDecision(OK);
@@ -209,7 +210,7 @@ public final class ReplyStateMachine implements StateMachine {
       run.addDecision(reason);
       return reason;
     }
-    if ((decision & REASON_MASK) != OK) {
+    if ((decision & REASON_MASK) != OK && (decision & REASON_MASK) != Reason.PENDING.code()) {
       orderStateEncoder
           .status(OrderStatus.REJECTED.code())
           .decision((byte) (decision & REASON_MASK))
@@ -266,8 +267,7 @@ public final class ReplyStateMachine implements StateMachine {
 
   private static boolean isOpenOrder(BatchReader orderState) {
     int offset = orderState.getBodyOffset() + OrderStateDecoder.statusEncodingOffset();
-    byte status = orderState.getBuffer().getByte(offset);
-    return status == OrderStatus.OPEN.code() || status == OrderStatus.PARTIALLY_FILLED.code();
+    return OrderStatus.fromCode(orderState.getBuffer().getByte(offset)).isOpen();
   }
 
   /** Both types that {@link #readsDecision read a decision} start with its sequence number. */

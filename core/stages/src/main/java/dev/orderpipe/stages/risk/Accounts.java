@@ -1,36 +1,59 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.risk.OrderExpiry.DAY;
+import static dev.orderpipe.stages.risk.OrderExpiry.LIFETIME_COUNT;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
 /**
- * The rows of the accounts that have had a deposit or a fill, with a cursor on the account that was
- * selected last. The getters return 0 if that has no row. A row is never removed.
+ * The rows of the accounts that were opened or changed, with a cursor on the account that was
+ * selected last. The getters return 0 if that has no row. A row is never removed. Each change of an
+ * exposure also reaches the account's group and the firm.
  *
- * <p>Invariants: no amount is negative, the exposure fits a long, and the open value is 0 if the
- * count of open orders is.
+ * <p>Invariants: no part of an exposure is negative, the exposures of an account and of a group fit
+ * a long, and the open value is 0 if the count of open orders is.
  */
 final class Accounts extends RowCursor {
   private static final int ACCOUNT = 0;
   private static final int BALANCE = 1;
+
+  /** In a cash account, the collateral of its short positions. */
   private static final int FILLED_EXPOSURE = 2;
 
-  // The sums over the orders that were open at UPDATE_SEQUENCE, or were accepted after it.
-  private static final int OPEN_VALUE = 3;
-  private static final int OPEN_COUNT = OPEN_VALUE + 1;
+  private static final int TOTAL_VALUE = 3;
+  private static final int TOTAL_COUNT = 4;
 
   /** The latest event of the {@link OrderExpiry} that the sums reflect. */
   private static final int UPDATE_SEQUENCE = 5;
 
-  private static final int MASS_CANCEL_SEQUENCE = 6;
+  /** The account's earlier orders are closed. */
+  private static final int CLOSE_SEQUENCE = 6;
 
-  // The parts of OPEN_VALUE and OPEN_COUNT that the next end of day keeps.
-  private static final int EARLY_VALUE = 7;
-  private static final int EARLY_COUNT = EARLY_VALUE + 1;
-  static final int COLUMN_COUNT = 9;
+  /** From the lowest bit: flags, the group's row plus 1, and the first position's row plus 1. */
+  private static final int ATTRIBUTES = 7;
+
+  // Most requests read none of the remaining columns.
+  private static final OrderSum OPEN_VALUE = new OrderSum(TOTAL_VALUE, 8, 9);
+  private static final OrderSum OPEN_COUNT = new OrderSum(TOTAL_COUNT, 10, 11);
+  private static final int RECALL_SEQUENCE = 12;
+  static final int COLUMN_COUNT = 13;
+
+  private static final long STATUS_MASK = 3;
+  private static final long IS_OPENED = 1 << 2;
+  private static final long IS_CASH = 1 << 3;
+
+  /** It has had a short position, so a buy must search for one. */
+  private static final long HAS_SHORTED = 1 << 4;
+
+  private static final int GROUP_SHIFT = 5;
+  private static final int POSITION_SHIFT = 33;
+  private static final long GROUP_MASK = (1L << POSITION_SHIFT) - (1L << GROUP_SHIFT);
 
   /** Keeps the array within 256 KB, beyond which ZGC relocates it slowly. */
   private static final int CACHED_ACCOUNT_COUNT = 65_000;
@@ -40,19 +63,43 @@ final class Accounts extends RowCursor {
 
   private final RiskSettings settings;
   private final OrderExpiry expiry;
+  private final Groups groups;
+  private final FirmExposure firm;
   private final long[] newRow = new long[COLUMN_COUNT];
 
-  Accounts(LongTable table, RiskSettings settings, OrderExpiry expiry) {
+  /** Adds the loaded rows to {@code firm}. */
+  Accounts(
+      LongTable table,
+      RiskSettings settings,
+      OrderExpiry expiry,
+      Groups groups,
+      FirmExposure firm) {
     super(table);
     this.settings = settings;
     this.expiry = expiry;
-    for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
-      cacheRow(table.getValue(table.getRowAt(ordinal), ACCOUNT), table.getRowAt(ordinal));
+    this.groups = groups;
+    this.firm = firm;
+    for (int ordinal = 0; ordinal < getCount(); ordinal++) {
+      moveToOrdinal(ordinal);
+      cacheRow(getAccount(), getRow());
+      firm.add(FirmExposure.FILLED, getFilledExposure());
+      for (int lifetime = 0; getValue(TOTAL_VALUE) != 0 && lifetime < LIFETIME_COUNT; lifetime++) {
+        firm.add(lifetime, computeOpenValue(lifetime));
+      }
     }
   }
 
   int getCount() {
     return table.size();
+  }
+
+  /** Changes no state, so of the sums only the {@code compute} methods are then current. */
+  void moveToOrdinal(int ordinal) {
+    moveTo(table.getRowAt(ordinal));
+  }
+
+  int getOrdinal() {
+    return table.getOrdinal(getRow());
   }
 
   /**
@@ -68,6 +115,10 @@ final class Accounts extends RowCursor {
         || findAndUpdateAccount(account);
   }
 
+  void selectRow(int row) {
+    selectAccount(table.getValue(row, ACCOUNT), row);
+  }
+
   /** Returns the row of {@code account} if it is cached, and else {@link LongTable#ABSENT}. */
   int getCachedRow(long account) {
     // Account 0 never has a row. A branch would be mispredicted if only some accounts are cached.
@@ -79,60 +130,155 @@ final class Accounts extends RowCursor {
     return table.findRow(account) != ABSENT;
   }
 
-  /** Returns false if the selected {@code account} has no row and the table is full. */
+  /** Returns false if the selected {@code account} has no row, and a table is full. */
   boolean ensureRow(long account) {
-    if (isAbsent() && !settings.isAtAccountRowLimit(table)) {
+    if (isAbsent() && !settings.isAtAccountRowLimit(table) && hasRoomForGroup(account)) {
       insertRow(account);
     }
     return !isAbsent();
   }
 
-  /** Adds and selects {@code account}, regardless of the limit. */
+  /** Adds and selects {@code account}, regardless of the limits. */
   void insertRow(long account) {
+    long group = AccountIds.getGroup(account);
+    int groupRow = group == AccountIds.NO_GROUP ? ABSENT : groups.findRow(group);
+    if (group != AccountIds.NO_GROUP && groupRow == ABSENT) {
+      groupRow = groups.insertRow(group);
+    }
     newRow[ACCOUNT] = account;
     newRow[UPDATE_SEQUENCE] = expiry.getLatestEventSequence();
+    newRow[ATTRIBUTES] = (groupRow + 1L) << GROUP_SHIFT;
     moveTo(table.insertRow(newRow));
     cacheRow(account, getRow());
+  }
+
+  long getAccount() {
+    return getValue(ACCOUNT);
+  }
+
+  boolean isOpened() {
+    return hasAttribute(IS_OPENED);
+  }
+
+  boolean isCash() {
+    return hasAttribute(IS_CASH);
+  }
+
+  AccountType getType() {
+    return isCash() ? AccountType.CASH : AccountType.CREDIT;
+  }
+
+  void openAccount(AccountType type) {
+    setAttributes(IS_OPENED | IS_CASH, IS_OPENED | (type == AccountType.CASH ? IS_CASH : 0));
+  }
+
+  boolean isActive() {
+    return !hasAttribute(STATUS_MASK);
+  }
+
+  AccountStatus getStatus() {
+    return AccountStatus.get((int) (getValue(ATTRIBUTES) & STATUS_MASK));
+  }
+
+  void setStatus(AccountStatus status) {
+    setAttributes(STATUS_MASK, status.value());
+  }
+
+  boolean hasShorted() {
+    return hasAttribute(HAS_SHORTED);
+  }
+
+  void markShorted() {
+    setAttributes(HAS_SHORTED, HAS_SHORTED);
+  }
+
+  boolean hasGroup() {
+    return hasAttribute(GROUP_MASK);
+  }
+
+  int getGroupRow() {
+    return (int) ((getValue(ATTRIBUTES) & GROUP_MASK) >>> GROUP_SHIFT) - 1;
+  }
+
+  int getFirstPositionRow() {
+    return (int) (getValue(ATTRIBUTES) >>> POSITION_SHIFT) - 1;
+  }
+
+  void setFirstPositionRow(int row) {
+    setAttributes(-1L << POSITION_SHIFT, (row + 1L) << POSITION_SHIFT);
   }
 
   long getBalance() {
     return getValue(BALANCE);
   }
 
+  void setBalance(long balance) {
+    setValue(BALANCE, balance);
+  }
+
+  /** Returns whether the balance stays within plus and minus {@link Long#MAX_VALUE}. */
+  boolean canAddToBalance(long difference) {
+    return difference > 0
+        ? getBalance() <= Long.MAX_VALUE - difference
+        : getBalance() >= -Long.MAX_VALUE - difference;
+  }
+
   long getExposure() {
-    return getFilledExposure() + getValue(OPEN_VALUE);
+    return getFilledExposure() + getValue(TOTAL_VALUE);
   }
 
   long getFilledExposure() {
     return getValue(FILLED_EXPOSURE);
   }
 
-  /** The result is negative after fills above the balance. */
-  long getAvailableFunds() {
+  /** {@code amount} is positive. */
+  boolean isAvailable(long amount) {
     long[] row = slab;
-    return row[offset + BALANCE] - row[offset + FILLED_EXPOSURE] - row[offset + OPEN_VALUE];
+    long balance = row[offset + BALANCE];
+    return amount <= balance
+        && balance - amount >= row[offset + FILLED_EXPOSURE] + row[offset + TOTAL_VALUE];
+  }
+
+  /** Returns whether the exposures of the account and its group then still fit a long. */
+  boolean canAddToExposure(long difference) {
+    long exposure = hasGroup() ? groups.selectRow(getGroupRow()).getExposure() : getExposure();
+    return difference <= Long.MAX_VALUE - exposure;
   }
 
   long getOpenOrderCount() {
-    return getValue(OPEN_COUNT);
+    return getValue(TOTAL_COUNT);
   }
 
-  long getEarlyOrderCount() {
-    return getValue(EARLY_COUNT);
+  long computeOpenOrderCount(int lifetime) {
+    return OPEN_COUNT.computePart(this, expiry, getValue(UPDATE_SEQUENCE), lifetime);
   }
 
-  /** Returns where the latest mass cancel closed the selected account's orders, or 0. */
-  long getMassCancelSequence() {
-    return getValue(MASS_CANCEL_SEQUENCE);
+  long computeOpenValue(int lifetime) {
+    return OPEN_VALUE.computePart(this, expiry, getValue(UPDATE_SEQUENCE), lifetime);
   }
 
-  long getMassCancelSequence(int row) {
-    return table.getValue(row, MASS_CANCEL_SEQUENCE);
+  long computeExposure() {
+    return getFilledExposure() + OPEN_VALUE.computeTotal(this, expiry, getValue(UPDATE_SEQUENCE));
   }
 
-  void addToBalance(long difference) {
-    addToValue(BALANCE, difference);
-    Invariants.check(getBalance() >= 0, "a balance is not negative", getBalance(), difference);
+  long getCloseSequence() {
+    return getValue(CLOSE_SEQUENCE);
+  }
+
+  long getCloseSequence(int row) {
+    return table.getValue(row, CLOSE_SEQUENCE);
+  }
+
+  void setCloseSequence(long sequence) {
+    setValue(CLOSE_SEQUENCE, sequence);
+  }
+
+  long getRecallSequence() {
+    return getValue(RECALL_SEQUENCE);
+  }
+
+  void setRecallSequence(long sequence) {
+    setValue(RECALL_SEQUENCE, sequence);
   }
 
   void addToFilledExposure(long difference) {
@@ -142,37 +288,46 @@ final class Accounts extends RowCursor {
         "an exposure is not negative",
         getFilledExposure(),
         difference);
+    addToOuterExposures(FirmExposure.FILLED, difference);
   }
 
-  /** {@code isEarly} tells whether the next end of day keeps the order. */
-  void addToOpenOrders(int countDifference, long valueDifference, boolean isEarly) {
+  void addToOpenOrders(long countDifference, long valueDifference, int lifetime) {
     long[] row = slab;
     int start = offset;
-    recordChange(weighValue(OPEN_VALUE, valueDifference) + weighValue(OPEN_COUNT, countDifference));
-    row[start + OPEN_VALUE] += valueDifference;
-    row[start + OPEN_COUNT] += countDifference;
-    checkSums(row[start + OPEN_COUNT], row[start + OPEN_VALUE]);
-    if (isEarly) {
-      addToEarlySums(countDifference, valueDifference);
+    recordChange(
+        weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
+    long value = row[start + TOTAL_VALUE] + valueDifference;
+    long count = row[start + TOTAL_COUNT] + countDifference;
+    row[start + TOTAL_VALUE] = value;
+    row[start + TOTAL_COUNT] = count;
+    checkSums(count, value);
+    if (lifetime != DAY) {
+      addToParts(countDifference, valueDifference, lifetime);
     }
-  }
-
-  void recordMassCancel(long sequence) {
-    setSums(OPEN_VALUE, 0, 0);
-    setSums(EARLY_VALUE, 0, 0);
-    setValue(MASS_CANCEL_SEQUENCE, sequence);
+    addToOuterExposures(lifetime, valueDifference);
   }
 
   /** Changes no state. */
-  void forEachAccount(AccountVisitor visitor) {
-    for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
-      moveTo(table.getRowAt(ordinal));
-      visitor.visitAccount(
-          getValue(ACCOUNT),
-          getBalance(),
-          getFilledExposure() + computeUnexpiredSum(OPEN_VALUE, EARLY_VALUE),
-          getFilledExposure(),
-          computeUnexpiredSum(OPEN_COUNT, EARLY_COUNT));
+  void visitAccount(AccountVisitor visitor) {
+    visitor.visitAccount(
+        getAccount(),
+        getType(),
+        getStatus(),
+        getBalance(),
+        computeExposure(),
+        getFilledExposure(),
+        OPEN_COUNT.computeTotal(this, expiry, getValue(UPDATE_SEQUENCE)));
+  }
+
+  private void addToParts(long countDifference, long valueDifference, int lifetime) {
+    OPEN_VALUE.addToPart(this, lifetime, valueDifference);
+    OPEN_COUNT.addToPart(this, lifetime, countDifference);
+  }
+
+  private void addToOuterExposures(int part, long difference) {
+    firm.add(part, difference);
+    if (hasGroup()) {
+      groups.selectRow(getGroupRow()).addToExposure(part, difference);
     }
   }
 
@@ -181,24 +336,36 @@ final class Accounts extends RowCursor {
       moveTo(table.findRow(account));
     }
     if (isAbsent()) {
-      return settings.hasAccount(account);
+      return settings.hasNumberedAccount(account);
     }
-    if (getValue(UPDATE_SEQUENCE) != expiry.getLatestEventSequence()) {
-      updateSums();
+    long sequence = getValue(UPDATE_SEQUENCE);
+    if (sequence != expiry.getLatestEventSequence()) {
+      OPEN_VALUE.update(this, expiry, sequence);
+      OPEN_COUNT.update(this, expiry, sequence);
+      setValue(UPDATE_SEQUENCE, expiry.getLatestEventSequence());
     }
     return true;
+  }
+
+  private boolean hasRoomForGroup(long account) {
+    long group = AccountIds.getGroup(account);
+    return group == AccountIds.NO_GROUP
+        || groups.getCount() < settings.getMaxGroups()
+        || groups.findRow(group) != ABSENT;
+  }
+
+  private boolean hasAttribute(long mask) {
+    return (getValue(ATTRIBUTES) & mask) != 0;
+  }
+
+  private void setAttributes(long mask, long bits) {
+    setValue(ATTRIBUTES, (getValue(ATTRIBUTES) & ~mask) | bits);
   }
 
   private void cacheRow(long account, int row) {
     if (account > 0 && account < CACHED_ACCOUNT_COUNT) {
       cachedRows[(int) account] = row + 1;
     }
-  }
-
-  private void addToEarlySums(int countDifference, long valueDifference) {
-    addToValue(EARLY_VALUE, valueDifference);
-    addToValue(EARLY_COUNT, countDifference);
-    checkSums(getValue(EARLY_COUNT), getValue(EARLY_VALUE));
   }
 
   private static void checkSums(long count, long value) {
@@ -208,30 +375,5 @@ final class Accounts extends RowCursor {
         "an account's open value agrees with its count of open orders",
         value,
         count);
-  }
-
-  private void setSums(int valueColumn, long count, long value) {
-    setValue(valueColumn, value);
-    setValue(valueColumn + 1, count);
-  }
-
-  /** Applies the ends of day and changes of the date since the account was last selected. */
-  private void updateSums() {
-    setSums(
-        OPEN_VALUE,
-        computeUnexpiredSum(OPEN_COUNT, EARLY_COUNT),
-        computeUnexpiredSum(OPEN_VALUE, EARLY_VALUE));
-    if (expiry.hasDayChangedAfter(getValue(UPDATE_SEQUENCE))) {
-      setSums(EARLY_VALUE, 0, 0);
-    }
-    setValue(UPDATE_SEQUENCE, expiry.getLatestEventSequence());
-  }
-
-  private long computeUnexpiredSum(int column, int earlyColumn) {
-    long sequence = getValue(UPDATE_SEQUENCE);
-    if (expiry.hasExpiredAfter(sequence, /* isEarly= */ true)) {
-      return 0;
-    }
-    return getValue(expiry.hasExpiredAfter(sequence, /* isEarly= */ false) ? earlyColumn : column);
   }
 }

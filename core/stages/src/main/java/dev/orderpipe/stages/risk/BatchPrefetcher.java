@@ -4,6 +4,7 @@ import static dev.orderpipe.stages.table.RowPrefetcher.MAX_KEY_COUNT;
 
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowPrefetcher;
 
@@ -66,7 +67,7 @@ final class BatchPrefetcher {
     if (fillCount > 0) {
       fillTotals.loadIndexEntries(fillKeys, fillCount);
     }
-    if (state.controls.getAccountRowCount() > MAX_CACHED_CONTROLS) {
+    if (state.controls.getRowCount(KillScope.ACCOUNT) > MAX_CACHED_CONTROLS) {
       controls.loadIndexEntries(accountKeys, count);
       controls.loadRows(controls.findCandidateRows(), count);
     }
@@ -104,16 +105,17 @@ final class BatchPrefetcher {
       if (ForwardedRequest.isForwarded(type)) {
         int bodyOffset = input.getBodyOffset();
         account = ForwardedRequest.readAccount(bytes, bodyOffset, type);
-        rowKey = OpenOrders.toRowKey(ForwardedRequest.readKeyHigh(bytes, bodyOffset, type));
+        rowKey = OrderRows.toRowKey(ForwardedRequest.readKeyHigh(bytes, bodyOffset, type));
       }
       accountColumn[count] = account;
       orderColumn[count] = rowKey;
       selection[selectedCount] = count;
       // 1 for a cancel, and else 0. A branch on that would be mispredicted.
       selectedCount += ((type ^ ForwardedRequest.CANCEL_CODE) - 1) >>> (Integer.SIZE - 1);
-      if (type == ForwardedRequest.FILL_CODE) {
+      if (type >= ForwardedRequest.FILL_CODE && type <= ForwardedRequest.VENUE_REJECT_CODE) {
         selectedCount++;
-        fillKeys[fillCount++] = rowKey;
+        fillKeys[fillCount] = rowKey;
+        fillCount += type == ForwardedRequest.FILL_CODE ? 1 : 0;
       }
     }
     cancelAndFillCount = selectedCount;

@@ -1,192 +1,241 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.risk.ControlField.COLLAR_BASIS_POINTS;
+import static dev.orderpipe.stages.risk.ControlField.KILL_SWITCH;
+import static dev.orderpipe.stages.risk.ControlField.MAX_DUPLICATES;
+import static dev.orderpipe.stages.risk.ControlField.MAX_EXPOSURE;
+import static dev.orderpipe.stages.risk.ControlField.MAX_PRICE_AGE_MILLIS;
+import static dev.orderpipe.stages.risk.ControlField.MAX_QUANTITY;
+import static dev.orderpipe.stages.risk.ControlField.MAX_VALUE;
+import static dev.orderpipe.stages.risk.ControlField.VENUE_CONFIRMATION;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
-import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.ControlStateEncoder;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
+import java.util.Arrays;
 
-/** The kill switches and order limits: at most one row per account and gateway, and the firm's. */
+/** The controls of the firm, and of each gateway, account and group that has any: one row each. */
 final class Controls {
-  /** The account, the gateway ID, or {@link #FIRM_TARGET}. */
+  /** The account, the group, the gateway ID, or {@link #FIRM_TARGET}. */
   private static final int TARGET = 0;
 
   private static final int SCOPE = 1;
   static final int KEY_COLUMN_COUNT = 2;
-  private static final int KILL_SWITCH = 2;
-  private static final int MAX_QUANTITY = 3;
-  private static final int MAX_VALUE = 4;
-  static final int COLUMN_COUNT = 5;
+  static final int COLUMN_COUNT = ControlField.END_COLUMN;
 
   private static final long FIRM_TARGET = -1;
-
-  /** A control query's cursor is an ordinal of this table, or this plus one of the clients'. */
-  private static final long FIRST_CLIENT_CURSOR = Integer.MAX_VALUE;
+  private static final long DEFAULT_MAX_PRICE_AGE_MILLIS = 300_000;
 
   private final LongTable table;
   private final RowCursor cursor;
-  private final ClientSwitches clients;
+  private final RowCursor firm;
+
+  /** On the row of the account of {@link #selectAccount}. */
+  private final RowCursor account;
+
   private final Accounts accounts;
+  private final Groups groups;
+  private final FirmExposure firmExposure;
   private final RiskSettings settings;
 
   // Derived from the table, so that an order searches only the scopes that have rows.
-  private int firmRow;
-  private int gatewayRowCount;
-  private int accountRowCount;
-  private long engagedSwitchCount;
+  private final int[] rowCountsByScope = new int[KillScope.GROUP.value() + 1];
+  private int engagedSwitchCount;
+  private boolean isEmpty;
+  private boolean requiresConfirmation;
 
   /** {@code table} has been loaded. */
-  Controls(LongTable table, ClientSwitches clients, Accounts accounts, RiskSettings settings) {
+  Controls(LongTable table, RiskState state) {
     this.table = table;
     cursor = table.createCursor();
-    this.clients = clients;
-    this.accounts = accounts;
-    this.settings = settings;
-    firmRow = findRow(KillScope.FIRM, 0);
+    firm = table.createCursor();
+    account = table.createCursor();
+    accounts = state.accounts;
+    groups = state.groups;
+    firmExposure = state.firm;
+    settings = state.settings;
     for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
-      countRow(table.getRowAt(ordinal), 1);
+      if (cursor.moveTo(table.getRowAt(ordinal)).getValue(TARGET) != 0) {
+        countSelectedRow(1);
+      }
     }
+    readFirmRow();
   }
 
   /** {@code scope} is not {@code CLIENT}, and {@code target} is 0 for the firm. */
-  Reason decideKillSwitch(KillScope scope, long target, boolean isEngaged) {
-    int row = findRow(scope, target);
-    return decideControl(
-        scope,
-        target,
-        isEngaged,
-        table.getValue(row, MAX_QUANTITY),
-        table.getValue(row, MAX_VALUE));
+  Reason decideControl(KillScope scope, long target, ControlField field, long value) {
+    Reason reason = checkTarget(scope, target, value != 0);
+    if (reason == Reason.OK) {
+      setField(scope, target, field, value);
+    }
+    return reason;
   }
 
-  /** {@code account} is 0 for the firm's default. A maximum of 0 is not set. */
-  Reason decideOrderLimit(long account, long maxQuantity, long maxValue) {
-    KillScope scope = account == 0 ? KillScope.FIRM : KillScope.ACCOUNT;
-    return decideControl(scope, account, isKilled(findRow(scope, account)), maxQuantity, maxValue);
+  /** {@code target} is 0 for the firm. A value of {@link Limits#UNSPECIFIED} stays as it is. */
+  Reason decideOrderLimit(
+      long target, long maxQuantity, long maxValue, long collarBasisPoints, long maxDuplicates) {
+    KillScope scope = target == 0 ? KillScope.FIRM : KillScope.ACCOUNT;
+    ControlField[] fields = {MAX_QUANTITY, MAX_VALUE, COLLAR_BASIS_POINTS, MAX_DUPLICATES};
+    long[] values = {maxQuantity, maxValue, collarBasisPoints, maxDuplicates};
+    Reason reason = checkTarget(scope, target, Arrays.stream(values).anyMatch(value -> value > 0));
+    for (int i = 0; i < fields.length && reason == Reason.OK; i++) {
+      if (values[i] != Limits.UNSPECIFIED) {
+        setField(scope, target, fields[i], values[i]);
+      }
+    }
+    return reason;
   }
 
   int getCount() {
     return table.size();
   }
 
-  int getAccountRowCount() {
-    return accountRowCount;
+  int getRowCount(KillScope scope) {
+    return rowCountsByScope[scope.value()];
   }
 
-  long getEngagedSwitchCount() {
-    return engagedSwitchCount + clients.getCount();
+  int getEngagedSwitchCount() {
+    return engagedSwitchCount;
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
   }
 
   boolean isFirmKilled() {
-    return isKilled(firmRow);
+    return KILL_SWITCH.read(firm) != 0;
   }
 
-  /** Returns {@code OK}, or the control that forbids the order. */
-  Reason checkOrder(ForwardedRequest order, long value, int sessionId) {
-    if (order.getClientHash() != 0 && clients.isEngaged(order.getClientHash())) {
-      return Reason.KILL_SWITCH;
+  boolean requiresConfirmation() {
+    return requiresConfirmation;
+  }
+
+  long getMaxPriceAgeMicros() {
+    long millis = MAX_PRICE_AGE_MILLIS.read(firm);
+    return 1000 * (millis == 0 ? DEFAULT_MAX_PRICE_AGE_MILLIS : millis);
+  }
+
+  /** Selects the limits of {@code target}, and returns whether a kill switch stops its order. */
+  boolean selectAccount(long target, int sessionId) {
+    account.moveTo(findRow(KillScope.ACCOUNT, target));
+    return engagedSwitchCount > 0
+        && (isFirmKilled()
+            || KILL_SWITCH.read(account) != 0
+            || KILL_SWITCH.read(cursor.moveTo(findRow(KillScope.GATEWAY, sessionId))) != 0);
+  }
+
+  /** Returns the selected account's value, or else the firm's. */
+  long getOrderLimit(ControlField field) {
+    long limit = field.read(account);
+    return limit != 0 ? limit : field.read(firm);
+  }
+
+  /** Returns whether the account in {@link Accounts} may add {@code value} to its exposure. */
+  Reason checkExposure(long value) {
+    if (accounts.hasGroup() && getRowCount(KillScope.GROUP) > 0) {
+      groups.selectRow(accounts.getGroupRow());
+      long limit = MAX_EXPOSURE.read(cursor.moveTo(findRow(KillScope.GROUP, groups.getGroup())));
+      if (limit != 0 && value > limit - 1 - groups.getExposure()) {
+        return Reason.GROUP_LIMIT;
+      }
     }
-    return (accountRowCount | gatewayRowCount) == 0 && firmRow == ABSENT
-        ? Reason.OK
-        : checkRows(order, value, sessionId);
+    long limit = MAX_EXPOSURE.read(firm);
+    return limit != 0 && value > limit - 1 - firmExposure.computeTotal()
+        ? Reason.FIRM_LIMIT
+        : Reason.OK;
   }
 
-  /** Encodes the first control from {@code queryCursor} on. Returns false if there is none. */
-  boolean encodeNextControl(long queryCursor, ControlStateEncoder state) {
-    int ordinal = table.findOccupiedOrdinal(Math.clamp(queryCursor, 0, Integer.MAX_VALUE));
+  int findOccupiedOrdinal(int ordinal) {
+    return table.findOccupiedOrdinal(ordinal);
+  }
+
+  /** Encodes all fields except the cursor and the client. {@code ordinal} may be ABSENT. */
+  void encodeControl(int ordinal, ControlStateEncoder state) {
     cursor.moveTo(ordinal == ABSENT ? ABSENT : table.getRowAt(ordinal));
-    state.maxQuantity(cursor.getValue(MAX_QUANTITY)).maxValue(cursor.getValue(MAX_VALUE));
-    if (ordinal != ABSENT) {
-      state
-          .nextCursor(ordinal + 1L)
-          .scope(KillScope.get((short) cursor.getValue(SCOPE)))
-          .target(cursor.getRow() == firmRow ? 0 : cursor.getValue(TARGET))
-          .engaged(Flags.encode(isKilled(cursor.getRow())))
-          .client("");
-      return true;
-    }
-    ordinal =
-        clients.findOccupiedOrdinal(
-            Math.clamp(Math.max(0, queryCursor) - FIRST_CLIENT_CURSOR, 0, Integer.MAX_VALUE));
-    if (ordinal != ABSENT) {
-      state
-          .nextCursor(FIRST_CLIENT_CURSOR + ordinal + 1)
-          .scope(KillScope.CLIENT)
-          .target(0)
-          .engaged(Flags.encode(true));
-      clients.encodeName(ordinal, state);
-    }
-    return ordinal != ABSENT;
+    KillScope scope =
+        ordinal == ABSENT ? KillScope.NULL_VAL : KillScope.get((short) cursor.getValue(SCOPE));
+    long target = scope == KillScope.FIRM ? 0 : cursor.getValue(TARGET);
+    state
+        .scope(scope)
+        .target(target)
+        .engaged((byte) KILL_SWITCH.read(cursor))
+        .maxQuantity(MAX_QUANTITY.read(cursor))
+        .maxValue(MAX_VALUE.read(cursor))
+        .collarBasisPoints((short) COLLAR_BASIS_POINTS.read(cursor))
+        .maxDuplicates((short) MAX_DUPLICATES.read(cursor))
+        .maxExposure(MAX_EXPOSURE.read(cursor) - 1)
+        .exposure(
+            switch (scope) {
+              case FIRM -> firmExposure.computeTotal();
+              case GROUP -> groups.computeExposure(groups.findRow(target));
+              default -> 0;
+            })
+        .ordersPerSecond(0)
+        .venueConfirmation((byte) VENUE_CONFIRMATION.read(cursor))
+        .maxPriceAgeMillis((int) MAX_PRICE_AGE_MILLIS.read(cursor));
   }
 
-  private Reason checkRows(ForwardedRequest order, long value, int sessionId) {
-    int accountRow = accountRowCount == 0 ? ABSENT : findRow(KillScope.ACCOUNT, order.getAccount());
-    if (isKilled(firmRow)
-        || isKilled(accountRow)
-        || (gatewayRowCount > 0 && isKilled(findRow(KillScope.GATEWAY, sessionId)))) {
-      return Reason.KILL_SWITCH;
+  private Reason checkTarget(KillScope scope, long target, boolean needsRow) {
+    // An account that can trade always gets its row, so that it can be stopped.
+    if (scope == KillScope.FIRM
+        || scope == KillScope.GATEWAY
+        || (scope == KillScope.ACCOUNT && accounts.hasRow(target))) {
+      return Reason.OK;
     }
-    if (exceedsLimit(order.getQuantity(), MAX_QUANTITY, accountRow)) {
-      return Reason.QUANTITY_LIMIT;
-    }
-    return exceedsLimit(value, MAX_VALUE, accountRow) ? Reason.VALUE_LIMIT : Reason.OK;
-  }
-
-  private Reason decideControl(
-      KillScope scope, long target, boolean isEngaged, long maxQuantity, long maxValue) {
-    int row = findRow(scope, target);
-    boolean isSet = isEngaged || maxQuantity != 0 || maxValue != 0;
-    if (scope == KillScope.ACCOUNT && !settings.hasAccount(target)) {
+    if (scope == KillScope.ACCOUNT && !settings.hasNumberedAccount(target)) {
       return Reason.UNKNOWN_ACCOUNT;
     }
-    // An account that can trade always gets its row, so that it can be stopped.
-    if (scope == KillScope.ACCOUNT
-        && isSet
-        && row == ABSENT
-        && settings.isAtAccountRowLimit(table)
-        && !accounts.hasRow(target)) {
-      return Reason.TOO_MANY_ACCOUNTS;
-    }
-    if (row != ABSENT) {
-      countRow(row, -1);
-      table.removeRow(row);
-    }
-    if (isSet) {
-      // It takes the row that was just vacated, so a listing in progress does not miss it.
-      long[] columns = {
-        toKey(scope, target), scope.value(), Flags.encode(isEngaged), maxQuantity, maxValue
-      };
-      countRow(table.insertRow(columns), 1);
-    }
-    firmRow = findRow(KillScope.FIRM, 0);
-    return Reason.OK;
+    return needsRow && findRow(scope, target) == ABSENT && settings.isAtAccountRowLimit(table)
+        ? Reason.TOO_MANY_ACCOUNTS
+        : Reason.OK;
   }
 
-  private void countRow(int row, int difference) {
-    long scope = table.getValue(row, SCOPE);
-    if (table.getValue(row, TARGET) != 0) {
-      gatewayRowCount += scope == KillScope.GATEWAY.value() ? difference : 0;
-      accountRowCount += scope == KillScope.ACCOUNT.value() ? difference : 0;
-      engagedSwitchCount += isKilled(row) ? difference : 0;
+  private void setField(KillScope scope, long target, ControlField field, long value) {
+    if (!cursor.moveTo(findRow(scope, target)).isAbsent()) {
+      countSelectedRow(-1);
+    } else if (value == 0) {
+      return;
+    } else {
+      long[] columns = new long[COLUMN_COUNT];
+      columns[TARGET] = toKey(scope, target);
+      columns[SCOPE] = scope.value();
+      cursor.moveTo(table.insertRow(columns));
     }
+    field.write(cursor, value);
+    if (hasAnyField()) {
+      countSelectedRow(1);
+    } else {
+      table.removeRow(cursor.getRow());
+    }
+    readFirmRow();
+  }
+
+  private boolean hasAnyField() {
+    long bits = 0;
+    for (int column = ControlField.FIRST_COLUMN; column < COLUMN_COUNT; column++) {
+      bits |= cursor.getValue(column);
+    }
+    return bits != 0;
+  }
+
+  private void countSelectedRow(int difference) {
+    rowCountsByScope[(int) cursor.getValue(SCOPE)] += difference;
+    engagedSwitchCount += KILL_SWITCH.read(cursor) != 0 ? difference : 0;
+  }
+
+  private void readFirmRow() {
+    firm.moveTo(findRow(KillScope.FIRM, 0));
+    account.moveTo(ABSENT);
+    isEmpty = table.size() == 0;
+    requiresConfirmation = VENUE_CONFIRMATION.read(firm) != 0;
   }
 
   private int findRow(KillScope scope, long target) {
-    return table.findRow(toKey(scope, target), scope.value());
-  }
-
-  private boolean isKilled(int row) {
-    return table.getValue(row, KILL_SWITCH) != 0;
-  }
-
-  private boolean exceedsLimit(long actual, int column, int accountRow) {
-    long accountLimit = table.getValue(accountRow, column);
-    long limit = accountLimit != 0 ? accountLimit : table.getValue(firmRow, column);
-    return limit != 0 && actual > limit;
+    return getRowCount(scope) == 0 ? ABSENT : table.findRow(toKey(scope, target), scope.value());
   }
 
   private static long toKey(KillScope scope, long target) {

@@ -1,10 +1,12 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.protocol.record.CancelDecisions;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
 /**
- * The sums of the fills of the orders that are no longer open, by the order's key and date. An
+ * The sums of the fills of the orders that are no longer open, by the key and date of each name. An
  * order without fills has no row. The sums are only reported, so a full table evicts its oldest
  * row, which affects no decision. It has a cursor on the order that was selected last.
  */
@@ -26,14 +28,14 @@ final class FillTotals {
 
   static final int COLUMN_COUNT = 6;
 
-  private static final int MIN_CAPACITY = 1024;
-
   /** What has created a row. The codes are part of the snapshot format. */
   enum Origin {
     /** A fill of an order that was not open. An evicted row may have had earlier fills. */
     LATE_FILL(0),
     CANCELLED_OR_EXPIRED_ORDER(1),
-    FILLED_ORDER(2);
+    FILLED_ORDER(2),
+    /** The ID of a replace that was dropped or superseded. It names no order. */
+    FORMER_NAME(3);
 
     private final int code;
 
@@ -53,16 +55,35 @@ final class FillTotals {
     this.settings = settings;
   }
 
-  /** Returns the sum of a total and a positive {@code addend}, or {@link #UNKNOWN}. */
-  static long addToTotal(long total, long addend) {
-    return total + Math.min(addend, UNKNOWN - total);
+  static long addQuantity(long total, long quantity) {
+    return total == UNKNOWN ? UNKNOWN : toTotal(Decimals.addQuantities(total, quantity));
   }
 
-  long getCapacity() {
-    return settings.getSideRowLimit(MIN_CAPACITY);
+  static long subtractQuantity(long total, long quantity) {
+    return total == UNKNOWN ? UNKNOWN : toTotal(Decimals.subtractQuantities(total, quantity));
   }
 
-  /** {@code rowKey} is from {@link OpenOrders#toRowKey}. */
+  /** A total of values has the form of a price and no multiplier, so that it gives the average. */
+  static long addValue(long total, ForwardedRequest fill) {
+    long value = computeValue(fill);
+    return total == UNKNOWN || value == UNKNOWN
+        ? UNKNOWN
+        : toTotal(Decimals.addPrices(total, value));
+  }
+
+  static long subtractValue(long total, ForwardedRequest bust) {
+    long value = computeValue(bust);
+    return total == UNKNOWN || value == UNKNOWN
+        ? UNKNOWN
+        : toTotal(Decimals.subtractPrices(total, value));
+  }
+
+  /** Converts an order's totals to the filled quantity of an answer. */
+  static long reportQuantity(long quantity, long value) {
+    return quantity == UNKNOWN || value == UNKNOWN ? CancelDecisions.NOT_STORED : quantity;
+  }
+
+  /** {@code rowKey} is from {@link OrderRows#toRowKey}. */
   void selectOrder(long rowKey, int keyLow, int epochDay) {
     newRow[KEY_HIGH] = rowKey;
     newRow[KEY_LOW_AND_DAY] = (Integer.toUnsignedLong(keyLow) << Short.SIZE) | epochDay;
@@ -73,7 +94,7 @@ final class FillTotals {
   void storeTotals(Origin origin, long quantity, long value, long sequence) {
     if (!cursor.isAbsent()) {
       table.removeRow(cursor.getRow());
-    } else if (table.size() >= getCapacity()) {
+    } else if (table.size() >= settings.getMaxFillTotals()) {
       evictOldestRow();
     }
     newRow[QUANTITY] = quantity;
@@ -84,12 +105,18 @@ final class FillTotals {
     settings.dayFillTotalCount.add(1);
   }
 
-  void addLateFill(long quantity, long value, long sequence) {
+  void addLateFill(ForwardedRequest fill, long sequence) {
     if (cursor.isAbsent()) {
-      storeTotals(Origin.LATE_FILL, quantity, value, sequence);
-    } else {
-      cursor.setValue(QUANTITY, addToTotal(getQuantity(), quantity));
-      cursor.setValue(VALUE, addToTotal(getValue(), value));
+      storeTotals(Origin.LATE_FILL, 0, 0, sequence);
+    }
+    cursor.setValue(QUANTITY, addQuantity(getQuantity(), fill.getQuantity()));
+    cursor.setValue(VALUE, addValue(getValue(), fill));
+  }
+
+  void subtractBust(ForwardedRequest bust) {
+    if (!cursor.isAbsent()) {
+      cursor.setValue(QUANTITY, subtractQuantity(getQuantity(), bust.getQuantity()));
+      cursor.setValue(VALUE, getQuantity() == 0 ? 0 : subtractValue(getValue(), bust));
     }
   }
 
@@ -102,8 +129,8 @@ final class FillTotals {
         || orderSequence > settings.evictedSequence.get();
   }
 
-  boolean isFilled() {
-    return cursor.getValue(ORIGIN) == Origin.FILLED_ORDER.code;
+  boolean hasOrigin(Origin origin) {
+    return cursor.getValue(ORIGIN) == origin.code;
   }
 
   long getQuantity() {
@@ -112,6 +139,14 @@ final class FillTotals {
 
   long getValue() {
     return cursor.getValue(VALUE);
+  }
+
+  private static long computeValue(ForwardedRequest event) {
+    return toTotal(Decimals.multiplyPrice(event.getPriceOrAmount(), event.getQuantity()));
+  }
+
+  private static long toTotal(long result) {
+    return result == Decimals.INVALID ? UNKNOWN : result;
   }
 
   /** Each removal precedes an insertion, which takes the same row, so no row is vacant. */

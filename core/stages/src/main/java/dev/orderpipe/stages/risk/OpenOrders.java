@@ -1,237 +1,281 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.risk.OrderExpiry.DAY;
+import static dev.orderpipe.stages.risk.OrderExpiry.EARLY;
+import static dev.orderpipe.stages.risk.OrderExpiry.GTC;
+import static dev.orderpipe.stages.risk.OrderExpiry.LIFETIME_COUNT;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.OrderValues;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.stages.risk.FillTotals.Origin;
 import dev.orderpipe.stages.table.LongTable;
-import dev.orderpipe.stages.table.RowCursor;
 
 /**
- * The open orders by the secret hash of their account and ID, with a cursor on the one that was
- * selected last. It keeps the sums of the selected account in {@link Accounts} current.
+ * Finds the open orders of the account that is selected in {@link Accounts} by their names, and
+ * changes them together with the sums of their account and position.
  *
  * <p>A mass cancel and an end of day visit no order, and leave <i>stale</i> rows. A stale row is
- * removed when its key is next used, or by the {@link OrderSweeper}.
- *
- * <p>A <i>notional</i> order has the price 1, and its open quantity is an amount of money: a fill
- * consumes its own value. It has neither a symbol nor a side.
+ * removed when one of its names is next used, or by the {@link OrderSweeper}.
  */
-final class OpenOrders extends RowCursor {
-  private static final int KEY_HIGH = 0;
-  private static final int KEY_LOW = 1;
-  static final int KEY_COLUMN_COUNT = 2;
-
-  /** From the lowest bit: the account's row in 32 bits, the epoch day in 16, the side and flags. */
-  private static final int ATTRIBUTES = 2;
-
-  private static final int SEQUENCE = 3;
-  private static final int SYMBOL = 4;
-  private static final int PRICE = 5;
-  private static final int OPEN_QUANTITY = 6;
-  private static final int FILLED_QUANTITY = 7;
-  private static final int FILLED_VALUE = 8;
-  static final int COLUMN_COUNT = 9;
-
-  private static final int DAY_SHIFT = 32;
-  private static final int SIDE_SHIFT = 48;
-  private static final int SIDE_MASK = 3;
-  private static final long IS_EARLY = 1L << 50;
-  private static final long IS_NOTIONAL = 1L << 51;
-
+final class OpenOrders extends OrderRows {
   private final Accounts accounts;
   private final FillTotals fills;
-  private final Symbols symbols;
+  private final Instruments instruments;
+  private final Positions position;
+  private final Replaces replaces;
   private final OrderExpiry expiry;
+  private final FirmExposure firm;
+  private final RiskSettings settings;
   private final Setting staleCount;
 
-  /** The open orders that the next end of day keeps. */
-  private final Setting earlyCount;
-
-  /** The hash of the key that was selected last. */
+  /** The hash of the selected order's key. */
   private int keyHash;
 
-  OpenOrders(
-      LongTable table,
-      Accounts accounts,
-      FillTotals fills,
-      Symbols symbols,
-      OrderExpiry expiry,
-      RiskSettings settings) {
-    super(table);
-    this.accounts = accounts;
-    this.fills = fills;
-    this.symbols = symbols;
-    this.expiry = expiry;
-    staleCount = settings.staleOrderCount;
-    earlyCount = settings.earlyOrderCount;
-  }
+  /** The replace by whose ID the order was selected, or {@link LongTable#ABSENT}. */
+  private int nameRow;
 
-  /** Returns column 0 of the row of an order, which must not be 0. */
-  static long toRowKey(long keyHigh) {
-    return keyHigh == 0 ? 1 : keyHigh;
+  OpenOrders(RiskTables tables, RiskState state) {
+    super(tables.orders());
+    accounts = state.accounts;
+    fills = state.fills;
+    instruments = state.instruments;
+    position = new Positions(tables.positions(), state);
+    replaces = state.replaces;
+    expiry = state.expiry;
+    firm = state.firm;
+    settings = state.settings;
+    staleCount = settings.staleOrderCount;
   }
 
   long getCount() {
     return table.size() - staleCount.get();
   }
 
+  int hashKey(long keyHigh) {
+    return table.hashKey(toRowKey(keyHigh));
+  }
+
   /** Like the other overload, without a prefetch. */
   boolean selectOrder(long keyHigh, int keyLow, long sequence) {
-    return selectOrder(keyHigh, keyLow, table.hashKey(toRowKey(keyHigh)), ABSENT, sequence);
+    return selectOrder(keyHigh, keyLow, hashKey(keyHigh), ABSENT, sequence);
   }
 
   /**
-   * Returns whether the selected account has an open order with this key.
+   * Returns whether an open order of the selected account has a name with this key.
    *
-   * @param hash the table's hash of the row key
+   * @param hash the result of {@link #hashKey}
    * @param candidateRow is probably the order's row, or is {@link LongTable#ABSENT}
    * @param sequence that of the record that is being applied
    */
   boolean selectOrder(long keyHigh, int keyLow, int hash, int candidateRow, long sequence) {
     keyHash = hash;
+    nameRow = ABSENT;
     long rowKey = toRowKey(keyHigh);
-    long secondKey = Integer.toUnsignedLong(keyLow);
+    long secondKey = toSecondKey(accounts.getRow(), keyLow);
     if (candidateRow == ABSENT || !tryMoveToKey(candidateRow, rowKey, secondKey)) {
       int row = table.findHashedRow(hash, rowKey, secondKey);
       if (row == ABSENT) {
-        return false;
+        return replaces.getCount() > 0 && selectByReplace(rowKey, secondKey, sequence);
       }
       moveTo(row);
     }
     return keepIfOpen(sequence);
   }
 
-  /**
-   * Adds and selects an order of the selected account, which has a row. {@link #selectOrder} has
-   * just returned false for its key.
-   *
-   * @param symbolCode is from {@link Symbols#acquireCode}
-   * @param price is 0 for a notional order, whose {@code quantity} is its value
-   */
-  void addOrder(
-      long keyHigh,
-      int keyLow,
-      int epochDay,
-      long sequence,
-      int sideCode,
-      long symbolCode,
-      long price,
-      long quantity) {
-    boolean isEarly = expiry.isEarlyDay(epochDay);
-    long unitValue = Math.max(1, price);
-    long rowKey = toRowKey(keyHigh);
-    long secondKey = Integer.toUnsignedLong(keyLow);
-    long attributes =
-        accounts.getRow()
-            | ((long) epochDay << DAY_SHIFT)
-            | ((long) sideCode << SIDE_SHIFT)
-            | (isEarly ? IS_EARLY : 0)
-            | (price == 0 ? IS_NOTIONAL : 0);
-    addToSums(1, quantity * unitValue, isEarly);
-    // A loop over the columns, as in LongTable, takes three times the instructions.
-    allocateRow(
-        keyHash,
-        weighValue(KEY_HIGH, rowKey)
-            + weighValue(KEY_LOW, secondKey)
-            + weighValue(ATTRIBUTES, attributes)
-            + weighValue(SEQUENCE, sequence)
-            + weighValue(SYMBOL, symbolCode)
-            + weighValue(PRICE, unitValue)
-            + weighValue(OPEN_QUANTITY, quantity));
-    long[] row = slab;
-    int start = offset;
-    row[start + KEY_HIGH] = rowKey;
-    row[start + KEY_LOW] = secondKey;
-    row[start + ATTRIBUTES] = attributes;
-    row[start + SEQUENCE] = sequence;
-    row[start + SYMBOL] = symbolCode;
-    row[start + PRICE] = unitValue;
-    row[start + OPEN_QUANTITY] = quantity;
+  /** Selects the open order under the cursor, and its account. */
+  void selectCurrentRow() {
+    keyHash = hashKey(getRowKey());
+    nameRow = ABSENT;
+    accounts.selectRow(getAccountRow());
   }
 
-  /** Returns the date of the selected order as it was sent, or 0. */
-  int getEpochDay() {
-    return (char) (getValue(ATTRIBUTES) >>> DAY_SHIFT);
+  boolean isNamedByReplace() {
+    return nameRow != ABSENT;
   }
 
-  int getSideCode() {
-    return (int) (getValue(ATTRIBUTES) >>> SIDE_SHIFT) & SIDE_MASK;
+  /** Returns the date of the name by which the order was selected. */
+  int getNameDay() {
+    return nameRow == ABSENT ? getEpochDay() : replaces.selectRow(nameRow).getEpochDay();
   }
 
-  boolean isNotional() {
-    return (getValue(ATTRIBUTES) & IS_NOTIONAL) != 0;
+  boolean isNamedByPendingReplace() {
+    return hasFlag(IS_REPLACE_PENDING) && nameRow == getReplaceRow();
   }
 
-  long getSequence() {
-    return getValue(SEQUENCE);
-  }
-
-  long getSymbolCode() {
-    return getValue(SYMBOL);
-  }
-
-  long getPrice() {
-    return getValue(PRICE);
-  }
-
-  long getOpenQuantity() {
-    return getValue(OPEN_QUANTITY);
-  }
-
-  /**
-   * The filled value is 0 if this is. The result may be {@link FillTotals#UNKNOWN}, as may that of
-   * {@link #getFilledValue}.
-   */
-  long getFilledQuantity() {
-    return getValue(FILLED_QUANTITY);
-  }
-
-  long getFilledValue() {
-    return getValue(FILLED_VALUE);
-  }
-
-  /** Returns the part of the selected order's open value that a fill releases. */
-  long computeReleasedValue(long quantity, long value) {
-    return computeConsumedQuantity(quantity, value) * getPrice();
-  }
-
-  void fillOrder(long quantity, long value, long sequence) {
-    // A fill above a notional order's value may have a better price, and leave shares open.
-    boolean closesOrder = isNotional() ? value == getOpenQuantity() : quantity >= getOpenQuantity();
-    long consumedQuantity = computeConsumedQuantity(quantity, value);
-    addToSums(closesOrder ? -1 : 0, -consumedQuantity * getPrice(), isStillEarly());
-    addToValue(OPEN_QUANTITY, -consumedQuantity);
-    addToFillTotals(quantity, value);
-    if (closesOrder) {
-      removeRow(Origin.FILLED_ORDER, sequence);
+  /** Selects the order's symbol in {@link Instruments}. */
+  void selectSymbol() {
+    if (hasFlag(IS_CASH)) {
+      position.moveTo(getPositionRow());
+      instruments.moveTo(position.getInstrumentRow());
+    } else {
+      instruments.selectCode(getSymbolCode());
     }
   }
 
-  void addToFillTotals(long quantity, long value) {
-    setValue(FILLED_QUANTITY, FillTotals.addToTotal(getFilledQuantity(), quantity));
-    setValue(FILLED_VALUE, FillTotals.addToTotal(getFilledValue(), value));
+  /** Returns whether {@code request} has the order's symbol and direction, or omits them. */
+  boolean matchesRequest(ForwardedRequest request) {
+    int sideCode = request.getSideCode();
+    return (sideCode | request.getSymbolLength()) == 0
+        || hasFlag(IS_NOTIONAL)
+        || ((sideCode == 0 || isBuy(sideCode) == isBuy(getSideCode())) && matchesSymbol(request));
+  }
+
+  static boolean isBuy(int sideCode) {
+    return sideCode == Side.BUY.value();
+  }
+
+  int getLifetime() {
+    return expiry.updateLifetime(getSequence(), getInitialLifetime());
+  }
+
+  boolean isRecalled() {
+    return hasFlag(IS_RECALLED)
+        || getSequence() < accounts.getRecallSequence()
+        || expiry.isRecalledAfter(getSequence(), getInitialLifetime());
+  }
+
+  /** Returns the open quantity of the pending replace's version, or 0 without one. */
+  long getPendingQuantity() {
+    return hasFlag(IS_REPLACE_PENDING) ? replaces.selectRow(getReplaceRow()).getOpenQuantity() : 0;
+  }
+
+  long getPendingPrice() {
+    return hasFlag(IS_REPLACE_PENDING) ? replaces.selectRow(getReplaceRow()).getLimitPrice() : 0;
+  }
+
+  long computeReservedValue() {
+    return computeReservedValue(getOpenQuantity(), getPendingQuantity());
+  }
+
+  /** Returns what the order would reserve with these open quantities, or -1 for an overflow. */
+  long computeReservedValue(long quantity, long pendingQuantity) {
+    long value = OrderValues.multiplyUp(quantity, getUnitValue(), 1);
+    return pendingQuantity == 0 ? value : includePendingValue(value, pendingQuantity);
+  }
+
+  long computeClaim() {
+    return computeClaim(getOpenQuantity(), getPendingQuantity());
+  }
+
+  /** Like {@link #computeReservedValue(long, long)}, for the millionths that it claims. */
+  long computeClaim(long quantity, long pendingQuantity) {
+    return hasFlag(CLAIMS_POSITION)
+        ? Quantities.toMillionths(Decimals.selectLargerQuantity(quantity, pendingQuantity))
+        : 0;
+  }
+
+  /**
+   * Adds and selects an order of the selected account, which has a row. No open order has its name.
+   *
+   * @param symbol is from {@link Instruments#acquireCode}, or with {@link #IS_CASH} a position's
+   *     row
+   */
+  void addOrder(
+      int hash,
+      long keyHigh,
+      int keyLow,
+      int attributes,
+      long sequence,
+      long symbol,
+      long unitValue,
+      long quantity) {
+    keyHash = hash;
+    long secondKey = toSecondKey(accounts.getRow(), keyLow);
+    insertRow(
+        hash, toRowKey(keyHigh), secondKey, attributes, sequence, symbol, unitValue, quantity);
+    if ((attributes & IS_CASH) != 0) {
+      position.moveTo((int) symbol);
+      position.addToOrderCount(1);
+    }
+    addOrderToSums(1);
+  }
+
+  /** Changes the open quantities of both versions. {@link #closeIfFilled} must follow. */
+  void setOpenQuantities(long quantity, long pendingQuantity) {
+    long valueDifference = computeReservedValue(quantity, pendingQuantity) - computeReservedValue();
+    addToSums(0, valueDifference, computeClaim(quantity, pendingQuantity) - computeClaim());
+    setOpenQuantity(quantity);
+    if (hasFlag(IS_REPLACE_PENDING)) {
+      replaces.selectRow(getReplaceRow()).setOpenQuantity(pendingQuantity);
+    }
+  }
+
+  /** The order has no pending replace yet. */
+  void addPendingReplace(ForwardedRequest replace, long openQuantity, long unitValue) {
+    addOrderToSums(-1);
+    replaces.addReplace(replace, this, openQuantity, unitValue);
+    setReplaceRow(replaces.getRow());
+    setFlag(IS_REPLACE_PENDING, true);
+    addOrderToSums(1);
+  }
+
+  /** Lets the pending replace take effect, or drops it. Either may close the order. */
+  void resolveReplace(boolean isAccepted, long sequence) {
+    addOrderToSums(-1);
+    int pendingRow = getReplaceRow();
+    int previousRow = replaces.selectRow(pendingRow).detachPreviousRow();
+    if (isAccepted) {
+      setOpenQuantity(replaces.getOpenQuantity());
+      setPrices(replaces.getLimitPrice(), replaces.getUnitValue());
+      setFlag(IS_MARKET, false);
+    }
+    removeName(isAccepted ? previousRow : pendingRow, Origin.FORMER_NAME, sequence);
+    setReplaceRow(isAccepted ? pendingRow : previousRow);
+    setFlag(IS_REPLACE_PENDING, false);
+    addOrderToSums(1);
+    closeIfFilled(sequence);
+  }
+
+  void closeIfFilled(long sequence) {
+    if (getOpenQuantity() == 0 && getPendingQuantity() == 0) {
+      addOrderToSums(-1);
+      removeOrder(Origin.FILLED_ORDER, sequence);
+    }
   }
 
   void cancelOrder(long sequence) {
-    addToSums(-1, -getOpenQuantity() * getPrice(), isStillEarly());
-    removeRow(Origin.CANCELLED_OR_EXPIRED_ORDER, sequence);
+    addOrderToSums(-1);
+    removeOrder(Origin.CANCELLED_OR_EXPIRED_ORDER, sequence);
   }
 
-  /** Closes all orders of the selected account in constant time. */
-  void cancelAll(long sequence) {
-    if (accounts.getOpenOrderCount() > 0) {
-      staleCount.add(accounts.getOpenOrderCount());
-      earlyCount.add(-accounts.getEarlyOrderCount());
-      accounts.recordMassCancel(sequence);
-      checkCounts();
+  /** Closes or recalls all orders of the selected account, in constant time. */
+  void endAccountOrders(long sequence, boolean isRecall) {
+    if (accounts.getOpenOrderCount() == 0) {
+      return;
     }
+    if (isRecall) {
+      accounts.setRecallSequence(sequence);
+      return;
+    }
+    staleCount.add(accounts.getOpenOrderCount());
+    for (int lifetime = 0; lifetime < LIFETIME_COUNT; lifetime++) {
+      addToAccountSums(
+          -accounts.computeOpenOrderCount(lifetime),
+          -accounts.computeOpenValue(lifetime),
+          lifetime);
+    }
+    accounts.setCloseSequence(sequence);
+    checkCounts();
   }
 
-  /** Takes constant time. */
-  void expireOrders(long sequence) {
-    expiry.expireOrders(sequence);
-    staleCount.set(table.size() - earlyCount.get());
+  /** Closes or recalls the orders that an end of day expires, or else all, in constant time. */
+  void endOrders(long sequence, boolean isEndOfDay, boolean isRecall) {
+    expiry.endOrders(sequence, isEndOfDay, isRecall);
+    if (isRecall) {
+      return;
+    }
+    firm.clearPart(DAY);
+    if (!isEndOfDay) {
+      firm.clearPart(EARLY);
+      firm.clearPart(GTC);
+      settings.earlyOrderCount.set(0);
+      settings.gtcOrderCount.set(0);
+    }
+    staleCount.set(table.size() - countLastingOrders());
     checkCounts();
   }
 
@@ -239,20 +283,15 @@ final class OpenOrders extends RowCursor {
   boolean beginDay(int epochDay, long sequence) {
     boolean isNewDay = expiry.beginDay(epochDay, sequence);
     if (isNewDay) {
-      earlyCount.set(0);
+      settings.earlyOrderCount.set(0);
+      firm.beginDay();
     }
     return isNewDay;
   }
 
-  /** Returns the row of the account of the order in {@code row}, or ABSENT if that is vacant. */
-  int findAccountRow(int row) {
-    return moveTo(row).getValue(KEY_HIGH) == 0 ? ABSENT : getAccountRow();
-  }
-
-  /** Selects the order in the occupied {@code row}, and returns whether it is no longer open. */
-  boolean isStaleRow(int row) {
-    moveTo(row);
-    return isStale(accounts.getMassCancelSequence(getAccountRow()));
+  /** Returns whether the order in the occupied row under the cursor is no longer open. */
+  boolean isStale() {
+    return isStale(accounts.getCloseSequence(getAccountRow()));
   }
 
   void removeStaleRow(int row, int hash, long sequence) {
@@ -261,93 +300,135 @@ final class OpenOrders extends RowCursor {
     removeStaleOrder(sequence);
   }
 
-  private boolean tryMoveToKey(int row, long rowKey, long secondKey) {
-    moveTo(row);
-    return getValue(KEY_HIGH) == rowKey && getValue(KEY_LOW) == secondKey;
+  private boolean selectByReplace(long rowKey, long secondKey, long sequence) {
+    if (!replaces.selectKey(keyHash, rowKey, secondKey)) {
+      return false;
+    }
+    nameRow = replaces.getRow();
+    long orderKey = replaces.getOrderRowKey();
+    keyHash = table.hashKey(orderKey);
+    long secondOrderKey = toSecondKey(accounts.getRow(), replaces.getOrderKeyLow());
+    moveTo(table.findHashedRow(keyHash, orderKey, secondOrderKey));
+    Invariants.check(!isAbsent(), "a replace's order has a row", nameRow, orderKey);
+    return keepIfOpen(sequence);
   }
 
   /** Returns false, and removes the selected account's row under the cursor, if that is stale. */
   private boolean keepIfOpen(long sequence) {
-    Accounts account = accounts;
-    Invariants.check(getAccountRow() == account.getRow(), "an order's key implies its account");
-    if (isStale(account.getMassCancelSequence())) {
+    if (isStale(accounts.getCloseSequence())) {
       removeStaleOrder(sequence);
       return false;
     }
     return true;
   }
 
-  private int getAccountRow() {
-    return (int) getValue(ATTRIBUTES);
-  }
-
-  private long computeConsumedQuantity(long quantity, long value) {
-    return Math.min(isNotional() ? value : quantity, getOpenQuantity());
-  }
-
-  private boolean wasEarly() {
-    return (getValue(ATTRIBUTES) & IS_EARLY) != 0;
-  }
-
-  private boolean isStillEarly() {
-    return wasEarly() && !expiry.hasDayChangedAfter(getSequence());
-  }
-
-  private boolean isStale(long massCancelSequence) {
+  private boolean isStale(long accountCloseSequence) {
     long sequence = getSequence();
-    return sequence < massCancelSequence || expiry.hasExpiredAfter(sequence, wasEarly());
+    return sequence < accountCloseSequence || expiry.isClosedAfter(sequence, getInitialLifetime());
   }
 
-  private void addToSums(int countDifference, long valueDifference, boolean isEarly) {
-    accounts.addToOpenOrders(countDifference, valueDifference, isEarly);
-    if (isEarly) {
-      earlyCount.add(countDifference);
+  private boolean matchesSymbol(ForwardedRequest request) {
+    if (request.getSymbolLength() == 0) {
+      return true;
+    }
+    selectSymbol();
+    return instruments.getWord(0) == request.getSymbolWord(0)
+        && instruments.getWord(1) == request.getSymbolWord(1)
+        && instruments.getWord(2) == request.getSymbolWord(2);
+  }
+
+  private long includePendingValue(long value, long pendingQuantity) {
+    long unitValue = replaces.selectRow(getReplaceRow()).getUnitValue();
+    long pendingValue = OrderValues.multiplyUp(pendingQuantity, unitValue, 1);
+    return (value | pendingValue) < 0 ? OrderValues.OVERFLOW : Math.max(value, pendingValue);
+  }
+
+  /** {@code sign} is 1 or -1. */
+  private void addOrderToSums(int sign) {
+    long quantity = getOpenQuantity();
+    long pendingQuantity = getPendingQuantity();
+    addToSums(
+        sign,
+        sign * computeReservedValue(quantity, pendingQuantity),
+        sign * computeClaim(quantity, pendingQuantity));
+  }
+
+  private void addToSums(int countDifference, long valueDifference, long claimDifference) {
+    int lifetime = getLifetime();
+    addToAccountSums(countDifference, valueDifference, lifetime);
+    if (claimDifference != 0) {
+      position.selectRow(getPositionRow());
+      position.addToClaim(lifetime, claimDifference);
+    }
+  }
+
+  private void addToAccountSums(long countDifference, long valueDifference, int lifetime) {
+    accounts.addToOpenOrders(countDifference, valueDifference, lifetime);
+    if (lifetime != DAY) {
+      (lifetime == EARLY ? settings.earlyOrderCount : settings.gtcOrderCount).add(countDifference);
     }
   }
 
   private void removeStaleOrder(long sequence) {
-    removeRow(Origin.CANCELLED_OR_EXPIRED_ORDER, sequence);
+    removeOrder(Origin.CANCELLED_OR_EXPIRED_ORDER, sequence);
     staleCount.add(-1);
     checkCounts();
   }
 
-  private void removeRow(Origin origin, long sequence) {
-    long[] row = slab;
-    int start = offset;
-    if (row[start + FILLED_QUANTITY] != 0) {
-      moveFillTotals(origin, sequence);
+  private void removeOrder(Origin origin, long sequence) {
+    if (getFilledQuantity() != 0 || getReplaceRow() != ABSENT) {
+      removeHistory(origin, sequence);
     }
-    symbols.releaseCode(row[start + SYMBOL]);
-    recordChange(
-        -(weighValue(KEY_HIGH, row[start + KEY_HIGH])
-            + weighValue(KEY_LOW, row[start + KEY_LOW])
-            + weighValue(ATTRIBUTES, row[start + ATTRIBUTES])
-            + weighValue(SEQUENCE, row[start + SEQUENCE])
-            + weighValue(SYMBOL, row[start + SYMBOL])
-            + weighValue(PRICE, row[start + PRICE])
-            + weighValue(OPEN_QUANTITY, row[start + OPEN_QUANTITY])));
-    row[start + KEY_HIGH] = 0;
-    row[start + KEY_LOW] = 0;
-    row[start + ATTRIBUTES] = 0;
-    row[start + SEQUENCE] = 0;
-    row[start + SYMBOL] = 0;
-    row[start + PRICE] = 0;
-    row[start + OPEN_QUANTITY] = 0;
-    releaseRow(keyHash);
+    if (hasFlag(IS_CASH)) {
+      position.moveTo(getPositionRow());
+      position.addToOrderCount(-1);
+    } else {
+      instruments.releaseCode(getSymbolCode());
+    }
+    deleteRow(keyHash);
   }
 
-  private void moveFillTotals(Origin origin, long sequence) {
-    fills.selectOrder(getValue(KEY_HIGH), (int) getValue(KEY_LOW), getEpochDay());
-    fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
-    setValue(FILLED_QUANTITY, 0);
-    setValue(FILLED_VALUE, 0);
+  private void removeHistory(Origin origin, long sequence) {
+    int row = getReplaceRow();
+    if (hasFlag(IS_REPLACE_PENDING)) {
+      int pendingRow = row;
+      row = replaces.selectRow(pendingRow).getPreviousRow();
+      removeName(pendingRow, origin, sequence);
+    }
+    removeName(row, origin, sequence);
+    storeTotals(getRowKey(), getKeyLow(), getEpochDay(), origin, sequence);
+    setFillTotals(0, 0);
+  }
+
+  /** Removes the replace in {@code row}, unless that is {@link LongTable#ABSENT}. */
+  private void removeName(int row, Origin origin, long sequence) {
+    if (row != ABSENT) {
+      Replaces name = replaces.selectRow(row);
+      storeTotals(name.getRowKey(), name.getKeyLow(), name.getEpochDay(), origin, sequence);
+      name.removeSelectedRow();
+    }
+  }
+
+  /**
+   * Without a row, a status query of the name reports an order that was cancelled without fills.
+   */
+  private void storeTotals(long rowKey, int keyLow, int epochDay, Origin origin, long sequence) {
+    if (getFilledQuantity() != 0 || origin == Origin.FORMER_NAME) {
+      fills.selectOrder(rowKey, keyLow, epochDay);
+      fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+    }
+  }
+
+  private long countLastingOrders() {
+    return settings.earlyOrderCount.get() + settings.gtcOrderCount.get();
   }
 
   private void checkCounts() {
     Invariants.check(
-        staleCount.get() >= 0 && earlyCount.get() >= 0 && earlyCount.get() <= getCount(),
-        "the stale and the early orders are disjoint parts of the rows",
+        (staleCount.get() | settings.earlyOrderCount.get() | settings.gtcOrderCount.get()) >= 0
+            && countLastingOrders() <= getCount(),
+        "the stale, early and good-till-cancelled orders are disjoint parts of the rows",
         staleCount.get(),
-        earlyCount.get());
+        countLastingOrders());
   }
 }

@@ -1,13 +1,22 @@
 package dev.orderpipe.stages.risk;
 
 /**
- * Decides from sequence numbers which orders have expired, so that an end of day visits no row.
+ * Decides from sequence numbers which orders an end of day or the firm's kill switch has closed or
+ * recalled, so that neither visits a row. See journal/order-expiry.md.
  *
- * <p>An order is <i>early</i> if it is dated later than the date that is current when it is
- * accepted. An end of day expires every open order, except the early ones that were accepted since
- * the current date began. See journal/order-expiry.md.
+ * <p>An order has one of three <i>lifetimes</i>, and each lifetime has a threshold: its orders with
+ * a lower sequence number are closed. A second set of thresholds marks those that are recalled.
  */
 final class OrderExpiry {
+  /** The next end of day expires the order. */
+  static final int DAY = 0;
+
+  /** It is dated after the current date, and becomes a {@link #DAY} order when that changes. */
+  static final int EARLY = 1;
+
+  static final int GTC = 2;
+  static final int LIFETIME_COUNT = 3;
+
   private final RiskSettings settings;
 
   // Copies of the settings, which every request reads.
@@ -16,11 +25,8 @@ final class OrderExpiry {
   /** Where the current date began. */
   private long daySequence;
 
-  /** The latest end of day, which has expired all earlier orders that are not early. */
-  private long expirySequence;
-
-  /** The {@link #daySequence} at the latest end of day, which has expired all earlier orders. */
-  private long earlyExpirySequence;
+  /** No threshold exceeds that of the day orders. */
+  private long highestCloseSequence;
 
   private long latestEventSequence;
 
@@ -40,36 +46,52 @@ final class OrderExpiry {
     return true;
   }
 
-  void expireOrders(long sequence) {
-    settings.expirySequence.set(sequence);
-    settings.earlyExpirySequence.set(daySequence);
+  /** Ends the orders that an end of day expires, or else all. */
+  void endOrders(long sequence, boolean isEndOfDay, boolean isRecall) {
+    Setting[] thresholds = isRecall ? settings.recallSequences : settings.closeSequences;
+    thresholds[DAY].set(sequence);
+    thresholds[EARLY].set(isEndOfDay ? Math.max(thresholds[EARLY].get(), daySequence) : sequence);
+    if (!isEndOfDay) {
+      thresholds[GTC].set(sequence);
+    }
     readSettings();
   }
 
-  /** Returns the sequence number of the latest end of day or change of the date. */
+  /** Returns the sequence number of the latest event that has changed any sum of open orders. */
   long getLatestEventSequence() {
     return latestEventSequence;
   }
 
-  boolean isEarlyDay(int epochDay) {
-    return epochDay > currentDay;
+  int selectLifetime(int epochDay, boolean isGtc) {
+    if (isGtc) {
+      return GTC;
+    }
+    return epochDay > currentDay ? EARLY : DAY;
   }
 
-  /** Returns whether the date has changed after {@code sequence}, which ends being early. */
-  boolean hasDayChangedAfter(long sequence) {
-    return sequence < daySequence;
+  /** Returns the present lifetime of an order that had {@code lifetime} at {@code sequence}. */
+  int updateLifetime(long sequence, int lifetime) {
+    return lifetime == EARLY && sequence < daySequence ? DAY : lifetime;
   }
 
-  /** Returns whether an order that was open at {@code sequence} has expired since. */
-  boolean hasExpiredAfter(long sequence, boolean isEarly) {
-    return sequence < (isEarly ? earlyExpirySequence : expirySequence);
+  /** Returns whether an order that was open at {@code sequence} has been closed since. */
+  boolean isClosedAfter(long sequence, int lifetime) {
+    return sequence < highestCloseSequence && sequence < settings.closeSequences[lifetime].get();
+  }
+
+  /** Returns whether an end of day, or the firm's kill switch, has followed {@code sequence}. */
+  boolean hasEndOfDayAfter(long sequence) {
+    return isClosedAfter(sequence, DAY) || isRecalledAfter(sequence, DAY);
+  }
+
+  boolean isRecalledAfter(long sequence, int lifetime) {
+    return sequence < settings.recallSequences[lifetime].get();
   }
 
   private void readSettings() {
     currentDay = settings.currentDay.get();
     daySequence = settings.daySequence.get();
-    expirySequence = settings.expirySequence.get();
-    earlyExpirySequence = settings.earlyExpirySequence.get();
-    latestEventSequence = Math.max(daySequence, expirySequence);
+    highestCloseSequence = settings.closeSequences[DAY].get();
+    latestEventSequence = Math.max(daySequence, highestCloseSequence);
   }
 }

@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.table.LongTable.ABSENT;
-
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowPrefetcher;
 
@@ -77,7 +75,7 @@ final class OrderSweeper {
     for (int i = 0;
         i < maxRowCount && table.getRowCount() > 2L * table.size() + STEP_INTERVAL;
         i++) {
-      table.dropLastRow();
+      orders.dropLastRow();
     }
   }
 
@@ -88,14 +86,16 @@ final class OrderSweeper {
     settings.sweepOrdinal.set(end == table.getRowCount() ? 0 : end);
     int occupiedCount = 0;
     for (int ordinal = start; ordinal < end; ordinal++) {
-      rows[occupiedCount] = table.getRowAt(ordinal);
-      accountRows[occupiedCount] = orders.findAccountRow(rows[occupiedCount]);
-      occupiedCount += accountRows[occupiedCount] == ABSENT ? 0 : 1;
+      boolean isOccupied = orders.moveToOrdinal(ordinal);
+      rows[occupiedCount] = orders.getRow();
+      accountRows[occupiedCount] = orders.getAccountRow();
+      occupiedCount += isOccupied ? 1 : 0;
     }
     accountPrefetcher.loadRows(accountRows, occupiedCount);
     int staleCount = 0;
     for (int i = 0; i < occupiedCount; i++) {
-      if (orders.isStaleRow(rows[i])) {
+      orders.moveTo(rows[i]);
+      if (orders.isStale()) {
         staleKeys[staleCount] = table.getValue(rows[i], 0);
         rows[staleCount++] = rows[i];
       }

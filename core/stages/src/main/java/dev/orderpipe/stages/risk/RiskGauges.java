@@ -1,7 +1,6 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.io.Metrics;
-import dev.orderpipe.stages.table.LongTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,19 +13,28 @@ final class RiskGauges {
   private final Metrics metrics;
   private final List<Gauge> gauges = new ArrayList<>();
 
-  RiskGauges(Metrics metrics, RiskState state, LongTable orderTable) {
+  RiskGauges(Metrics metrics, RiskState state, RiskAlerts alerts) {
     this.metrics = metrics;
     RiskSettings settings = state.settings;
     addLimit("open_orders", state.orders::getCount, settings.maxOpenOrders::get);
     addLimit("accounts", state.accounts::getCount, settings.maxAccountRows::get);
     addLimit("controls", state.controls::getCount, settings.maxAccountRows::get);
-    addLimit(
-        "client_kill_switches", state.clientSwitches::getCount, () -> ClientSwitches.MAX_COUNT);
-    addLimit("fill_totals", settings.dayFillTotalCount::get, state.fills::getCapacity);
-    addLimit("long_symbols", state.symbols::getLongSymbolCount, state.symbols::getCapacity);
-    addGauge("risk_order_rows", orderTable::size);
-    addGauge("risk_order_table_rows", orderTable::getRowCount);
-    addGauge("risk_kill_switches", state.controls::getEngagedSwitchCount);
+    addLimit("client_controls", state.clients::getCount, () -> Clients.MAX_COUNT);
+    addLimit("fill_totals", settings.dayFillTotalCount::get, settings::getMaxFillTotals);
+    addLimit("instruments", state.instruments::getCount, settings::getMaxInstruments);
+    addLimit("positions", state.tables.positions()::size, settings::getMaxPositions);
+    addLimit("replaces", state.replaces::getCount, settings::getMaxReplaces);
+    addLimit("groups", state.groups::getCount, settings::getMaxGroups);
+    addLimit("duplicate_windows", state.duplicates::getCount, settings::getMaxWindows);
+    addGauge("risk_order_rows", state.tables.orders()::size);
+    addGauge("risk_order_table_rows", state.orders::getRowCount);
+    addGauge("risk_listed_instruments", settings.listedCount::get);
+    addGauge("risk_stale_prices", alerts::getStalePriceCount);
+    addGauge("risk_accounts_over_limit", alerts::getExceededAccountCount);
+    addGauge("risk_venue_confirmation", () -> state.controls.requiresConfirmation() ? 1 : 0);
+    addGauge(
+        "risk_kill_switches",
+        () -> state.controls.getEngagedSwitchCount() + state.clients.getEngagedSwitchCount());
     addGauge("risk_firm_kill_switch", () -> state.controls.isFirmKilled() ? 1 : 0);
   }
 

@@ -2,11 +2,27 @@ package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.stages.table.LongTable;
+import java.util.Arrays;
 
 /** The risk stage's logged settings and its other scalar state. */
 final class RiskSettings {
-  /** The fill totals and the long symbols each get one row per so many open orders. */
+  // The limits of the other tables follow those of the open orders and the accounts.
+
+  /** For the fill totals and the instruments. */
   static final int OPEN_ORDERS_PER_SIDE_ROW = 8;
+
+  /** For the replaces and the windows of duplicates. */
+  static final int OPEN_ORDERS_PER_RARE_ROW = 16;
+
+  static final int OPEN_ORDERS_PER_POSITION = 5;
+  static final int POSITIONS_PER_ACCOUNT = 1;
+  static final int ACCOUNTS_PER_GROUP = 4;
+
+  private static final int MIN_FILL_TOTALS = 1024;
+  private static final int MIN_ROW_LIMIT = 16_384;
+
+  /** Venue events may exceed a limit by this fraction of it. */
+  private static final int RESERVE_DIVISOR = 16;
 
   final Setting partition;
   final Setting partitionCount;
@@ -19,18 +35,25 @@ final class RiskSettings {
   // OrderExpiry
   final Setting currentDay;
   final Setting daySequence;
-  final Setting expirySequence;
-  final Setting earlyExpirySequence;
+  final Setting[] closeSequences = new Setting[OrderExpiry.LIFETIME_COUNT];
+  final Setting[] recallSequences = new Setting[OrderExpiry.LIFETIME_COUNT];
 
   // OpenOrders and OrderSweeper
   final Setting staleOrderCount;
   final Setting earlyOrderCount;
+  final Setting gtcOrderCount;
   final Setting sweepOrdinal;
 
   // FillTotals
   final Setting evictionOrdinal;
   final Setting evictedSequence;
   final Setting dayFillTotalCount;
+
+  /** The number of listed {@link Instruments}. */
+  final Setting listedCount;
+
+  /** Of {@link DuplicateWindows}. */
+  final Setting duplicateOrdinal;
 
   /** {@code table} has been loaded. */
   RiskSettings(LongTable table) {
@@ -41,21 +64,30 @@ final class RiskSettings {
     maxAccountRows = new Setting(table, 5);
     currentDay = new Setting(table, 6);
     daySequence = new Setting(table, 7);
-    expirySequence = new Setting(table, 8);
-    earlyExpirySequence = new Setting(table, 9);
+    listedCount = new Setting(table, 8);
+    duplicateOrdinal = new Setting(table, 9);
     staleOrderCount = new Setting(table, 10);
     earlyOrderCount = new Setting(table, 11);
     sweepOrdinal = new Setting(table, 12);
     evictionOrdinal = new Setting(table, 13);
     evictedSequence = new Setting(table, 14);
     dayFillTotalCount = new Setting(table, 15);
+    gtcOrderCount = new Setting(table, 16);
+    Arrays.setAll(closeSequences, lifetime -> new Setting(table, 17 + lifetime));
+    Arrays.setAll(recallSequences, lifetime -> new Setting(table, 20 + lifetime));
   }
 
-  /** Returns whether {@code account} exists in this partition, with or without a row. */
-  boolean hasAccount(long account) {
-    return account >= 1
-        && account <= accountCount.get()
-        && Partitions.getPartition(account, (int) partitionCount.get()) == partition.get();
+  static boolean hasRoom(LongTable table, long limit, boolean mayUseReserve) {
+    return table.size() < limit + (mayUseReserve ? limit / RESERVE_DIVISOR : 0);
+  }
+
+  /** Returns whether {@code account} exists in this partition without being opened. */
+  boolean hasNumberedAccount(long account) {
+    return account >= 1 && account <= accountCount.get() && isInPartition(account);
+  }
+
+  boolean isInPartition(long account) {
+    return Partitions.getPartition(account, (int) partitionCount.get()) == partition.get();
   }
 
   /** Returns whether a table of accounts or of their controls may not grow any further. */
@@ -63,8 +95,30 @@ final class RiskSettings {
     return maxAccountRows.get() != 0 && table.size() >= maxAccountRows.get();
   }
 
-  /** Returns the limit of a table that has a row for only some orders. */
-  long getSideRowLimit(int minRowCount) {
-    return Math.max(minRowCount, maxOpenOrders.get() / OPEN_ORDERS_PER_SIDE_ROW);
+  long getMaxFillTotals() {
+    return Math.max(MIN_FILL_TOTALS, maxOpenOrders.get() / OPEN_ORDERS_PER_SIDE_ROW);
+  }
+
+  long getMaxInstruments() {
+    return Math.max(MIN_ROW_LIMIT, maxOpenOrders.get() / OPEN_ORDERS_PER_SIDE_ROW);
+  }
+
+  long getMaxReplaces() {
+    return Math.max(MIN_ROW_LIMIT, maxOpenOrders.get() / OPEN_ORDERS_PER_RARE_ROW);
+  }
+
+  long getMaxWindows() {
+    return getMaxReplaces();
+  }
+
+  long getMaxPositions() {
+    return Math.max(
+        MIN_ROW_LIMIT,
+        maxOpenOrders.get() / OPEN_ORDERS_PER_POSITION
+            + maxAccountRows.get() * POSITIONS_PER_ACCOUNT);
+  }
+
+  long getMaxGroups() {
+    return Math.max(MIN_ROW_LIMIT, maxAccountRows.get() / ACCOUNTS_PER_GROUP);
   }
 }

@@ -46,7 +46,7 @@ public final class RiskSnapshotBuilder {
   public void addAccount(long account, long balance, long filledExposure) {
     Invariants.check(!state.accounts.hasRow(account), "an account is added once", account, 0);
     state.accounts.insertRow(account);
-    state.accounts.addToBalance(balance);
+    state.accounts.setBalance(balance);
     state.accounts.addToFilledExposure(filledExposure);
   }
 
@@ -69,9 +69,14 @@ public final class RiskSnapshotBuilder {
       long filledValue) {
     Invariants.check(price > 0 && symbol.length() <= Long.BYTES, "an order's values are supported");
     selectAccount(account, keyHigh, keyLow);
-    long symbolCode = TextField.of(symbol).getWord(0);
-    state.orders.addOrder(
-        keyHigh, keyLow, 0, sequence, side.value(), symbolCode, price, openQuantity);
+    addOrder(
+        keyHigh,
+        keyLow,
+        OrderRows.encodeAttributes(0, side.value(), OrderExpiry.DAY),
+        sequence,
+        TextField.of(symbol).getWord(0),
+        price,
+        openQuantity);
     addFillTotals(filledQuantity, filledValue);
   }
 
@@ -88,7 +93,7 @@ public final class RiskSnapshotBuilder {
       long filledQuantity,
       long filledValue) {
     selectAccount(account, keyHigh, keyLow);
-    state.orders.addOrder(keyHigh, keyLow, 0, sequence, 0, Symbols.NONE, 0, openValue);
+    addOrder(keyHigh, keyLow, OrderRows.IS_NOTIONAL, sequence, 0, 1, openValue);
     addFillTotals(filledQuantity, filledValue);
   }
 
@@ -100,7 +105,7 @@ public final class RiskSnapshotBuilder {
       long quantity,
       long value,
       boolean isFilled) {
-    state.fills.selectOrder(OpenOrders.toRowKey(keyHigh), keyLow, 0);
+    state.fills.selectOrder(OrderRows.toRowKey(keyHigh), keyLow, 0);
     state.fills.storeTotals(
         isFilled ? Origin.FILLED_ORDER : Origin.CANCELLED_OR_EXPIRED_ORDER,
         quantity,
@@ -116,17 +121,17 @@ public final class RiskSnapshotBuilder {
 
   /** {@code target} is the account or the gateway ID, or 0 for the firm. */
   public void engageKillSwitch(KillScope scope, long target) {
-    checkAccepted(state.controls.decideKillSwitch(scope, target, /* isEngaged= */ true));
+    checkAccepted(state.controls.decideControl(scope, target, ControlField.KILL_SWITCH, 1));
   }
 
   public void engageClientKillSwitch(String client) {
     Buffer name = new Buffer(((char) client.length() + client).getBytes(US_ASCII));
-    checkAccepted(state.clientSwitches.decideSwitch(name, 0, /* isEngaged= */ true));
+    checkAccepted(state.clients.decideSwitch(name, 0, /* isEngaged= */ true));
   }
 
   /** {@code account} is 0 for the firm's default. A maximum of 0 is not set. */
   public void setOrderLimit(long account, long maxQuantity, long maxValue) {
-    checkAccepted(state.controls.decideOrderLimit(account, maxQuantity, maxValue));
+    checkAccepted(state.controls.decideOrderLimit(account, maxQuantity, maxValue, 0, 0));
   }
 
   /** Returns the snapshot's durable files, each pinned once. No other call may follow. */
@@ -144,9 +149,21 @@ public final class RiskSnapshotBuilder {
         keyHigh);
   }
 
+  private void addOrder(
+      long keyHigh,
+      int keyLow,
+      int attributes,
+      long sequence,
+      long symbolCode,
+      long price,
+      long quantity) {
+    int hash = state.orders.hashKey(keyHigh);
+    state.orders.addOrder(hash, keyHigh, keyLow, attributes, sequence, symbolCode, price, quantity);
+  }
+
   private void addFillTotals(long quantity, long value) {
     if (quantity != 0) {
-      state.orders.addToFillTotals(
+      state.orders.setFillTotals(
           quantity == CancelDecisions.NOT_STORED ? FillTotals.UNKNOWN : quantity, value);
     }
   }

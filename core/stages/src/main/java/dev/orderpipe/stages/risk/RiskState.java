@@ -1,24 +1,63 @@
 package dev.orderpipe.stages.risk;
 
-/** The views of the risk stage's loaded tables. */
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.TextField;
+
+/** The views of the risk stage's loaded tables. Each constructor uses only the views above it. */
 final class RiskState {
+  final RiskTables tables;
   final RiskSettings settings;
   final OrderExpiry expiry;
+  final FirmExposure firm = new FirmExposure();
+  final Groups groups;
   final Accounts accounts;
   final FillTotals fills;
-  final Symbols symbols;
+  final Instruments instruments;
+  final Replaces replaces;
   final OpenOrders orders;
-  final ClientSwitches clientSwitches;
+  final Clients clients;
   final Controls controls;
+  final DuplicateWindows duplicates;
 
   RiskState(RiskTables tables) {
+    this.tables = tables;
     settings = new RiskSettings(tables.settings());
     expiry = new OrderExpiry(settings);
-    accounts = new Accounts(tables.accounts(), settings, expiry);
+    groups = new Groups(tables.groups(), expiry);
+    accounts = new Accounts(tables.accounts(), settings, expiry, groups, firm);
     fills = new FillTotals(tables.fillTotals(), settings);
-    symbols = new Symbols(tables.symbols(), settings);
-    orders = new OpenOrders(tables.orders(), accounts, fills, symbols, expiry, settings);
-    clientSwitches = new ClientSwitches(tables.clientSwitches());
-    controls = new Controls(tables.controls(), clientSwitches, accounts, settings);
+    instruments = new Instruments(tables.instruments(), settings);
+    replaces = new Replaces(tables.replaces(), settings);
+    orders = new OpenOrders(tables, this);
+    clients = new Clients(tables.clients());
+    controls = new Controls(tables.controls(), this);
+    duplicates = new DuplicateWindows(tables.duplicates(), settings);
+  }
+
+  Positions createPositionCursor() {
+    return new Positions(tables.positions(), this);
+  }
+
+  /** Changes no state. */
+  void forEachAccount(AccountVisitor visitor) {
+    Positions position = createPositionCursor();
+    Buffer symbol = new Buffer(Limits.MAX_SYMBOL_LENGTH);
+    for (int ordinal = 0; ordinal < accounts.getCount(); ordinal++) {
+      accounts.moveToOrdinal(ordinal);
+      accounts.visitAccount(visitor);
+      for (int row = accounts.getFirstPositionRow(); row != ABSENT; row = position.getNextRow()) {
+        position.moveTo(row);
+        instruments.moveTo(position.getInstrumentRow());
+        visitor.visitPosition(
+            new TextField().wrap(symbol, 0, instruments.copySymbol(symbol)).toString(),
+            position.isShort(),
+            Quantities.fromMillionths(position.getQuantity()),
+            position.getCollateral());
+      }
+    }
   }
 }

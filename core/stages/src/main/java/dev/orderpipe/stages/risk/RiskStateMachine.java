@@ -2,9 +2,10 @@ package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.StageOutputs;
@@ -22,37 +23,44 @@ import java.util.function.LongSupplier;
 /** The risk stage: decides new requests and operator commands, and answers queries. */
 public final class RiskStateMachine implements StateMachine {
   /**
-   * The most heap that an open order takes, with its share of stale rows, fill totals and long
-   * symbols. An account with its controls takes at most twice that.
+   * The heap to provide per open order, with its share of stale rows and of the smaller tables. An
+   * account with its controls and its share of the positions takes at most twice that.
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
   /** The first slab of each table, and what small tables allocate ahead of their growth. */
-  public static final long MAX_SPARE_BYTES = 12 << 20;
+  public static final long MAX_SPARE_BYTES = 16 << 20;
 
   private final ForwardedRequest request = new ForwardedRequest();
   private final TableSet tableSet;
   private final Accounts accounts;
-  private final OpenOrders orders;
+  private final RiskState state;
   private final BatchPrefetcher prefetcher;
+  private final OrderChecks checks;
+  private final OrderRules orderRules;
+  private final VenueRules venueRules;
   private final Ledger ledger;
   private final OrderSweeper sweeper;
   private final RiskCommands commands;
   private final RiskQueries queries;
+  private final RiskAlerts alerts;
   private final RiskGauges gauges;
   private boolean hasChanged = true;
 
   private RiskStateMachine(Environment environment, TableSet tableSet, RiskTables tables) {
     this.tableSet = tableSet;
-    RiskState state = new RiskState(tables);
+    state = new RiskState(tables);
     accounts = state.accounts;
-    orders = state.orders;
     prefetcher = new BatchPrefetcher(tables, state);
+    checks = new OrderChecks(state);
+    orderRules = new OrderRules(state, checks);
+    venueRules = new VenueRules(state);
     ledger = new Ledger(state);
-    sweeper = new OrderSweeper(tables.orders(), tables.accounts(), orders, state.settings);
+    sweeper = new OrderSweeper(tables.orders(), tables.accounts(), state.orders, state.settings);
     commands = new RiskCommands(state);
     queries = new RiskQueries(state);
-    gauges = new RiskGauges(environment.getMetrics(), state, tables.orders());
+    alerts = new RiskAlerts(environment.getClock(), state);
+    gauges = new RiskGauges(environment.getMetrics(), state, alerts);
   }
 
   /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
@@ -85,9 +93,18 @@ public final class RiskStateMachine implements StateMachine {
     };
   }
 
-  /** Visits, in no particular order, each account that has had a deposit or a fill. */
+  /** Visits, in no particular order, each account that was opened or changed. */
   public void forEachAccount(AccountVisitor visitor) {
-    accounts.forEachAccount(visitor);
+    state.forEachAccount(visitor);
+  }
+
+  /**
+   * Recomputes every aggregate from the rows. It reads all of them, and changes nothing.
+   *
+   * @throws IllegalStateException if one differs
+   */
+  public void checkInvariants() {
+    RiskInvariants.checkState(state);
   }
 
   @Override
@@ -98,6 +115,7 @@ public final class RiskStateMachine implements StateMachine {
   @Override
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
     hasChanged = true;
+    checks.setTime(input.getTimestampMicros());
     prefetcher.beginBatch(input);
     for (int start = 0, count; (count = prefetcher.prefetchGroup()) > 0; start += count) {
       applyGroup(input, output, stateHashes, start, count);
@@ -110,7 +128,7 @@ public final class RiskStateMachine implements StateMachine {
     ForwardedRequest request = this.request;
     BatchPrefetcher hints = prefetcher;
     Accounts account = accounts;
-    Ledger rules = ledger;
+    OrderRules rules = orderRules;
     TableSet tables = tableSet;
     for (int i = 0; i < count; i++) {
       input.next();
@@ -122,21 +140,15 @@ public final class RiskStateMachine implements StateMachine {
       if (!ForwardedRequest.isForwarded(type)) {
         applyOtherRecord(input, output);
       } else if (!account.selectAccount(request.read(input).getAccount(), hints.getAccountRow(i))) {
-        appendDecision(Reason.UNKNOWN_ACCOUNT, type, request, output);
+        appendDecision(decideUnknownAccount(input), type, request, output);
       } else if (type == ForwardedRequest.ORDER_CODE) {
         Reason reason =
             rules.decideOrder(request, hints.getKeyHash(i), input.getSessionId(), sequence);
         appendDecision(reason, type, request, output);
       } else if (type == ForwardedRequest.CANCEL_CODE) {
-        Reason reason =
-            rules.checkCancel(request, hints.getKeyHash(i), hints.getOrderRow(i), sequence);
-        if (reason == Reason.OK) {
-          acceptCancel(request, sequence, output);
-        } else {
-          appendDecision(reason, type, request, output);
-        }
+        rules.decideCancel(request, hints.getKeyHash(i), hints.getOrderRow(i), sequence, output);
       } else {
-        appendDecision(decideOtherRequest(input, i), type, request, output);
+        applyOtherRequest(input, i, output);
       }
       if (sequence % OrderSweeper.STEP_INTERVAL == 0) {
         sweeper.runStep(sequence);
@@ -151,40 +163,47 @@ public final class RiskStateMachine implements StateMachine {
         output, reason, type == ForwardedRequest.ORDER_CODE, request.isPermanent());
   }
 
-  private void acceptCancel(ForwardedRequest cancel, long sequence, BatchWriter output) {
-    OpenOrders order = orders;
-    if (order.getFilledQuantity() == 0
-        && order.getEpochDay() == cancel.getEpochDay()
-        && !cancel.isOrderDay()) {
-      appendDecision(Reason.OK, ForwardedRequest.CANCEL_CODE, cancel, output);
-    } else {
-      appendCancelDetails(output);
+  private Reason decideUnknownAccount(BatchReader input) {
+    return input.getRecordType() == RecordType.NEW_OPEN_ACCOUNT
+        ? decideOpenAccount(/* exists= */ false)
+        : Reason.UNKNOWN_ACCOUNT;
+  }
+
+  private Reason decideOpenAccount(boolean exists) {
+    AccountType type = AccountType.get(request.getVariant());
+    return ledger.decideOpenAccount(request.getAccount(), type, exists);
+  }
+
+  private void applyOtherRequest(BatchReader input, int index, BatchWriter output) {
+    int type = input.getType();
+    int keyHash = prefetcher.getKeyHash(index);
+    int orderRow = prefetcher.getOrderRow(index);
+    long sequence = input.getSequence();
+    if (type == ForwardedRequest.REPLACE_CODE) {
+      orderRules.decideReplace(request, keyHash, orderRow, input.getSessionId(), sequence, output);
+      return;
     }
-    order.cancelOrder(sequence);
+    Reason reason =
+        type <= ForwardedRequest.VENUE_REJECT_CODE
+            ? venueRules.decideEvent(type, request, keyHash, orderRow, sequence)
+            : decideAccountRequest(input);
+    appendDecision(reason, type, request, output);
+    alerts.checkAccount();
   }
 
-  private void appendCancelDetails(BatchWriter output) {
-    CancelDecisions.appendAcceptance(
-        output,
-        request.isPermanent(),
-        orders.getEpochDay(),
-        RiskQueries.reportFilledQuantity(orders.getFilledQuantity(), orders.getFilledValue()),
-        orders.getFilledValue());
-  }
-
-  private Reason decideOtherRequest(BatchReader input, int index) {
+  private Reason decideAccountRequest(BatchReader input) {
+    long account = request.getAccount();
     long amount = request.getPriceOrAmount();
     return switch (input.getRecordType()) {
-      case NEW_FILL ->
-          ledger.decideFill(
-              request,
-              prefetcher.getKeyHash(index),
-              prefetcher.getOrderRow(index),
-              input.getSequence());
-      case NEW_DEPOSIT -> ledger.decideDeposit(request.getAccount(), amount);
-      case NEW_WITHDRAWAL -> ledger.decideWithdrawal(amount);
+      case NEW_DEPOSIT -> ledger.decideDeposit(account, amount);
+      case NEW_WITHDRAWAL -> ledger.decideWithdrawal(account, amount);
       case NEW_SETTLEMENT -> ledger.decideSettlement(amount);
-      case NEW_MASS_CANCEL -> ledger.decideMassCancel(input.getSequence());
+      case NEW_MASS_CANCEL -> orderRules.decideMassCancel(input.getSequence());
+      case NEW_OPEN_ACCOUNT -> decideOpenAccount(/* exists= */ true);
+      case NEW_SET_ACCOUNT_STATUS ->
+          ledger.decideStatus(account, AccountStatus.get(request.getVariant()));
+      case NEW_SET_BALANCE -> ledger.decideBalance(account, amount);
+      case NEW_SET_POSITION -> ledger.decidePosition(request);
       default -> throw input.createUnexpectedTypeError();
     };
   }
@@ -192,11 +211,19 @@ public final class RiskStateMachine implements StateMachine {
   private void applyOtherRecord(BatchReader input, BatchWriter output) {
     switch (input.getRecordType()) {
       case RETRY, DECISION -> output.copyRecord(input);
-      case ACCOUNT_QUERY -> queries.answerAccountQuery(input, output);
+      case ACCOUNT_QUERY, OPEN_ORDERS_QUERY, POSITIONS_QUERY ->
+          queries.answerAccountQuery(input, output);
       case ORDER_QUERY -> queries.answerOrderQuery(input, output);
       case CONTROL_QUERY -> queries.answerControlQuery(input, output);
+      case INSTRUMENT_QUERY -> queries.answerInstrumentQuery(input, output);
+      case REFERENCE_PRICE -> output.appendDecision(commands.decideReferencePrice(input));
+      case INSTRUMENT -> output.appendDecision(commands.decideInstrument(input));
       case KILL_SWITCH -> output.appendDecision(commands.decideKillSwitch(input));
       case ORDER_LIMIT -> output.appendDecision(commands.decideOrderLimit(input));
+      case EXPOSURE_LIMIT -> output.appendDecision(commands.decideExposureLimit(input));
+      case THROTTLE -> output.appendDecision(commands.decideThrottle(input));
+      case VENUE_CONFIRMATION -> output.appendDecision(commands.decideVenueConfirmation(input));
+      case MAX_PRICE_AGE -> output.appendDecision(commands.decideMaxPriceAge(input));
       case RESIZE -> output.appendDecision(commands.decideResize(input));
       default -> {
         applyControlEntry(input);
@@ -211,7 +238,7 @@ public final class RiskStateMachine implements StateMachine {
       case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
       case DAYS_CHANGED -> commands.applyDaysChanged(input);
       case END_OF_DAY -> {
-        orders.expireOrders(input.getSequence());
+        commands.applyEndOfDay(input);
         sweeper.sweepSmallTable(input.getSequence());
       }
       case CHECKPOINT -> tableSet.countCheckpoint();
@@ -236,9 +263,11 @@ public final class RiskStateMachine implements StateMachine {
 
   @Override
   public int doWork(long nowNs) {
+    if (alerts.runStep(nowNs) || hasChanged) {
+      gauges.publishValues();
+    }
     if (hasChanged) {
       hasChanged = false;
-      gauges.publishValues();
       tableSet.replenishSpareMemory();
     }
     return 0;

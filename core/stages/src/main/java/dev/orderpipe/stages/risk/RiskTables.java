@@ -1,7 +1,11 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.risk.RiskSettings.ACCOUNTS_PER_GROUP;
+import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_POSITION;
+import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_RARE_ROW;
 import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_SIDE_ROW;
-import static dev.orderpipe.stages.table.LongTable.getMaxBytesPerRow;
+import static dev.orderpipe.stages.risk.RiskSettings.POSITIONS_PER_ACCOUNT;
+import static dev.orderpipe.stages.table.LongTable.getBudgetBytesPerRow;
 
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.TableSet;
@@ -12,30 +16,49 @@ record RiskTables(
     LongTable accounts,
     LongTable orders,
     LongTable fillTotals,
-    LongTable symbols,
+    LongTable instruments,
     LongTable controls,
-    LongTable clientSwitches) {
+    LongTable clients,
+    LongTable positions,
+    LongTable replaces,
+    LongTable groups,
+    LongTable duplicates) {
 
   static RiskTables create(TableSet tables) {
     return new RiskTables(
         tables.createTable(1, Setting.COLUMN_COUNT),
         tables.createTable(1, Accounts.COLUMN_COUNT),
-        tables.createTable(OpenOrders.KEY_COLUMN_COUNT, OpenOrders.COLUMN_COUNT),
+        tables.createTable(OrderRows.KEY_COLUMN_COUNT, OrderRows.COLUMN_COUNT),
         tables.createTable(FillTotals.KEY_COLUMN_COUNT, FillTotals.COLUMN_COUNT),
-        tables.createTable(Symbols.KEY_COLUMN_COUNT, Symbols.COLUMN_COUNT),
+        tables.createTable(Instruments.KEY_COLUMN_COUNT, Instruments.COLUMN_COUNT),
         tables.createTable(Controls.KEY_COLUMN_COUNT, Controls.COLUMN_COUNT),
-        tables.createTable(1, ClientSwitches.COLUMN_COUNT));
+        tables.createTable(1, Clients.COLUMN_COUNT),
+        tables.createTable(1, Positions.COLUMN_COUNT),
+        tables.createTable(Replaces.KEY_COLUMN_COUNT, Replaces.COLUMN_COUNT),
+        tables.createTable(1, Groups.COLUMN_COUNT),
+        tables.createTable(DuplicateWindows.KEY_COLUMN_COUNT, DuplicateWindows.COLUMN_COUNT));
   }
 
   /** See {@link RiskStateMachine#MAX_BYTES_PER_OPEN_ORDER}. */
   static int computeMaxBytesPerOpenOrder() {
-    double orderBytes =
-        getMaxBytesPerRow(OpenOrders.COLUMN_COUNT) * OrderSweeper.MAX_ROWS_PER_OPEN_ORDER;
+    double positionBytes = getBudgetBytesPerRow(Positions.COLUMN_COUNT);
     double sideRowBytes =
-        getMaxBytesPerRow(FillTotals.COLUMN_COUNT) + getMaxBytesPerRow(Symbols.COLUMN_COUNT);
+        getBudgetBytesPerRow(FillTotals.COLUMN_COUNT)
+            + getBudgetBytesPerRow(Instruments.COLUMN_COUNT);
+    double rareRowBytes =
+        getBudgetBytesPerRow(Replaces.COLUMN_COUNT)
+            + getBudgetBytesPerRow(DuplicateWindows.COLUMN_COUNT);
+    double orderBytes =
+        (getBudgetBytesPerRow(OrderRows.COLUMN_COUNT) + Short.BYTES)
+                * OrderSweeper.MAX_ROWS_PER_OPEN_ORDER
+            + positionBytes / OPEN_ORDERS_PER_POSITION
+            + sideRowBytes / OPEN_ORDERS_PER_SIDE_ROW
+            + rareRowBytes / OPEN_ORDERS_PER_RARE_ROW;
     double accountBytes =
-        getMaxBytesPerRow(Accounts.COLUMN_COUNT) + getMaxBytesPerRow(Controls.COLUMN_COUNT);
-    return (int)
-        Math.ceil(Math.max(orderBytes + sideRowBytes / OPEN_ORDERS_PER_SIDE_ROW, accountBytes / 2));
+        getBudgetBytesPerRow(Accounts.COLUMN_COUNT)
+            + getBudgetBytesPerRow(Controls.COLUMN_COUNT)
+            + positionBytes * POSITIONS_PER_ACCOUNT
+            + (double) getBudgetBytesPerRow(Groups.COLUMN_COUNT) / ACCOUNTS_PER_GROUP;
+    return (int) Math.ceil(Math.max(orderBytes, accountBytes / 2));
   }
 }

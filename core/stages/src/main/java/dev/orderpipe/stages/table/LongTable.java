@@ -58,9 +58,12 @@ public final class LongTable extends Rows {
     index = new KeyIndex(this, indexSeed);
   }
 
-  /** Returns the most heap that a row takes, which is when it changes during a snapshot. */
-  public static int getMaxBytesPerRow(int columnCount) {
-    return getResidentBytesPerRow(columnCount) + Long.BYTES * columnCount;
+  /**
+   * Returns the heap to provide per row, which lets a quarter of the rows of full tables change
+   * before a snapshot has saved them. Beyond that, {@link TableSet#tryReserveMemory} waits for it.
+   */
+  public static int getBudgetBytesPerRow(int columnCount) {
+    return getResidentBytesPerRow(columnCount) + Long.BYTES * columnCount / 4;
   }
 
   private static int getResidentBytesPerRow(int columnCount) {
@@ -84,6 +87,17 @@ public final class LongTable extends Rows {
   /** Returns the occupied or vacant row at {@code ordinal}, which is below the row count. */
   public int getRowAt(int ordinal) {
     return getLocation(ordinal);
+  }
+
+  /** Is the inverse of {@link #getRowAt}. */
+  public int getOrdinal(int row) {
+    return computeOrdinal(row);
+  }
+
+  /** Returns whether {@code row}, which may be any number, is an occupied or a vacant row. */
+  public boolean isRow(int row) {
+    int ordinal = computeOrdinal(row);
+    return row >= 0 && ordinal >= 0 && ordinal < rowCount && getRowAt(ordinal) == row;
   }
 
   /** Returns the row of a key of one column, or {@link #ABSENT}. */
@@ -144,8 +158,11 @@ public final class LongTable extends Rows {
     releaseRow(slab, offset, row, hashKey(key));
   }
 
-  /** Lowers the row count by 1. There must be a vacant row, to which an occupied last row moves. */
-  public void dropLastRow() {
+  /**
+   * Lowers the row count by 1. There must be a vacant row, to which an occupied last row moves.
+   * Returns that row if it has, and else {@link #ABSENT}.
+   */
+  public int dropLastRow() {
     Invariants.check(size < rowCount, "a table that shrinks has a vacant row", size, rowCount);
     int row = getRowAt(rowCount - 1);
     boolean isOccupied = getValue(row, 0) != 0;
@@ -155,9 +172,7 @@ public final class LongTable extends Rows {
     }
     unlinkVacantRow(row);
     rowCount--;
-    if (isOccupied) {
-      insertRow(movedColumns);
-    }
+    return isOccupied ? insertRow(movedColumns) : ABSENT;
   }
 
   /** Derives the index and the hash from the rows that a load has written to an empty table. */

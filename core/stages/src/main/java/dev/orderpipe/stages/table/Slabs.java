@@ -69,6 +69,15 @@ class Slabs {
         : computeLocation(SMALL_SLAB_COUNT, largeOrdinal, largeSlabUnits);
   }
 
+  final int computeOrdinal(int location) {
+    int slabIndex = location >>> UNIT_INDEX_BITS;
+    return slabIndex < SMALL_SLAB_COUNT
+        ? slabIndex * smallSlabUnits + getUnitIndex(location)
+        : SMALL_SLAB_COUNT * smallSlabUnits
+            + (slabIndex - SMALL_SLAB_COUNT) * largeSlabUnits
+            + getUnitIndex(location);
+  }
+
   /** Returns the highest number of units that has been required. */
   final int getRequiredUnitCount() {
     return requiredUnitCount;

@@ -159,10 +159,11 @@ class RiskModelTest {
   private void fillOrder(Order order) {
     boolean namesOrder = random.nextInt(5) > 0;
     long quantity = random.nextLong(1, 6);
+    String openReason = quantity > order.openQuantity ? "overfill" : "ok";
     assertDecision(
         createFill(day, order.account, generateId(), order.id, quantity, 7)
             .withOrderDay(namesOrder ? order.day : order.day - 1),
-        namesOrder ? "ok" : "late_fill");
+        namesOrder ? openReason : "late_fill");
     filledExposures[order.account] += 7 * quantity;
     if (namesOrder) {
       order.openQuantity -= quantity;

@@ -127,7 +127,7 @@ class RiskRulesTest {
           quantity, price,               reason,   exposure, filled, openOrders, status
           4,        9,                   ok,       96,       36,     1,          partially_filled 6 4
           10,       10,                  ok,       100,      100,    0,          filled 0 10
-          12,       100,                 ok,       1200,     1200,   0,          filled 0 12
+          12,       100,                 overfill, 1200,     1200,   0,          filled 0 12
           2,        4611686018427387904, overflow, 100,      0,      1,          open 10 0
           1,        9223372036854775800, overflow, 100,      0,      1,          open 10 0
           """)
@@ -285,7 +285,7 @@ class RiskRulesTest {
       assertDecision(
           createCancel(1, 1, generateId(), "A").withCondition(other, Side.BUY), "order_mismatch");
     }
-    for (long i = 2; i < getRiskMetric("risk_max_long_symbols"); i++) {
+    for (long i = 2; i < getRiskMetric("risk_max_instruments"); i++) {
       assertLongSymbolOrder(generateId(), "LONG-SYMBOL-" + i, "ok");
     }
     assertLongSymbolOrder("C", symbol + "C", "too_many_open_orders");

@@ -99,7 +99,7 @@ class RiskSnapshotBuilderTest {
   private List<List<Long>> listAccounts() {
     List<List<Long>> accounts = new ArrayList<>();
     machine.forEachAccount(
-        (account, balance, exposure, filledExposure, openOrderCount) ->
+        (account, _, _, balance, exposure, filledExposure, openOrderCount) ->
             accounts.add(List.of(account, balance, exposure, filledExposure, openOrderCount)));
     return accounts;
   }
@@ -109,7 +109,21 @@ class RiskSnapshotBuilderTest {
       throws IOException {
     beginBatch();
     ForwardedRequest.append(
-        batch, type, ACCOUNT, key, 0, 0, false, false, quantity, price, 1, new Buffer(0), 0, 0, 0);
+        batch,
+        type,
+        ACCOUNT,
+        key,
+        0,
+        0,
+        false,
+        false,
+        quantity,
+        price,
+        type == RecordType.NEW_CANCEL ? 1 : 0,
+        new Buffer(0),
+        0,
+        0,
+        0);
     BatchReader output = applyBatch();
     return Reason.fromCode(output.getBuffer().getByte(output.getBodyOffset()));
   }

@@ -12,9 +12,11 @@ public record LimitUsage(Limit limit, long used, long max) {
     OPEN_ORDERS("open orders", SummaryMetrics.OPEN_ORDERS, SummaryMetrics.MAX_OPEN_ORDERS),
     ACCOUNTS("funded accounts", "risk_accounts", "risk_max_accounts"),
     CONTROLS("controls", "risk_controls", "risk_max_controls"),
-    CLIENT_KILL_SWITCHES(
-        "kill switches of clients", "risk_client_kill_switches", "risk_max_client_kill_switches"),
-    LONG_SYMBOLS("long symbols", "risk_long_symbols", "risk_max_long_symbols"),
+    CLIENT_CONTROLS("clients with controls", "risk_client_controls", "risk_max_client_controls"),
+    INSTRUMENTS("symbols", "risk_instruments", "risk_max_instruments"),
+    POSITIONS("positions", "risk_positions", "risk_max_positions"),
+    REPLACES("replaces of open orders", "risk_replaces", "risk_max_replaces"),
+    GROUPS("groups", "risk_groups", "risk_max_groups"),
     FILL_TOTALS("fill totals of closed orders", "risk_fill_totals", "risk_max_fill_totals");
 
     private final String description;

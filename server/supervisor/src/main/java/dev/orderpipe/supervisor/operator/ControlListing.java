@@ -53,6 +53,7 @@ public record ControlListing(Control control, List<Integer> partitions) {
     return result.getControl();
   }
 
+  /** Also removes the exposure, which differs between partitions. */
   private static Control removeCursor(Control control) {
     return new Control(
         0,
@@ -61,6 +62,13 @@ public record ControlListing(Control control, List<Integer> partitions) {
         control.client(),
         control.engaged(),
         control.maxQuantity(),
-        control.maxValue());
+        control.maxValue(),
+        control.collarBasisPoints(),
+        control.maxDuplicates(),
+        control.maxExposure(),
+        0,
+        control.ordersPerSecond(),
+        control.requiresVenueConfirmation(),
+        control.maxPriceAgeMillis());
   }
 }

@@ -26,6 +26,8 @@ final class FixCodes {
       case CANCELLED -> OrdStatusValues.Canceled;
       case REJECTED -> OrdStatusValues.Rejected;
       case CLOSED -> OrdStatusValues.DoneForDay;
+      case PENDING_CANCEL -> OrdStatusValues.PendingCancel;
+      case PENDING_REPLACE -> OrdStatusValues.PendingReplace;
     };
   }
 

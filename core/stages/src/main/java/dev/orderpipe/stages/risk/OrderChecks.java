@@ -1,0 +1,209 @@
+package dev.orderpipe.stages.risk;
+
+import static dev.orderpipe.stages.risk.ControlField.COLLAR_BASIS_POINTS;
+import static dev.orderpipe.stages.risk.ControlField.MAX_DUPLICATES;
+import static dev.orderpipe.stages.risk.ControlField.MAX_QUANTITY;
+import static dev.orderpipe.stages.risk.ControlField.MAX_VALUE;
+
+import dev.orderpipe.protocol.OrderValues;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.AccountStatus;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.InstrumentStatus;
+import dev.orderpipe.protocol.record.Side;
+
+/**
+ * The checks 3 to 17 of {@code docs/trading.md}, which an order and a replace share. The account is
+ * selected in {@link Accounts} and the symbol in {@link Instruments}. Only {@link #countOrder}
+ * changes the state.
+ */
+final class OrderChecks {
+  private static final long BASIS_POINTS_PER_UNIT = 10_000;
+
+  private final Accounts accounts;
+  private final Instruments instruments;
+  private final Controls controls;
+  private final Clients clients;
+  private final DuplicateWindows duplicates;
+  private final Setting listedCount;
+  private long nowMicros;
+
+  // The results of checkControls.
+  private long unitValue;
+  private long value;
+  private boolean hasClientRow;
+  private boolean hasDuplicateLimit;
+
+  OrderChecks(RiskState state) {
+    accounts = state.accounts;
+    instruments = state.instruments;
+    controls = state.controls;
+    clients = state.clients;
+    duplicates = state.duplicates;
+    listedCount = state.settings.listedCount;
+  }
+
+  void setTime(long nowMicros) {
+    this.nowMicros = nowMicros;
+  }
+
+  /** Makes the checks through 14. The request's price is 0 for a market order. */
+  Reason checkControls(ForwardedRequest request, int sideCode, boolean isCovering, int sessionId) {
+    if (!accounts.isActive() && !isAllowedByStatus(sideCode, isCovering)) {
+      return accounts.getStatus() == AccountStatus.CLOSED
+          ? Reason.ACCOUNT_CLOSED
+          : Reason.CLOSING_ONLY;
+    }
+    hasClientRow = clients.selectClient(request.getClientHash());
+    boolean hasLimits = !controls.isEmpty();
+    if ((hasClientRow && clients.isKilled())
+        || (hasLimits && controls.selectAccount(request.getAccount(), sessionId))) {
+      return Reason.KILL_SWITCH;
+    }
+    unitValue = request.getPriceOrAmount();
+    if (!instruments.isAbsent() || listedCount.get() > 0 || unitValue == 0 || accounts.isCash()) {
+      Reason reason = checkInstrument(request, sideCode);
+      if (reason != Reason.OK) {
+        return reason;
+      }
+    }
+    value = OrderValues.multiplyUp(request.getQuantity(), unitValue, 1);
+    if (value == OrderValues.OVERFLOW) {
+      return Reason.OVERFLOW;
+    }
+    hasDuplicateLimit = false;
+    return hasLimits || hasClientRow ? checkLimits(request, sideCode) : Reason.OK;
+  }
+
+  /** Returns the price at which the checked order is valued, times the multiplier. */
+  long getUnitValue() {
+    return unitValue;
+  }
+
+  /** Returns the value of the checked order's whole quantity. */
+  long getValue() {
+    return value;
+  }
+
+  /** Makes the checks 16 and 17. {@code addedValue} may be negative. */
+  Reason checkExposure(long addedValue) {
+    if (addedValue <= 0) {
+      return Reason.OK;
+    }
+    if (!accounts.isAvailable(addedValue)) {
+      return Reason.INSUFFICIENT_FUNDS;
+    }
+    Reason reason = controls.isEmpty() ? Reason.OK : controls.checkExposure(addedValue);
+    return reason == Reason.OK && !accounts.canAddToExposure(addedValue) ? Reason.OVERFLOW : reason;
+  }
+
+  /** Counts the checked order, which is accepted, in its windows. */
+  void countOrder() {
+    if (hasDuplicateLimit) {
+      duplicates.countOrder(nowMicros);
+    }
+    if (hasClientRow) {
+      clients.countOrder(nowMicros);
+    }
+  }
+
+  private boolean isAllowedByStatus(int sideCode, boolean isCovering) {
+    return accounts.getStatus() == AccountStatus.CLOSING_ONLY
+        && (isCovering || sideCode == Side.SELL.value());
+  }
+
+  private Reason checkInstrument(ForwardedRequest request, int sideCode) {
+    Instruments symbol = instruments;
+    if (!symbol.isListed() && listedCount.get() > 0) {
+      return Reason.UNKNOWN_SYMBOL;
+    }
+    InstrumentStatus status = symbol.getStatus();
+    if (status != InstrumentStatus.ACTIVE) {
+      return status == InstrumentStatus.HALTED ? Reason.HALTED_SYMBOL : Reason.RESTRICTED_SYMBOL;
+    }
+    if (sideCode == Side.SELL_SHORT.value()
+        && !symbol.isShortable()
+        && (symbol.isListed() || accounts.isCash())) {
+      return Reason.NOT_SHORTABLE;
+    }
+    Reason reason = unitValue == 0 ? valueMarketOrder() : valueLimitOrder(sideCode);
+    if (reason != Reason.OK) {
+      return reason;
+    }
+    if (unitValue != Decimals.INVALID && symbol.getMultiplier() != 1) {
+      unitValue = Decimals.multiplyPrice(unitValue, symbol.getMultiplier());
+    }
+    boolean fitsPosition =
+        !accounts.isCash() || Quantities.toMillionths(request.getQuantity()) >= 0;
+    return unitValue != Decimals.INVALID && fitsPosition ? Reason.OK : Reason.OVERFLOW;
+  }
+
+  private Reason valueMarketOrder() {
+    if (!instruments.hasFreshPrice(nowMicros, controls.getMaxPriceAgeMicros())) {
+      return Reason.NO_REFERENCE_PRICE;
+    }
+    long collar = controls.getOrderLimit(COLLAR_BASIS_POINTS);
+    long factorMillionths =
+        (BASIS_POINTS_PER_UNIT + collar) * (Decimals.MILLIONTHS_PER_SHARE / BASIS_POINTS_PER_UNIT);
+    unitValue =
+        Decimals.multiplyPrice(instruments.getPrice(), Quantities.fromMillionths(factorMillionths));
+    return collar == 0 ? Reason.COLLAR_REQUIRED : Reason.OK;
+  }
+
+  private Reason valueLimitOrder(int sideCode) {
+    long limit = unitValue;
+    long reference = instruments.getPrice();
+    if (!OpenOrders.isBuy(sideCode) && Prices.compare(reference, limit) > 0) {
+      unitValue = reference;
+    }
+    long collar = controls.getOrderLimit(COLLAR_BASIS_POINTS);
+    return reference == 0 || collar == 0 || isWithinCollar(limit, reference, collar)
+        ? Reason.OK
+        : Reason.PRICE_COLLAR;
+  }
+
+  private Reason checkLimits(ForwardedRequest request, int sideCode) {
+    long maxQuantity = controls.getOrderLimit(MAX_QUANTITY);
+    if (maxQuantity != 0 && Quantities.compare(request.getQuantity(), maxQuantity) > 0) {
+      return Reason.QUANTITY_LIMIT;
+    }
+    long maxValue = controls.getOrderLimit(MAX_VALUE);
+    if (maxValue != 0 && value > maxValue) {
+      return Reason.VALUE_LIMIT;
+    }
+    long maxDuplicates = controls.getOrderLimit(MAX_DUPLICATES);
+    hasDuplicateLimit = maxDuplicates != 0;
+    if (hasDuplicateLimit && countDuplicates(request, sideCode) >= maxDuplicates) {
+      return Reason.DUPLICATE_ORDER;
+    }
+    return hasClientRow && clients.isThrottled(nowMicros) ? Reason.THROTTLED : Reason.OK;
+  }
+
+  private long countDuplicates(ForwardedRequest request, int sideCode) {
+    long account = request.getAccount();
+    long valueHash =
+        DuplicateWindows.hashValues(
+            account,
+            instruments.getRowKey(),
+            sideCode,
+            request.getQuantity(),
+            request.getPriceOrAmount());
+    return duplicates.selectWindow(account, valueHash, nowMicros);
+  }
+
+  private static boolean isWithinCollar(long limit, long reference, long collar) {
+    if ((limit | reference) < 0) {
+      // A price whose millionths do not fit is far from any fractional one.
+      limit = Prices.toMillionths(limit);
+      reference = Prices.toMillionths(reference);
+    }
+    // The distance is an integer, so rounding the bound down is exact. An overflow is -1.
+    return (limit | reference) >= 0
+        && Long.compareUnsigned(
+                Math.abs(limit - reference),
+                Decimals.scaleDown(reference, collar, BASIS_POINTS_PER_UNIT))
+            <= 0;
+  }
+}

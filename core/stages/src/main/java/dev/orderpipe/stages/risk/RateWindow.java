@@ -1,0 +1,22 @@
+package dev.orderpipe.stages.risk;
+
+import dev.orderpipe.stages.table.RowCursor;
+
+/** The two columns of a count of orders in a window of one second, which the first one starts. */
+record RateWindow(int startColumn, int countColumn) {
+  private static final long LENGTH_MICROS = 1_000_000;
+
+  /** Returns 0 if the window has ended, or if the clock has stepped to before its start. */
+  long getCount(RowCursor row, long nowMicros) {
+    long ageMicros = nowMicros - row.getValue(startColumn);
+    return ageMicros >= 0 && ageMicros < LENGTH_MICROS ? row.getValue(countColumn) : 0;
+  }
+
+  void countOrder(RowCursor row, long nowMicros) {
+    long count = getCount(row, nowMicros);
+    if (count == 0) {
+      row.setValue(startColumn, nowMicros);
+    }
+    row.setValue(countColumn, count + 1);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.orderpipe.stages.risk;
+
+import static dev.orderpipe.stages.risk.OrderRows.IS_CANCEL_PENDING;
+import static dev.orderpipe.stages.risk.OrderRows.IS_NOTIONAL;
+import static dev.orderpipe.stages.risk.OrderRows.IS_REPLACE_PENDING;
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
+import dev.orderpipe.protocol.OrderValues;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.RejectSubject;
+
+/** Applies the venue events of the account that is selected in {@link Accounts}. */
+final class VenueRules {
+  private final Accounts accounts;
+  private final OpenOrders orders;
+  private final Instruments instruments;
+  private final FillTotals fills;
+  private final Positions position;
+  private final Trade trade;
+
+  VenueRules(RiskState state) {
+    accounts = state.accounts;
+    orders = state.orders;
+    instruments = state.instruments;
+    fills = state.fills;
+    position = state.createPositionCursor();
+    trade = new Trade(state);
+  }
+
+  /** {@link OpenOrders#selectOrder} describes {@code keyHash} and {@code candidateRow}. */
+  Reason decideEvent(
+      int type, ForwardedRequest event, int keyHash, int candidateRow, long sequence) {
+    boolean isOpen =
+        orders.selectOrder(event.getKeyHigh(), event.getKeyLow(), keyHash, candidateRow, sequence)
+            && event.getEpochDay() == orders.getNameDay();
+    if (type == ForwardedRequest.FILL_CODE || type == ForwardedRequest.BUST_CODE) {
+      boolean isFill = type == ForwardedRequest.FILL_CODE;
+      if (!isOpen || !orders.matchesRequest(event)) {
+        return decideWithoutOrder(event, isFill, sequence);
+      }
+      orders.selectSymbol();
+      trade.beginPlan(event, orders.getPositionRow());
+      return isFill ? decideFill(event, sequence) : decideBust(event);
+    }
+    if (!isOpen) {
+      return Reason.UNKNOWN_ORDER;
+    }
+    if (type == ForwardedRequest.VENUE_CANCEL_CODE) {
+      orders.cancelOrder(sequence);
+    } else if (type == ForwardedRequest.VENUE_REJECT_CODE) {
+      applyReject(RejectSubject.get(event.getVariant()), sequence);
+    } else if (orders.isNamedByPendingReplace()) {
+      orders.resolveReplace(/* isAccepted= */ true, sequence);
+    }
+    return Reason.OK;
+  }
+
+  private void applyReject(RejectSubject namedSubject, long sequence) {
+    RejectSubject subject =
+        namedSubject == RejectSubject.UNSPECIFIED ? inferRejectSubject() : namedSubject;
+    if (subject == RejectSubject.ORDER) {
+      orders.cancelOrder(sequence);
+    } else if (subject == RejectSubject.CANCEL) {
+      orders.setFlag(IS_CANCEL_PENDING, false);
+    } else if (orders.isNamedByPendingReplace()) {
+      orders.resolveReplace(/* isAccepted= */ false, sequence);
+    }
+  }
+
+  /** Closing an order that is live at the venue is the costly error, so it is the last choice. */
+  private RejectSubject inferRejectSubject() {
+    if (orders.isNamedByPendingReplace()) {
+      return RejectSubject.REPLACE;
+    }
+    boolean mayBeLive =
+        orders.hasFlag(IS_CANCEL_PENDING)
+            || orders.isRecalled()
+            || orders.getFilledQuantity() != 0
+            || orders.getReplaceRow() != ABSENT;
+    return mayBeLive ? RejectSubject.CANCEL : RejectSubject.ORDER;
+  }
+
+  private Reason decideFill(ForwardedRequest fill, long sequence) {
+    OpenOrders order = orders;
+    boolean isNotional = order.hasFlag(IS_NOTIONAL);
+    long quantity = fill.getQuantity();
+    long consumed =
+        isNotional
+            ? OrderValues.multiplyUp(quantity, fill.getPriceOrAmount(), 1) & Long.MAX_VALUE
+            : quantity;
+    long openQuantity = order.getOpenQuantity();
+    long pendingQuantity = order.getPendingQuantity();
+    long excess =
+        Decimals.subtractQuantities(
+            consumed, Decimals.selectLargerQuantity(openQuantity, pendingQuantity));
+    long newOpen = Decimals.subtractQuantities(openQuantity, consumed);
+    long newPending = Decimals.subtractQuantities(pendingQuantity, consumed);
+    if (excess == Decimals.INVALID
+        || newOpen == Decimals.INVALID
+        || newPending == Decimals.INVALID) {
+      return Reason.OVERFLOW;
+    }
+    long releasedValue =
+        order.computeReservedValue() - order.computeReservedValue(newOpen, newPending);
+    long releasedClaim = order.computeClaim() - order.computeClaim(newOpen, newPending);
+    trade.planFill(order.getSideCode(), quantity, excess, releasedValue, releasedClaim);
+    Reason reason = trade.checkPlan(-releasedValue);
+    if (reason != Reason.OK) {
+      return reason;
+    }
+    order.setOpenQuantities(newOpen, newPending);
+    order.setFillTotals(
+        FillTotals.addQuantity(order.getFilledQuantity(), quantity),
+        FillTotals.addValue(order.getFilledValue(), fill));
+    trade.applyPlan();
+    // A fill above a notional order's value may have a better price, and leave shares open.
+    if (!isNotional || excess == 0) {
+      order.closeIfFilled(sequence);
+    }
+    return excess == 0 || isNotional ? Reason.OK : Reason.OVERFILL;
+  }
+
+  private Reason decideBust(ForwardedRequest bust) {
+    OpenOrders order = orders;
+    long reopened =
+        order.hasFlag(IS_NOTIONAL)
+            ? 0
+            : Decimals.selectSmallerQuantity(bust.getQuantity(), order.getFilledQuantity());
+    long newOpen = Decimals.addQuantities(order.getOpenQuantity(), reopened);
+    long newPending =
+        order.hasFlag(IS_REPLACE_PENDING)
+            ? Decimals.addQuantities(order.getPendingQuantity(), reopened)
+            : 0;
+    if (newOpen == Decimals.INVALID || newPending == Decimals.INVALID) {
+      return Reason.OVERFLOW;
+    }
+    long reservedValue = order.computeReservedValue(newOpen, newPending);
+    long claim = order.computeClaim(newOpen, newPending);
+    position.selectRow(order.getPositionRow());
+    if ((reservedValue | Decimals.addMillionths(position.getClaim() - order.computeClaim(), claim))
+        < 0) {
+      return Reason.OVERFLOW;
+    }
+    trade.planBust(order.getSideCode(), bust.getQuantity());
+    long reservedDifference = reservedValue - order.computeReservedValue();
+    Reason reason = trade.checkPlan(reservedDifference);
+    if (reason == Reason.OK) {
+      // The release precedes the new reservation, so that no sum overflows in between.
+      trade.applyPlan();
+      order.setOpenQuantities(newOpen, newPending);
+      order.setFillTotals(
+          FillTotals.subtractQuantity(order.getFilledQuantity(), bust.getQuantity()),
+          FillTotals.subtractValue(order.getFilledValue(), bust));
+    }
+    return reason;
+  }
+
+  private Reason decideWithoutOrder(ForwardedRequest event, boolean isFill, long sequence) {
+    int sideCode = event.getSideCode();
+    if (accounts.isCash() && (sideCode == 0 || event.getSymbolLength() == 0)) {
+      return Reason.SYMBOL_REQUIRED;
+    }
+    instruments.selectSymbol(event);
+    trade.beginPlan(event, ABSENT);
+    if (isFill) {
+      trade.planFill(sideCode, event.getQuantity(), event.getQuantity(), 0, 0);
+    } else {
+      trade.planBust(sideCode, event.getQuantity());
+    }
+    Reason reason = trade.checkPlan(0);
+    if (reason != Reason.OK) {
+      return reason;
+    }
+    if (!accounts.ensureRow(event.getAccount())) {
+      return Reason.TOO_MANY_ACCOUNTS;
+    }
+    trade.applyPlan();
+    fills.selectOrder(
+        OrderRows.toRowKey(event.getKeyHigh()), event.getKeyLow(), event.getEpochDay());
+    if (!isFill) {
+      fills.subtractBust(event);
+      return Reason.OK;
+    }
+    fills.addLateFill(event, sequence);
+    return Reason.LATE_FILL;
+  }
+}

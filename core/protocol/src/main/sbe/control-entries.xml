@@ -119,6 +119,7 @@
     <field name="timelineId" id="1" type="int64"/>
     <field name="parentId" id="2" type="int64"/>
     <field name="forkSequence" id="3" type="int64"/>
+    <field name="forkTimestampMicros" id="6" type="int64"/>
     <field name="siteId" id="4" type="int64"/>
     <field name="losesData" id="5" type="int8"/>
   </sbe:message>

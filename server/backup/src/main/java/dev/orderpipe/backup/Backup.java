@@ -39,15 +39,23 @@ public final class Backup {
   /** Saves every decision that precedes the call. A failure leaves the previous backup usable. */
   public static void updateBackup(Cluster cluster, Path directory, Consumer<String> report)
       throws IOException {
+    List<String> omissions = copyState(cluster, directory, report);
+    if (!omissions.isEmpty()) {
+      throw CommandException.forFailure("the backup has the current state, but " + String.join("; and ", omissions));
+    }
+  }
+
+  /** Returns what the copy of the audit record lacks. */
+  static List<String> copyState(Cluster cluster, Path directory, Consumer<String> report) throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
     try (Closeable _ = ConfigurationCopy.lockBackup(directory)) {
       // Another cluster's first backup may have ended just before the lock was taken.
       ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
-      new Backup(cluster, new ClusterDirectory(directory), report).copyCluster();
+      return new Backup(cluster, new ClusterDirectory(directory), report).copyCluster();
     }
   }
 
-  private void copyCluster() throws IOException {
+  private List<String> copyCluster() throws IOException {
     List<Long> requiredSequences = new ArrayList<>(LivePartition.fetchRequiredSequences(cluster));
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       try (LivePartition source = new LivePartition(cluster, partition);
@@ -63,11 +71,7 @@ public final class Backup {
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       copyPartition(partition, requiredSequences.get(partition));
     }
-    sizes.raiseSizes(directory, report);
-    if (!omissions.isEmpty()) {
-      throw CommandException.forFailure(
-          "the backup has the current state, but " + String.join("; and ", omissions));
-    }
+    sizes.raiseSizes(directory, report); return omissions;
   }
 
   private void copyPartition(int partition, long requiredSequence) throws IOException {

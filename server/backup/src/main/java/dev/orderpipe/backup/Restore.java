@@ -1,5 +1,6 @@
 package dev.orderpipe.backup;
 
+import java.util.Arrays;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.consensus.store.Snapshot;
@@ -36,15 +37,15 @@ import org.slf4j.LoggerFactory;
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final String STAGING_SUFFIX = ".incomplete-restore";
-  private static final String STAGED_PREFIX = "cluster-";
+  
   private static final Pattern CLUSTER_ID = Pattern.compile("(?m)^\\h*cluster_id\\h*=.*");
 
   private final ClusterSizes sizes = new ClusterSizes();
   private final List<String> messages = new ArrayList<>();
   private final ClusterDirectory backup;
-  private final boolean acceptsAuditGap;
+  private final boolean acceptsAuditGap; private final boolean isStandby;
 
-  private Restore(ClusterDirectory backup, boolean acceptsAuditGap) {
+  private Restore(ClusterDirectory backup, boolean acceptsAuditGap, boolean isStandby) { this.isStandby = isStandby;
     this.backup = backup;
     this.acceptsAuditGap = acceptsAuditGap;
   }
@@ -60,66 +61,44 @@ public final class Restore {
   /** With {@code acceptsAuditGap}, the audit record may lack rows of the last two trading days. */
   public static List<String> restoreCluster(Path backup, Path directory, boolean acceptsAuditGap)
       throws IOException {
-    Restore restore = new Restore(new ClusterDirectory(backup), acceptsAuditGap);
+    Restore restore = new Restore(new ClusterDirectory(backup), acceptsAuditGap, /* isStandby= */ false);
     ClusterConfig original = restore.backup.readConfig();
-    // An existing directory may be a link or a mount point, which a rename cannot replace.
-    Path parent =
-        Files.isDirectory(directory) ? directory : Objects.requireNonNull(directory.getParent());
-    Path staging = parent.resolve(directory.getFileName() + STAGING_SUFFIX);
-    if (!FileTrees.listFiles(directory, "*").stream()
-        .allMatch(file -> file.endsWith("lost+found") || file.equals(staging))) {
-      throw CommandException.forBadInput(directory + " is not empty");
-    }
-    try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null;
-        Closeable _ = new FileDisk(staging)) {
-      try {
-        restore.installCluster(original, staging, directory);
-      } finally {
-        FileTrees.deleteTree(staging);
+    StagedDirectory.createDirectory(directory, STAGING_SUFFIX, (staged, _) -> {
+      try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null) {
+        ConfigurationCopy.restoreConfiguration(backup, staged.path(), restore.messages::add);
+        restore.installData(createIdentity(staged, original));
       }
-    }
-    Directories.syncPath(parent);
+    });
     return restore.messages;
   }
 
-  /** The caller has locked {@code staging}, so any cluster in it is that of a killed restore. */
-  private void installCluster(ClusterConfig original, Path staging, Path directory)
-      throws IOException {
-    for (Path incomplete : FileTrees.listFiles(staging, STAGED_PREFIX + "*")) {
-      FileTrees.deleteTree(incomplete);
-    }
-    Path staged = Files.createTempDirectory(staging, STAGED_PREFIX);
-    createCluster(original, new ClusterDirectory(staged));
-    if (staging.startsWith(directory)) {
-      moveEntries(staged, directory);
-    } else {
-      Files.move(staged, directory, StandardCopyOption.ATOMIC_MOVE);
-    }
+  /** Gives the nodes of {@code standby} the data of {@code backup}, whose state names that site. */
+  static List<String> seedStandby(Path backup, Cluster standby) throws IOException {
+    Restore restore = new Restore(new ClusterDirectory(backup), /* acceptsAuditGap= */ true, /* isStandby= */ true);
+    restore.installData(standby);
+    return restore.messages;
   }
 
-  /** Moves {@code cluster.toml} last, because no command accepts a directory without it. */
-  private static void moveEntries(Path source, Path target) throws IOException {
-    Path config = new ClusterDirectory(source).getConfigFile();
-    for (Path entry : FileTrees.listFiles(source, "*")) {
-      if (!entry.endsWith(config.getFileName())) {
-        Files.move(entry, target.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-      }
-    }
-    Directories.syncPath(target);
-    Files.move(config, target.resolve(config.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private void createCluster(ClusterConfig original, ClusterDirectory directory)
-      throws IOException {
-    ConfigurationCopy.restoreConfiguration(backup.path(), directory.path(), messages::add);
-    Cluster cluster = createIdentity(directory, original);
-    for (int partition = 0; partition < original.getPartitionCount(); partition++) {
+  private void installData(Cluster cluster) throws IOException {
+    for (int partition = 0; partition < cluster.config().getPartitionCount(); partition++) {
       try (WorkDirectory work = new WorkDirectory()) {
         restorePartition(work, cluster, partition);
       }
     }
-    PreUpgradeCopy.copyFiles(cluster.config().getNodes(), backup, directory);
-    sizes.raiseSizes(directory, messages::add);
+    PreUpgradeCopy.copyFiles(cluster.config().getNodes(), backup, cluster.directory());
+    sizes.raiseSizes(cluster.directory(), messages::add);
+  }
+
+  private byte[] encodeFirstState(PartitionBackup source, RestorePoint point, Cluster cluster) throws IOException {
+    if (isStandby) {
+      if (point.getSiteMap().standby().id() != cluster.config().getSiteId()) {
+        throw CommandException.forFailure("another command has replaced or removed this standby");
+      }
+      return point.encodeStandbyState();
+    }
+    // The first start converts the state of an earlier release, which has no timelines.
+    byte[] stored = source.readSequencerSnapshot();
+    return Arrays.equals(stored, point.getEncodedState()) ? point.encodeRestoredState() : stored;
   }
 
   private static Cluster createIdentity(ClusterDirectory directory, ClusterConfig original)
@@ -148,7 +127,7 @@ public final class Restore {
         Path dataDirectory =
             cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
         if (id.role() == Role.SEQUENCER) {
-          restoreSequencer(point, source.readSequencerSnapshot(), record, chain, dataDirectory);
+          restoreSequencer(point, encodeFirstState(source, point, cluster), record, chain, dataDirectory);
         } else {
           PartitionBackup.installSnapshot(
               source.linkFiles(id.role(), work), point, id.role(), dataDirectory);

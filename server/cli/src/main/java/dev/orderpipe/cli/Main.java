@@ -1,5 +1,11 @@
 package dev.orderpipe.cli;
 
+import dev.orderpipe.cli.site.LagLimitCommand;
+import dev.orderpipe.cli.site.PromoteCommand;
+import dev.orderpipe.cli.site.ReconcileCommand;
+import dev.orderpipe.cli.site.RemoveStandbyCommand;
+import dev.orderpipe.cli.site.StandbyCommand;
+import dev.orderpipe.cli.site.SwitchoverCommand;
 import dev.orderpipe.cli.admin.ActivateVersionCommand;
 import dev.orderpipe.cli.admin.DownCommand;
 import dev.orderpipe.cli.admin.EndOfDayCommand;
@@ -92,7 +98,7 @@ public final class Main {
           FollowCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          RebuildCommand.class,
+          RebuildCommand.class, StandbyCommand.class, SwitchoverCommand.class, PromoteCommand.class, ReconcileCommand.class, LagLimitCommand.class, RemoveStandbyCommand.class,
           MonitorCommand.class,
           LongCyclesCommand.class,
           ChaosCommand.class,

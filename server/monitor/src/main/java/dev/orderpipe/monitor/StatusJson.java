@@ -1,5 +1,7 @@
 package dev.orderpipe.monitor;
 
+import dev.orderpipe.node.status.SiteStatus;
+import dev.orderpipe.protocol.site.Timeline;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.orderpipe.node.status.AuditCoverage;
@@ -78,6 +80,10 @@ public final class StatusJson {
     json.writeStringField("trading_date", Objects.toString(partition.getTradingDate(), null));
     AuditCoverage audit = partition.audit();
     json.writeStringField("audit_start", audit == null ? null : audit.start().toString());
+    SiteStatus site = partition.site();
+    json.writeStringField("site_role", site.role().toString());
+    json.writeStringField("timeline", Timeline.formatId(site.timelineId()));
+    json.writeObjectField("standby_lag_ms", site.hasStandby() ? site.lagMillis() : null);
     json.writeObjectFieldStart("limits");
     for (LimitUsage usage : partition.limits()) {
       json.writeObjectFieldStart(usage.limit().getKey());

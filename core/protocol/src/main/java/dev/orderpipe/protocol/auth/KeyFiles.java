@@ -28,7 +28,10 @@ public final class KeyFiles {
    * gatewayCount}, readable only by their owner. Fails if the directory exists.
    */
   public void generateKeys(int gatewayCount) throws IOException {
-    Key nodeKey = Key.generate(new SecureRandom());
+    writeKeys(Key.generate(new SecureRandom()), gatewayCount); }
+
+  /** Like {@link #generateKeys}, with the keys that derive from {@code nodeKey}. */
+  public void writeKeys(Key nodeKey, int gatewayCount) throws IOException {
     Files.createDirectory(directory, toAttribute("rwx------"));
     writeKey(getNodeKeyFile(), nodeKey);
     for (int principal = Principals.OPERATOR; principal <= gatewayCount; principal++) {

@@ -8,12 +8,13 @@ import java.util.HexFormat;
  * parent. Of two timelines, the one with the higher {@code id} supersedes the other.
  *
  * @param id the generation in the upper 32 bits, and a random number in the lower ones
+ * @param forkTimestampMicros the timestamp of the record with {@code forkSequence}
  */
-public record Timeline(long id, long parentId, long forkSequence) {
+public record Timeline(long id, long parentId, long forkSequence, long forkTimestampMicros) {
   /** The timeline of a new cluster. */
-  public static final Timeline INITIAL = new Timeline(0, 0, 0);
+  public static final Timeline INITIAL = new Timeline(0, 0, 0, 0);
 
-  public static final int ENCODED_BYTES = 3 * Long.BYTES;
+  public static final int ENCODED_BYTES = 4 * Long.BYTES;
 
   public static int getGeneration(long timelineId) {
     return (int) (timelineId >>> Integer.SIZE);
@@ -35,11 +36,11 @@ public record Timeline(long id, long parentId, long forkSequence) {
   }
 
   public void writeTo(ByteBuffer output) {
-    output.putLong(id).putLong(parentId).putLong(forkSequence);
+    output.putLong(id).putLong(parentId).putLong(forkSequence).putLong(forkTimestampMicros);
   }
 
   public static Timeline readFrom(ByteBuffer input) {
-    return new Timeline(input.getLong(), input.getLong(), input.getLong());
+    return new Timeline(input.getLong(), input.getLong(), input.getLong(), input.getLong());
   }
 
   @Override

@@ -12,8 +12,12 @@ public sealed interface SiteMessage extends SlotMessage {
   /** Client to sequencer, which answers with a {@link MapUpdate}. */
   record MapRequest() implements SiteMessage {}
 
-  /** The newest map that the sender knows. Some site has committed it. */
-  record MapUpdate(SiteMap map) implements SiteMessage {}
+  /**
+ * The newest map that the sender knows. Some site has committed it.
+ *
+ * @param standbySequence a sequence number that the standby has committed in that timeline, or 0
+ */
+ record MapUpdate(SiteMap map, long standbySequence) implements SiteMessage {}
 
   /**
    * A sequencer's committed state. A leader sends it to the other site's sequencers, and any member
@@ -23,7 +27,7 @@ public sealed interface SiteMessage extends SlotMessage {
    * @param maxVersion the newest version that all 12 nodes respond with and support, or 0
    * @param lastTimestampMicros the log's timestamp of {@code lastSequence}
    * @param clockMicros the time that the sender would give a new batch
-   * @param silenceMillis the time since the other site's last status
+   * @param silenceMillis the time since the other site's last status of the same timeline
    */
   record Status(
       long siteId,

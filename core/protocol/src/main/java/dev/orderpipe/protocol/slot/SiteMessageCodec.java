@@ -33,7 +33,7 @@ final class SiteMessageCodec {
   static void writeMessage(SiteMessage message, ByteBuffer output) {
     switch (message) {
       case MapRequest _ -> output.put(MAP_REQUEST);
-      case MapUpdate(SiteMap map) -> map.writeTo(output.put(MAP_UPDATE));
+      case MapUpdate(SiteMap map, long standbySequence) -> { map.writeTo(output.put(MAP_UPDATE)); output.putLong(standbySequence); }
       case Status status -> {
         output.put(STATUS).putLong(status.siteId()).put((byte) status.slot());
         output.put(Flags.encode(status.leader())).put(Flags.encode(status.available()));
@@ -54,7 +54,7 @@ final class SiteMessageCodec {
   static @Nullable SiteMessage readFields(byte type, ByteBuffer input) {
     return switch (type) {
       case MAP_REQUEST -> new MapRequest();
-      case MAP_UPDATE -> new MapUpdate(SiteMap.readFrom(input));
+      case MAP_UPDATE -> new MapUpdate(SiteMap.readFrom(input), input.getLong());
       case STATUS ->
           new Status(
               input.getLong(),

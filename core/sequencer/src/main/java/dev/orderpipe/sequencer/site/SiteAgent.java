@@ -116,8 +116,8 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     long nowNs = clock.getMonotonicNs();
     adoptMap(getCommittedMap());
     switch (message) {
-      case MapRequest _ -> channel.sendMessage(new MapUpdate(newestMap), principal, source);
-      case MapUpdate(SiteMap map) -> adoptMap(map);
+      case MapRequest _ -> channel.sendMessage(new MapUpdate(newestMap, getStandbySequence()), principal, source);
+      case MapUpdate(SiteMap map, _) -> adoptMap(map);
       case Status status -> onStatus(status, source, nowNs);
       case Command received -> {
         if (received.siteId() == getSiteId() && isCaughtUp) {
@@ -131,11 +131,11 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   private void onStatus(Status status, InetSocketAddress source, long nowNs) {
     if (status.map().timeline().id() > newestMap.timeline().id()) {
       // The local leader, which must stop, may be cut off from the sender.
-      sendToSequencers(new MapUpdate(status.map()), getLocalSite());
+      sendToSequencers(new MapUpdate(status.map(), 0), getLocalSite());
     }
     adoptMap(status.map());
     if (newestMap.isNewerThan(status.map())) {
-      channel.sendMessage(new MapUpdate(newestMap), SlotDatagram.NODES, source);
+      channel.sendMessage(new MapUpdate(newestMap, 0), SlotDatagram.NODES, source);
     }
     boolean isCurrent = remote == null || !remote.map().isNewerThan(status.map());
     if (status.siteId() == getOtherSite().id() && isCurrent) {
@@ -153,7 +153,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
         remote = null;
         lag = new LagMeter(clock.getMonotonicNs());
       }
-      newestMap = map;
+      newestMap = map; channel.setSiteMap(map);
       publishedMap = null;
     }
     if (!getCommittedMap().equals(publishedMap)) {
@@ -200,6 +200,10 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     return status.map().timeline().id() == getCommittedMap().timeline().id();
   }
 
+  private long getStandbySequence() {
+    return remote != null && remote.getRole() == SiteRole.STANDBY && remote.map().timeline().equals(newestMap.timeline()) ? remote.lastSequence() : 0;
+  }
+
   private Status createStatus(long nowNs) {
     return new Status(
         getSiteId(),
@@ -211,8 +215,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
         committed.getLastTimestampMicros(),
         monitor.getClusterClock().getEpochMicros(),
         lagMillis.get(),
-        TimeUnit.NANOSECONDS.toMillis(nowNs - remoteNs),
-        getCommittedMap());
+        remote != null && isInRemoteTimeline(remote) ? TimeUnit.NANOSECONDS.toMillis(nowNs - remoteNs) : Long.MAX_VALUE, getCommittedMap());
   }
 
   private void sendToSequencers(SiteMessage message, Site site) {

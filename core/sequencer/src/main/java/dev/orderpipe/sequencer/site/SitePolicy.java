@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Logs the primary's changes of the {@link SiteMap}. It precedes all other policies. */
 public final class SitePolicy implements Policy {
   /** The lag adds to the delay of the requests that arrive during a switchover. */
-  private static final long MAX_SWITCHOVER_LAG_MILLIS = 500;
+  public static final long MAX_SWITCHOVER_LAG_MILLIS = 500;
 
   private final SiteAgent agent;
   private SlotTable registeredTable = SlotTable.INITIAL;

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
@@ -53,7 +54,8 @@ public final class SlotChannel {
   private Consumer<SlotTable> tableListener = this::adoptTable;
   private MessageListener messageListener = (_, _) -> {};
   private SiteListener siteListener = (_, _, _) -> {};
-  private long nextGatewayRequestNs;
+  private volatile SiteMap siteMap = SiteMap.INITIAL;
+private long nextGatewayRequestNs;
   private long nextSearchNs;
   private int nextSupervisorIndex;
 
@@ -101,6 +103,11 @@ public final class SlotChannel {
   public void setSiteListener(SiteListener listener) {
     siteListener = listener;
   }
+
+  /** Returns the last argument of {@link #setSiteMap}. Thread-safe. */
+  public SiteMap getSiteMap() { return siteMap; }
+
+  public void setSiteMap(SiteMap map) { siteMap = map; }
 
   /** Returns the ID of the site whose nodes this transport addresses. */
   public long getSiteId() {

@@ -28,7 +28,9 @@ public final class FormatCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.open(directory.getDirectory());
-    List<NodeConfig> nodes = host.selectNodes(cluster.config());
+    if (cluster.config().site() != 0) {
+ throw CommandException.forBadInput("'standby' created this site with its data, so it needs no formatting; run 'orderpipe up'"); }
+ List<NodeConfig> nodes = host.selectNodes(cluster.config());
     if (nodes.stream().anyMatch(node -> node.generation() > 0)) {
       throw CommandException.forFailure(
           "slots have moved to this machine, so the cluster is not new; nothing was formatted");

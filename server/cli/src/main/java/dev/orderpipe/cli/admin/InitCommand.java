@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.admin;
 
+import dev.orderpipe.cli.support.HostPlacementOptions;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.Cluster;
@@ -26,7 +27,9 @@ public final class InitCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
 
-  @Mixin private PlacementOptions placement;
+  @Mixin private HostPlacementOptions placement;
+
+@Option(names = "--partitions", paramLabel = "N", defaultValue = "1", description = "The number of 12-node pipelines.") private int partitionCount;
 
   @Option(
       names = "--accounts",
@@ -76,7 +79,7 @@ public final class InitCommand implements Callable<Integer> {
     try {
       ClusterConfig config =
           placement
-              .createConfig(new SecureRandom().nextLong(), accountCount, gatewayCount)
+              .createConfig(new SecureRandom().nextLong(), accountCount, gatewayCount, partitionCount, HostPlacementOptions.DEFAULT_BASE_PORT)
               .withTestCluster(testCluster);
       return datagramBytes == null ? config : config.withDatagramBytes(datagramBytes);
     } catch (IllegalArgumentException e) {

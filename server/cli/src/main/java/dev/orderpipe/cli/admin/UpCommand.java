@@ -1,5 +1,7 @@
 package dev.orderpipe.cli.admin;
 
+import dev.orderpipe.node.status.ServiceState;
+import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Spec;
     name = "up",
     description = {
       "Start this machine's nodes in the background.",
-      "Returns when the cluster accepts requests; with --host, when the local nodes run."
+      "Returns when the cluster accepts requests or follows as a standby; with --host, when the local nodes run."
           + " If it starts all local nodes, it also waits for their warm-up."
     })
 public final class UpCommand implements Callable<Integer> {
@@ -133,13 +135,20 @@ public final class UpCommand implements Callable<Integer> {
     }
   }
 
+  private static boolean isReady(ClusterStatus status) {
+    if (status.partitions().stream().anyMatch(partition -> partition.site().role() == SiteRole.SUPERSEDED || partition.site().role() == SiteRole.REMOVED)) {
+      throw CommandException.forFailure(status.describeState() + "; its nodes keep running");
+    }
+    return status.getState().isDeciding() || status.getState() == ServiceState.STANDBY;
+  }
+
   private void awaitAvailable(Cluster cluster) throws IOException {
     PrintWriter errorOutput = spec.commandLine().getErr();
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
     while (true) {
       long waitNs = Math.min(deadlineNs - System.nanoTime(), PROGRESS_INTERVAL.toNanos());
       if (Polling.waitUntil(
-          Duration.ofNanos(waitNs), () -> cluster.queryStatus().getState().isDeciding())) {
+          Duration.ofNanos(waitNs), () -> isReady(cluster.queryStatus()))) {
         return;
       }
       ClusterStatus status = cluster.queryStatus();

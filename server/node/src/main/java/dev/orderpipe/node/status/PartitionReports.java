@@ -1,5 +1,7 @@
 package dev.orderpipe.node.status;
 
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.SiteRole;
 import static java.util.stream.Collectors.joining;
 
 import dev.orderpipe.io.DiskSpaceMonitor;
@@ -34,7 +36,7 @@ final class PartitionReports {
   private final List<NodeConfig> nodes;
   private final Map<NodeConfig, NodeReport> reports;
   private final @Nullable NodeConfig newestSequencer;
-  private final NodeStatus.Assessment assessment;
+  private final NodeStatus.Assessment assessment; private final SiteStatus site;
 
   PartitionReports(List<NodeConfig> nodes, Map<NodeConfig, NodeReport> reports) {
     this.nodes = nodes;
@@ -46,7 +48,7 @@ final class PartitionReports {
     assessment =
         newestSequencer == null
             ? NodeStatus.Assessment.NONE
-            : getStatus(newestSequencer).assessment();
+            : getStatus(newestSequencer).assessment(); NodeReport siteReport = newestSequencer == null ? null : getReport(newestSequencer); site = SiteStatus.readMetrics(name -> siteReport == null ? 0 : siteReport.getMetric(name));
   }
 
   List<NodeSummary> summarizeNodes() {
@@ -93,7 +95,7 @@ final class PartitionReports {
         switch (state) {
           case UNKNOWN -> describeMissingAnswers();
           case UNAVAILABLE, STALLED, LOW_DISK -> describeCause();
-          case HALTED, ORDER_LIMIT, ACCEPTING -> "";
+          case RETIRED, LAG_LIMIT, STANDBY, RECONCILING, HALTED, ORDER_LIMIT, ACCEPTING -> site.describeRole();
         };
     return new PartitionStatus(
         nodes.getFirst().partition(),
@@ -104,21 +106,21 @@ final class PartitionReports {
         assessment.endOfDaySequence(),
         findAuditCoverage().orElse(null),
         listLimits(),
-        listWarnings(state));
+        listWarnings(state), site);
   }
 
   private ServiceState determineState() {
     // A lone sequencer may be cut off together with the observer, while its peers serve.
     if (newestSequencer == null || !hasAnsweringMajority(Role.SEQUENCER)) {
       return ServiceState.UNKNOWN;
-    } else if (!getStatus(newestSequencer).available()) {
+    } else if (site.role() != SiteRole.PRIMARY && site.role() != SiteRole.STANDBY) { return ServiceState.RETIRED; } else if (!getStatus(newestSequencer).available()) {
       return ServiceState.UNAVAILABLE;
     } else if (assessment.stalled()) {
       return ServiceState.STALLED;
     } else if (!Role.STAGES.stream().allMatch(this::hasAnsweringMajority)) {
       return ServiceState.UNKNOWN;
-    } else if (assessment.lowDisk()) {
-      return ServiceState.LOW_DISK;
+    } else if (site.role() == SiteRole.STANDBY) { return ServiceState.STANDBY; } else if (site.exceedsLagLimit()) { return ServiceState.LAG_LIMIT; } else if (assessment.lowDisk()) {
+      return ServiceState.LOW_DISK; } else if (site.admission() != Admission.OPEN) { return ServiceState.RECONCILING;
     } else if (getMetric(Role.RISK, SummaryMetrics.FIRM_KILL_SWITCH) != 0) {
       return ServiceState.HALTED;
     }
@@ -129,7 +131,7 @@ final class PartitionReports {
   }
 
   private List<String> listWarnings(ServiceState state) {
-    List<String> warnings = new ArrayList<>();
+    List<String> warnings = new ArrayList<>(site.listWarnings());
     long firmSwitchCount = getMetric(Role.RISK, SummaryMetrics.FIRM_KILL_SWITCH);
     long otherSwitchCount = getMetric(Role.RISK, SummaryMetrics.KILL_SWITCHES) - firmSwitchCount;
     if (firmSwitchCount > 0 && state != ServiceState.HALTED) {
@@ -138,7 +140,7 @@ final class PartitionReports {
     if (otherSwitchCount > 0) {
       warnings.add("engaged kill switches of accounts, gateways or clients: " + otherSwitchCount);
     }
-    if (state.isAvailable() && !assessment.cause().isEmpty()) {
+    if ((state.isAvailable() || state == ServiceState.STANDBY) && !assessment.cause().isEmpty()) {
       warnings.add(assessment.cause());
     }
     if (!assessment.warning().isEmpty()) {

@@ -1,5 +1,6 @@
-package dev.orderpipe.cli.admin;
+package dev.orderpipe.cli.support;
 
+import java.util.Objects;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.config.Host;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
-/** The options of {@code init} that determine where nodes run, as a picocli mixin. */
-final class PlacementOptions {
+/** The options that determine where nodes run, as a picocli mixin. */
+public final class HostPlacementOptions {
+ public static final int DEFAULT_BASE_PORT = 9100;
+
   @Option(
       names = "--hosts",
       split = ",",
@@ -45,16 +48,9 @@ final class PlacementOptions {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      defaultValue = "9100",
-      description = "The first UDP and TCP port on each machine. Each node takes one.")
-  private int basePort;
+      description = "The first UDP and TCP port on each machine. Each node takes one. By default 9100, or above the ports of a primary on this machine.") private @Nullable Integer basePort;
 
-  @Option(
-      names = "--partitions",
-      paramLabel = "N",
-      defaultValue = "1",
-      description = "The number of 12-node pipelines.")
-  private int partitionCount;
+  
 
   @Option(
       names = "--refill-delay",
@@ -63,14 +59,16 @@ final class PlacementOptions {
       description = "How long a node must be silent before a spare takes its slot.")
   private int refillDelaySeconds;
 
-  ClusterConfig createConfig(long clusterId, long accountCount, int gatewayCount)
+  public boolean hasHosts() { return hostFile != null || !hostNames.isEmpty(); }
+
+ public ClusterConfig createConfig(long clusterId, long accountCount, int gatewayCount, int partitionCount, int defaultBasePort)
       throws IOException {
     HostFile hosts = readHosts();
     List<Host> allHosts =
         Stream.concat(hosts.nodeHosts().stream(), hosts.spareHosts().stream()).toList();
     PlacementRules.checkHosts(allHosts);
     List<PartitionConfig> partitions =
-        Placement.placeNodesOn(hosts.nodeHosts(), basePort, partitionCount);
+        Placement.placeNodesOn(hosts.nodeHosts(), Objects.requireNonNullElse(basePort, defaultBasePort), partitionCount);
     RefillConfig refill =
         RefillConfig.createDefault(partitions)
             .withSpares(

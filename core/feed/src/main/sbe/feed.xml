@@ -102,5 +102,11 @@
     <field name="slotTableVersion" id="4" type="int32"/>
     <field name="addresses" id="5" type="GroupAddresses"/>
     <field name="ports" id="6" type="GroupPorts"/>
+    <!-- By the newest SiteMap that the sequencer knows. otherPorts are 0 without another site. -->
+    <field name="siteId" id="7" type="int64"/>
+    <field name="timelineId" id="8" type="int64"/>
+    <field name="standby" id="9" type="int8"/>
+    <field name="otherAddresses" id="10" type="GroupAddresses"/>
+    <field name="otherPorts" id="11" type="GroupPorts"/>
   </sbe:message>
 </sbe:messageSchema>

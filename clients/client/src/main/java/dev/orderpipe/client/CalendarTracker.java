@@ -30,6 +30,11 @@ final class CalendarTracker {
     return committedSequence;
   }
 
+  /** Makes the next status count, whatever its sequence number. */
+  void forgetSequence() {
+    committedSequence = 0;
+  }
+
   void applyStatus(SessionStatusDecoder status) {
     if (status.committedSequence() < committedSequence
         || status.currentDay() == BoundaryTable.NO_DAY) {

@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.record.BatchLayout;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Moves requests from any thread to a {@link Gateway}, and completes their futures. */
@@ -45,6 +46,10 @@ final class FutureAdapter implements Agent {
 
   CompletableFuture<Void> getConnection() {
     return connection;
+  }
+
+  void setDataLossHandler(Consumer<DataLoss> handler) {
+    gateway.setDataLossHandler(handler);
   }
 
   int getPartitionCount() {

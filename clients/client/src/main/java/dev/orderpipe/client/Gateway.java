@@ -13,7 +13,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The asynchronous API for full rate. It allocates only while its queues grow, never blocks, and
@@ -32,6 +36,7 @@ public final class Gateway implements Agent, AutoCloseable {
   private static final int MAX_TIMER_RUNS_PER_CYCLE = 8;
 
   private static final long NOT_READ = -1;
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
   private final PartitionClient[] partitions;
   private final BitSet availablePartitions = new BitSet();
@@ -46,6 +51,7 @@ public final class Gateway implements Agent, AutoCloseable {
   private long startNs;
 
   private boolean isConnected;
+  private volatile @Nullable Consumer<DataLoss> dataLossHandler;
 
   /** Why every request is refused from now on. */
   private @Nullable Reason closeReason;
@@ -211,6 +217,15 @@ public final class Gateway implements Agent, AutoCloseable {
     return closeReason == Reason.DECISIONS_LOST;
   }
 
+  /**
+   * Makes this gateway continue at a promoted site that lacks decisions which it has received.
+   * {@code handler} gets those on the polling thread. Without a handler the gateway logs them and
+   * closes; see {@link #hasLostDecisions}. Thread-safe.
+   */
+  public void setDataLossHandler(Consumer<DataLoss> handler) {
+    dataLossHandler = handler;
+  }
+
   public int getPartitionCount() {
     return partitions.length;
   }
@@ -297,7 +312,28 @@ public final class Gateway implements Agent, AutoCloseable {
     return runCount;
   }
 
+  private void reportDataLoss(DataLoss loss) {
+    LOG.warn(
+        "Partition {} has lost {}{} decisions of this gateway, after sequence number {}",
+        loss.partition(),
+        loss.isComplete() ? "" : "at least ",
+        loss.decisions().size(),
+        loss.timeline().forkSequence());
+    Consumer<DataLoss> handler = dataLossHandler;
+    if (handler != null) {
+      handler.accept(loss);
+      return;
+    }
+    loss.decisions().forEach(decision -> LOG.warn("Lost decision: {}", decision));
+    closeReason = Objects.requireNonNullElse(closeReason, Reason.DECISIONS_LOST);
+  }
+
   private void updateState(int partition) {
+    DataLoss loss = partitions[partition].pollDataLoss();
+    if (loss != null && !loss.isEmpty()) {
+      reportDataLoss(loss);
+    }
+
     availablePartitions.set(partition, partitions[partition].isAvailable());
     lowDiskPartitions.set(partition, partitions[partition].hasLowDisk());
     HolderCheck holder = partitions[partition].getHolderCheck();

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,14 @@ public final class GatewayClient implements AutoCloseable {
   /** Returns whether every partition has an open session and accepts at least cancels. */
   public boolean isAvailable() {
     return adapter.isAvailable();
+  }
+
+  /**
+   * See {@link Gateway#setDataLossHandler}. {@code handler} must not wait for a future of this
+   * client.
+   */
+  public void setDataLossHandler(Consumer<DataLoss> handler) {
+    adapter.setDataLossHandler(handler);
   }
 
   public int getPartitionCount() {

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
@@ -29,9 +30,11 @@ final class PartitionClient {
   private final OverloadDetector overload;
   private final Backlog backlog;
   private final RequestWindow window;
-  private final ReplyReceiver replies;
-  private final RepairSelector repairs;
-  private final HolderCheck holderCheck;
+  private final DecisionJournal journal;
+  private ReplyReceiver replies;
+  private RepairSelector repairs;
+  private HolderCheck holderCheck;
+  private @Nullable DataLoss dataLoss;
   private Session session;
   private RequestSender sender;
   private @Nullable String settingsMismatch;
@@ -52,7 +55,8 @@ final class PartitionClient {
     control =
         new ControlSender(
             transport, link.isLossReporter(principal), sequencers, environment.getMetrics());
-    reporter = new ResultReporter(partition, context.handler());
+    journal = new DecisionJournal(link.getSites(), context.access().config().getPartitionCount());
+    reporter = new ResultReporter(partition, context.handler(), journal);
     overload = new OverloadDetector(context.settings().maxQueueDelay());
     backlog = new Backlog(context.settings(), overload, context.pool(), reporter);
     window = new RequestWindow(context.pool(), reporter);
@@ -154,12 +158,51 @@ final class PartitionClient {
       if (settingsMismatch == null) {
         settingsMismatch = SettingsCheck.findMismatch(context.access().config(), status);
       }
-      if (settingsMismatch == null) {
+      if (status.siteMapVersion() != link.getSites().getMap().version()) {
+        link.beginSending(context.access().principal());
+      }
+      if (settingsMismatch == null && link.getSites().checkStatus(node, status, nowNs)) {
         onStatus(node.slot());
       }
     }
     publishDeadline();
     context.messageListener().accept(partition);
+  }
+
+  /** Continues at the primary of {@code current}. Only a data loss ends the session. */
+  void onMapChanged(SiteMap previous, SiteMap current, long nowNs) {
+    if (previous.version() != 0 && previous.timeline().equals(current.timeline())) {
+      return;
+    }
+    this.nowNs = nowNs;
+    replies.clear(); // Each site counts its own epochs.
+    progress.restart(nowNs);
+    if (!previous.lastLoss().equals(current.lastLoss())) {
+      dataLoss = journal.takeLoss(partition, previous.timeline(), current.lastLoss());
+      forgetTimeline();
+    }
+    link.beginSending(context.access().principal());
+    control.sendProbes(session, nowNs);
+    publishDeadline();
+    context.messageListener().accept(partition);
+  }
+
+  /** Discards everything that depends on sequence numbers, because the new timeline reuses them. */
+  private void forgetTimeline() {
+    session = context.createSession();
+    sender = new RequestSender(context, backlog, window, progress);
+    replies = new ReplyReceiver(window, progress, control);
+    repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
+    holderCheck = new HolderCheck(context, partition);
+    calendar.forgetSequence();
+    window.reportSessionLoss();
+  }
+
+  /** Returns each data loss once. */
+  @Nullable DataLoss pollDataLoss() {
+    DataLoss polled = dataLoss;
+    dataLoss = null;
+    return polled;
   }
 
   boolean isAvailable() {
@@ -266,6 +309,7 @@ final class PartitionClient {
   /** Without progress, the leader has changed, or requests or replies were lost. */
   private void sendControlMessages() {
     boolean isOverdue = isAwaitingAnswer() && progress.pollExpiry(nowNs);
+    link.getSites().requestMapIfDue(isOverdue, nowNs);
     if ((isOverdue && repairs.tryAcquireProbes(sequencers.getLastProbeNs(), nowNs))
         || nowNs >= getProbeDeadlineNs()) {
       control.sendProbes(session, nowNs);

@@ -1,6 +1,7 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
@@ -14,6 +15,7 @@ final class PartitionLink implements MessageHandler {
   private final int firstPrincipal;
   private final @Nullable PartitionClient[] clients;
   private final Queue<PartitionLink> flushQueue;
+  private final SiteLocator sites;
   private boolean isQueued;
   private boolean hasSentRequests;
   private long nowNs;
@@ -25,10 +27,23 @@ final class PartitionLink implements MessageHandler {
     this.firstPrincipal = firstPrincipal;
     this.flushQueue = flushQueue;
     clients = new PartitionClient[clientCount];
+    sites = new SiteLocator(transport.getSlotChannel(), firstPrincipal, this::onMapChanged);
   }
 
   Transport getTransport() {
     return transport;
+  }
+
+  SiteLocator getSites() {
+    return sites;
+  }
+
+  private void onMapChanged(SiteMap previous, SiteMap current) {
+    for (PartitionClient client : clients) {
+      if (client != null) {
+        client.onMapChanged(previous, current, nowNs);
+      }
+    }
   }
 
   /** Replaces the principal's earlier client; null only removes it. */

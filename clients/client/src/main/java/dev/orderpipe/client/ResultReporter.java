@@ -1,6 +1,7 @@
 package dev.orderpipe.client;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.reply.ReplyRunReader;
 import java.util.Objects;
 
@@ -10,8 +11,13 @@ final class ResultReporter {
   private final ReplyDetails details = new ReplyDetails();
   private final int partition;
   private final ResultHandler handler;
+  private final DecisionJournal journal;
 
-  ResultReporter(int partition, ResultHandler handler) {
+  /** The offset in its batch of the record after that of the last reply. */
+  private int nextRecordOffset;
+
+  ResultReporter(int partition, ResultHandler handler, DecisionJournal journal) {
+    this.journal = journal;
     this.partition = partition;
     this.handler = handler;
   }
@@ -38,7 +44,10 @@ final class ResultReporter {
             Reason.fromCode(reply.getReasonCode()),
             "the cluster sent a reason code that this library version does not know");
     result.reset(reason, partition, batch.getTradingDay(index));
+    int recordOffset = index == 0 ? 0 : nextRecordOffset;
+    nextRecordOffset = recordOffset + BatchLayout.getRecordLength(batch.getRecords(), recordOffset);
     if (reason.hasSequence()) {
+      journal.addDecision(reply.getDecisionSequence(), reason, batch.getRecords(), recordOffset);
       result.setDecision(reply.getDecisionSequence(), reply.isDuplicate());
     }
     if (reply.hasDetail()) {

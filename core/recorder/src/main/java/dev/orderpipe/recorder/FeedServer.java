@@ -174,7 +174,9 @@ final class FeedServer implements Network.BulkHandler {
     ResponseEncoder encoder = scratch.get().encoder;
     encoder.beginAnswer(response);
     // This read must precede that of the last sequence number.
-    boolean coversLog = progress.coversLogAfter(arrivalNs);
+    // A standby's log may end before a position that the primary has.
+    boolean coversLog =
+        progress.coversLogAfter(arrivalNs) && slots.getSiteMap().isPrimary(slots.getSiteId());
     FetchStatus status;
     if (sequence > getLastSequence(files)) {
       status = progress.isLive() ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;

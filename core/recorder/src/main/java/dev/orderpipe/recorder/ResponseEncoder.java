@@ -9,8 +9,11 @@ import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -50,6 +53,27 @@ final class ResponseEncoder {
               Addresses.encode(address),
               0,
               Addresses.LENGTH);
+    }
+    encodeSites(slots.getSiteMap(), slots.getSiteId());
+  }
+
+  private void encodeSites(SiteMap map, long siteId) {
+    header
+        .siteId(siteId)
+        .timelineId(map.timeline().id())
+        .standby(Flags.encode(!map.isPrimary(siteId)));
+    Site other = map.getOtherSite(siteId);
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      header.otherPorts(slot, other.exists() ? other.getSequencerAddress(slot).getPort() : 0);
+      if (other.exists()) {
+        header
+            .buffer()
+            .putBytes(
+                FetchResponseEncoder.otherAddressesEncodingOffset() + slot * Addresses.LENGTH,
+                Addresses.encode(other.getSequencerAddress(slot)),
+                0,
+                Addresses.LENGTH);
+      }
     }
   }
 

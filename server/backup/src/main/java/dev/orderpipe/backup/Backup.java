@@ -41,12 +41,14 @@ public final class Backup {
       throws IOException {
     List<String> omissions = copyState(cluster, directory, report);
     if (!omissions.isEmpty()) {
-      throw CommandException.forFailure("the backup has the current state, but " + String.join("; and ", omissions));
+      throw CommandException.forFailure(
+          "the backup has the current state, but " + String.join("; and ", omissions));
     }
   }
 
   /** Returns what the copy of the audit record lacks. */
-  static List<String> copyState(Cluster cluster, Path directory, Consumer<String> report) throws IOException {
+  static List<String> copyState(Cluster cluster, Path directory, Consumer<String> report)
+      throws IOException {
     ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
     try (Closeable _ = ConfigurationCopy.lockBackup(directory)) {
       // Another cluster's first backup may have ended just before the lock was taken.
@@ -71,7 +73,8 @@ public final class Backup {
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       copyPartition(partition, requiredSequences.get(partition));
     }
-    sizes.raiseSizes(directory, report); return omissions;
+    sizes.raiseSizes(directory, report);
+    return omissions;
   }
 
   private void copyPartition(int partition, long requiredSequence) throws IOException {

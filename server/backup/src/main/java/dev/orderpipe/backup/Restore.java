@@ -1,6 +1,5 @@
 package dev.orderpipe.backup;
 
-import java.util.Arrays;
 import dev.orderpipe.audit.WorkDirectory;
 import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.consensus.store.Snapshot;
@@ -18,16 +17,14 @@ import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.CommandException;
-import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -37,15 +34,17 @@ import org.slf4j.LoggerFactory;
 public final class Restore {
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final String STAGING_SUFFIX = ".incomplete-restore";
-  
+
   private static final Pattern CLUSTER_ID = Pattern.compile("(?m)^\\h*cluster_id\\h*=.*");
 
   private final ClusterSizes sizes = new ClusterSizes();
   private final List<String> messages = new ArrayList<>();
   private final ClusterDirectory backup;
-  private final boolean acceptsAuditGap; private final boolean isStandby;
+  private final boolean acceptsAuditGap;
+  private final boolean isStandby;
 
-  private Restore(ClusterDirectory backup, boolean acceptsAuditGap, boolean isStandby) { this.isStandby = isStandby;
+  private Restore(ClusterDirectory backup, boolean acceptsAuditGap, boolean isStandby) {
+    this.isStandby = isStandby;
     this.backup = backup;
     this.acceptsAuditGap = acceptsAuditGap;
   }
@@ -61,20 +60,27 @@ public final class Restore {
   /** With {@code acceptsAuditGap}, the audit record may lack rows of the last two trading days. */
   public static List<String> restoreCluster(Path backup, Path directory, boolean acceptsAuditGap)
       throws IOException {
-    Restore restore = new Restore(new ClusterDirectory(backup), acceptsAuditGap, /* isStandby= */ false);
+    Restore restore =
+        new Restore(new ClusterDirectory(backup), acceptsAuditGap, /* isStandby= */ false);
     ClusterConfig original = restore.backup.readConfig();
-    StagedDirectory.createDirectory(directory, STAGING_SUFFIX, (staged, _) -> {
-      try (Closeable _ = Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null) {
-        ConfigurationCopy.restoreConfiguration(backup, staged.path(), restore.messages::add);
-        restore.installData(createIdentity(staged, original));
-      }
-    });
+    StagedDirectory.createDirectory(
+        directory,
+        STAGING_SUFFIX,
+        (staged, _) -> {
+          try (Closeable _ =
+              Files.isWritable(backup) ? ConfigurationCopy.lockBackup(backup) : null) {
+            ConfigurationCopy.restoreConfiguration(backup, staged.path(), restore.messages::add);
+            restore.installData(createIdentity(staged, original));
+          }
+        });
     return restore.messages;
   }
 
   /** Gives the nodes of {@code standby} the data of {@code backup}, whose state names that site. */
   static List<String> seedStandby(Path backup, Cluster standby) throws IOException {
-    Restore restore = new Restore(new ClusterDirectory(backup), /* acceptsAuditGap= */ true, /* isStandby= */ true);
+    Restore restore =
+        new Restore(
+            new ClusterDirectory(backup), /* acceptsAuditGap= */ true, /* isStandby= */ true);
     restore.installData(standby);
     return restore.messages;
   }
@@ -89,7 +95,8 @@ public final class Restore {
     sizes.raiseSizes(cluster.directory(), messages::add);
   }
 
-  private byte[] encodeFirstState(PartitionBackup source, RestorePoint point, Cluster cluster) throws IOException {
+  private byte[] encodeFirstState(PartitionBackup source, RestorePoint point, Cluster cluster)
+      throws IOException {
     if (isStandby) {
       if (point.getSiteMap().standby().id() != cluster.config().getSiteId()) {
         throw CommandException.forFailure("another command has replaced or removed this standby");
@@ -127,7 +134,8 @@ public final class Restore {
         Path dataDirectory =
             cluster.directory().getDataDirectory(cluster.config().getNode(partition, id));
         if (id.role() == Role.SEQUENCER) {
-          restoreSequencer(point, encodeFirstState(source, point, cluster), record, chain, dataDirectory);
+          restoreSequencer(
+              point, encodeFirstState(source, point, cluster), record, chain, dataDirectory);
         } else {
           PartitionBackup.installSnapshot(
               source.linkFiles(id.role(), work), point, id.role(), dataDirectory);

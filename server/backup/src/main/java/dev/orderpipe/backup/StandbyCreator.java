@@ -1,13 +1,13 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.operator.SiteProcedures;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.Key;
 import java.util.List;
-import dev.orderpipe.supervisor.operator.SiteProcedures;
 
 /** Builds the cluster directory of a standby site from a new checkpoint of the running primary. */
 public final class StandbyCreator {
@@ -16,19 +16,23 @@ public final class StandbyCreator {
   private StandbyCreator() {}
 
   /** {@code standby} is that site's configuration. Returns a report's lines. */
-  public static List<String> createStandby(SiteProcedures primary, ClusterConfig standby, Path directory) throws IOException {
+  public static List<String> createStandby(
+      SiteProcedures primary, ClusterConfig standby, Path directory) throws IOException {
     Key nodeKey = primary.cluster().directory().getKeyFiles().readNodeKey();
     List<String> messages = new ArrayList<>();
-    StagedDirectory.createDirectory(directory, STAGING_SUFFIX, (staged, backup) -> {
-      staged.getKeyFiles().writeKeys(nodeKey, standby.gatewayCount());
-      staged.writeConfig(standby);
-      // The checkpoint must follow the registration, from which each site knows its role.
-      primary.addStandby(standby);
-      for (String omission : Backup.copyState(primary.cluster(), backup, _ -> {})) {
-        messages.add("The standby has the current state, but " + omission + ".");
-      }
-      messages.addAll(Restore.seedStandby(backup, Cluster.open(staged)));
-    });
+    StagedDirectory.createDirectory(
+        directory,
+        STAGING_SUFFIX,
+        (staged, backup) -> {
+          staged.getKeyFiles().writeKeys(nodeKey, standby.gatewayCount());
+          staged.writeConfig(standby);
+          // The checkpoint must follow the registration, from which each site knows its role.
+          primary.addStandby(standby);
+          for (String omission : Backup.copyState(primary.cluster(), backup, _ -> {})) {
+            messages.add("The standby has the current state, but " + omission + ".");
+          }
+          messages.addAll(Restore.seedStandby(backup, Cluster.open(staged)));
+        });
     return messages;
   }
 }

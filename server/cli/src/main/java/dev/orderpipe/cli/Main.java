@@ -1,11 +1,5 @@
 package dev.orderpipe.cli;
 
-import dev.orderpipe.cli.site.LagLimitCommand;
-import dev.orderpipe.cli.site.PromoteCommand;
-import dev.orderpipe.cli.site.ReconcileCommand;
-import dev.orderpipe.cli.site.RemoveStandbyCommand;
-import dev.orderpipe.cli.site.StandbyCommand;
-import dev.orderpipe.cli.site.SwitchoverCommand;
 import dev.orderpipe.cli.admin.ActivateVersionCommand;
 import dev.orderpipe.cli.admin.DownCommand;
 import dev.orderpipe.cli.admin.EndOfDayCommand;
@@ -39,6 +33,12 @@ import dev.orderpipe.cli.gateway.AddClientCommand;
 import dev.orderpipe.cli.gateway.GatewayCommand;
 import dev.orderpipe.cli.monitor.LongCyclesCommand;
 import dev.orderpipe.cli.monitor.MonitorCommand;
+import dev.orderpipe.cli.site.LagLimitCommand;
+import dev.orderpipe.cli.site.PromoteCommand;
+import dev.orderpipe.cli.site.ReconcileCommand;
+import dev.orderpipe.cli.site.RemoveStandbyCommand;
+import dev.orderpipe.cli.site.StandbyCommand;
+import dev.orderpipe.cli.site.SwitchoverCommand;
 import dev.orderpipe.cli.support.ErrorHandler;
 import dev.orderpipe.cli.traffic.AccountCommand;
 import dev.orderpipe.cli.traffic.BenchCommand;
@@ -98,7 +98,13 @@ public final class Main {
           FollowCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          RebuildCommand.class, StandbyCommand.class, SwitchoverCommand.class, PromoteCommand.class, ReconcileCommand.class, LagLimitCommand.class, RemoveStandbyCommand.class,
+          RebuildCommand.class,
+          StandbyCommand.class,
+          SwitchoverCommand.class,
+          PromoteCommand.class,
+          ReconcileCommand.class,
+          LagLimitCommand.class,
+          RemoveStandbyCommand.class,
           MonitorCommand.class,
           LongCyclesCommand.class,
           ChaosCommand.class,

@@ -1,7 +1,5 @@
 package dev.orderpipe.monitor;
 
-import dev.orderpipe.node.status.SiteStatus;
-import dev.orderpipe.protocol.site.Timeline;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.orderpipe.node.status.AuditCoverage;
@@ -10,9 +8,11 @@ import dev.orderpipe.node.status.LimitUsage;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.PartitionStatus;
+import dev.orderpipe.node.status.SiteStatus;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.site.Timeline;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PidFile;
 import java.io.IOException;

@@ -55,7 +55,8 @@ final class SiteRecordCodec {
             .wrap(buffer, offset)
             .timelineId(timeline.id())
             .parentId(timeline.parentId())
-            .forkSequence(timeline.forkSequence()).forkTimestampMicros(timeline.forkTimestampMicros())
+            .forkSequence(timeline.forkSequence())
+            .forkTimestampMicros(timeline.forkTimestampMicros())
             .siteId(siteId)
             .losesData(Flags.encode(losesData));
         endRecord(RecordType.TIMELINE_STARTED, batch);
@@ -84,7 +85,11 @@ final class SiteRecordCodec {
       case TIMELINE_STARTED -> {
         var started = new TimelineStartedDecoder().wrap(buffer, offset, length, VERSION);
         yield new TimelineStarted(
-            new Timeline(started.timelineId(), started.parentId(), started.forkSequence(), started.forkTimestampMicros()),
+            new Timeline(
+                started.timelineId(),
+                started.parentId(),
+                started.forkSequence(),
+                started.forkTimestampMicros()),
             started.siteId(),
             started.losesData() != 0);
       }

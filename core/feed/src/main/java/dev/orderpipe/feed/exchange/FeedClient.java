@@ -8,7 +8,6 @@ import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.MessageSource;
 import dev.orderpipe.io.Network;
-import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
@@ -17,11 +16,10 @@ import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +41,10 @@ public final class FeedClient {
     }
   }
 
-  private record SequencerAddresses(int slotTableVersion, List<InetSocketAddress> bySlot) {}
+  private static final long SEARCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A new connection and its ticket take three round trips, each of which may take this long. */
+  private static final int SEARCH_TIMEOUT_MS = 500;
 
   private final BulkMessage response = new BulkMessage();
   private final BlockCursor entries = new BlockCursor();
@@ -53,12 +54,15 @@ public final class FeedClient {
   private final FeedEnvelope responses;
   private final TransportSettings settings;
   private final Key feedKey;
-  private final AtomicReference<SequencerAddresses> addresses;
+  private final AtomicReference<FeedSite> site;
   private final long subscriberId;
   private int timeoutMs = Network.BULK_TIMEOUT_MS;
   private boolean isRedundant;
   private @Nullable MessageSource stream;
   private long nextNonce;
+  private @Nullable FeedClient searchClient;
+  private int searchSlot;
+  private long nextSearchNs;
 
   /** The end of the range of {@link #fetchRange}, or 0. */
   private long rangeEndSequence;
@@ -69,10 +73,7 @@ public final class FeedClient {
         settings,
         feedKey,
         environment.getRandom().nextLong(),
-        new AtomicReference<>(
-            new SequencerAddresses(
-                settings.slotTable().getVersion(),
-                settings.nodeAddresses().subList(0, NodeId.GROUP_SIZE))));
+        new AtomicReference<>(FeedSite.createInitial(settings)));
   }
 
   private FeedClient(
@@ -80,24 +81,50 @@ public final class FeedClient {
       TransportSettings settings,
       Key feedKey,
       long subscriberId,
-      AtomicReference<SequencerAddresses> addresses) {
+      AtomicReference<FeedSite> site) {
     this.environment = environment;
     this.settings = settings;
     this.feedKey = feedKey;
     this.subscriberId = subscriberId;
-    this.addresses = addresses;
+    this.site = site;
     requests = FeedEnvelope.forRequests(feedKey, settings);
     responses = FeedEnvelope.forResponses(feedKey, settings);
   }
 
   /** Returns a client for another thread, which shares the subscriber ID and the addresses. */
   public FeedClient createCopy() {
-    return new FeedClient(environment, settings, feedKey, subscriberId, addresses);
+    return new FeedClient(environment, settings, feedKey, subscriberId, site);
   }
 
   /** Returns the newest address of the sequencer in {@code slot} that any answer has named. */
   public InetSocketAddress getAddress(int slot) {
-    return getKnownAddresses().bySlot().get(slot);
+    return getSite().sequencers().get(slot);
+  }
+
+  /**
+   * Asks a sequencer of the other site whether that is the primary, and then moves there. Does
+   * nothing unless this site is a standby or {@code isOutage}. Returns whether it has moved.
+   */
+  boolean searchPrimary(boolean isOutage) {
+    FeedSite current = getSite();
+    if (!current.hasOtherSite()
+        || !(isOutage || current.isStandby())
+        || environment.getClock().getMonotonicNs() < nextSearchNs) {
+      return false;
+    }
+    if (searchClient == null) {
+      searchClient = createCopy();
+      searchClient.setTimeoutMs(SEARCH_TIMEOUT_MS);
+    }
+    try {
+      searchClient.fetchEntries(
+          current.otherSequencers().get(searchSlot), Long.MAX_VALUE, /* maxWaitMs= */ 0);
+    } catch (IOException _) {
+      // The other site may be lost. The next search asks another of its sequencers.
+    }
+    searchSlot = (searchSlot + 1) % NodeId.GROUP_SIZE;
+    nextSearchNs = environment.getClock().getMonotonicNs() + SEARCH_INTERVAL_NS;
+    return getSite().siteId() != current.siteId();
   }
 
   /**
@@ -205,9 +232,7 @@ public final class FeedClient {
                 response.getOffset(),
                 FetchResponseDecoder.BLOCK_LENGTH,
                 FetchResponseDecoder.SCHEMA_VERSION);
-    if (header.slotTableVersion() > getKnownAddresses().slotTableVersion()) {
-      adoptAddresses(header);
-    }
+    site.updateAndGet(known -> known.applyAnswer(header));
     response.trim(FetchResponseDecoder.BLOCK_LENGTH, 0);
     return new Answer(
         header.status(), header.nextSequence(), header.lastSequence(), entries.wrap(response));
@@ -222,19 +247,7 @@ public final class FeedClient {
     this.timeoutMs = timeoutMs;
   }
 
-  private SequencerAddresses getKnownAddresses() {
-    return Objects.requireNonNull(addresses.get());
-  }
-
-  private void adoptAddresses(FetchResponseDecoder header) {
-    List<InetSocketAddress> bySlot = new ArrayList<>();
-    int offset = header.offset() + FetchResponseDecoder.addressesEncodingOffset();
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      bySlot.add(
-          Addresses.decode(header.buffer(), offset + slot * Addresses.LENGTH, header.ports(slot)));
-    }
-    addresses.accumulateAndGet(
-        new SequencerAddresses(header.slotTableVersion(), bySlot),
-        (known, named) -> named.slotTableVersion() > known.slotTableVersion() ? named : known);
+  private FeedSite getSite() {
+    return Objects.requireNonNull(site.get());
   }
 }

@@ -105,6 +105,10 @@ public final class FeedReader implements Closeable {
    * @throws PositionLostException if the previous record is not of the sequencers' history
    */
   public void pollRecords(int maxWaitMs, RecordHandler handler) throws IOException {
+    if (!hasUnpassedRecords && client.searchPrimary(/* isOutage= */ outageCause != null)) {
+      close();
+      lastKnownSequence = 0;
+    }
     if (receivers != null && tryPollQueue(receivers.getQueue(), maxWaitMs, handler)) {
       return;
     }

@@ -28,7 +28,8 @@ public final class KeyFiles {
    * gatewayCount}, readable only by their owner. Fails if the directory exists.
    */
   public void generateKeys(int gatewayCount) throws IOException {
-    writeKeys(Key.generate(new SecureRandom()), gatewayCount); }
+    writeKeys(Key.generate(new SecureRandom()), gatewayCount);
+  }
 
   /** Like {@link #generateKeys}, with the keys that derive from {@code nodeKey}. */
   public void writeKeys(Key nodeKey, int gatewayCount) throws IOException {

@@ -13,11 +13,11 @@ public sealed interface SiteMessage extends SlotMessage {
   record MapRequest() implements SiteMessage {}
 
   /**
- * The newest map that the sender knows. Some site has committed it.
- *
- * @param standbySequence a sequence number that the standby has committed in that timeline, or 0
- */
- record MapUpdate(SiteMap map, long standbySequence) implements SiteMessage {}
+   * The newest map that the sender knows. Some site has committed it.
+   *
+   * @param standbySequence a sequence number that the standby has committed in that timeline, or 0
+   */
+  record MapUpdate(SiteMap map, long standbySequence) implements SiteMessage {}
 
   /**
    * A sequencer's committed state. A leader sends it to the other site's sequencers, and any member

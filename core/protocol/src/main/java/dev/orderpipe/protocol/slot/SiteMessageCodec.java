@@ -33,7 +33,10 @@ final class SiteMessageCodec {
   static void writeMessage(SiteMessage message, ByteBuffer output) {
     switch (message) {
       case MapRequest _ -> output.put(MAP_REQUEST);
-      case MapUpdate(SiteMap map, long standbySequence) -> { map.writeTo(output.put(MAP_UPDATE)); output.putLong(standbySequence); }
+      case MapUpdate(SiteMap map, long standbySequence) -> {
+        map.writeTo(output.put(MAP_UPDATE));
+        output.putLong(standbySequence);
+      }
       case Status status -> {
         output.put(STATUS).putLong(status.siteId()).put((byte) status.slot());
         output.put(Flags.encode(status.leader())).put(Flags.encode(status.available()));

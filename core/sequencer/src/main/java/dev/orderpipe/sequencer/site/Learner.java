@@ -125,7 +125,12 @@ public final class Learner implements LogAppender {
         Timeline.createId(
             Timeline.getGeneration(newestId) + (isSwitchover ? 1 : PROMOTION_GENERATION_STEP),
             random.nextInt());
-    Timeline timeline = new Timeline(id, map.timeline().id(), stamper.getState().getLastSequence(), stamper.getState().getLastTimestampMicros());
+    Timeline timeline =
+        new Timeline(
+            id,
+            map.timeline().id(),
+            stamper.getState().getLastSequence(),
+            stamper.getState().getLastTimestampMicros());
     stamper.stampRecord(
         new TimelineStarted(timeline, agent.getSiteId(), /* losesData= */ !isSwitchover));
     return true;

@@ -116,7 +116,8 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     long nowNs = clock.getMonotonicNs();
     adoptMap(getCommittedMap());
     switch (message) {
-      case MapRequest _ -> channel.sendMessage(new MapUpdate(newestMap, getStandbySequence()), principal, source);
+      case MapRequest _ ->
+          channel.sendMessage(new MapUpdate(newestMap, getStandbySequence()), principal, source);
       case MapUpdate(SiteMap map, _) -> adoptMap(map);
       case Status status -> onStatus(status, source, nowNs);
       case Command received -> {
@@ -153,7 +154,8 @@ public final class SiteAgent implements SlotChannel.SiteListener {
         remote = null;
         lag = new LagMeter(clock.getMonotonicNs());
       }
-      newestMap = map; channel.setSiteMap(map);
+      newestMap = map;
+      channel.setSiteMap(map);
       publishedMap = null;
     }
     if (!getCommittedMap().equals(publishedMap)) {
@@ -201,7 +203,11 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   }
 
   private long getStandbySequence() {
-    return remote != null && remote.getRole() == SiteRole.STANDBY && remote.map().timeline().equals(newestMap.timeline()) ? remote.lastSequence() : 0;
+    return remote != null
+            && remote.getRole() == SiteRole.STANDBY
+            && remote.map().timeline().equals(newestMap.timeline())
+        ? remote.lastSequence()
+        : 0;
   }
 
   private Status createStatus(long nowNs) {
@@ -215,7 +221,10 @@ public final class SiteAgent implements SlotChannel.SiteListener {
         committed.getLastTimestampMicros(),
         monitor.getClusterClock().getEpochMicros(),
         lagMillis.get(),
-        remote != null && isInRemoteTimeline(remote) ? TimeUnit.NANOSECONDS.toMillis(nowNs - remoteNs) : Long.MAX_VALUE, getCommittedMap());
+        remote != null && isInRemoteTimeline(remote)
+            ? TimeUnit.NANOSECONDS.toMillis(nowNs - remoteNs)
+            : Long.MAX_VALUE,
+        getCommittedMap());
   }
 
   private void sendToSequencers(SiteMessage message, Site site) {

@@ -1,11 +1,11 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.slot.SiteMessage;
 import dev.orderpipe.protocol.slot.SlotAuthenticators;
 import dev.orderpipe.protocol.slot.SlotDatagram;
@@ -55,7 +55,7 @@ public final class SlotChannel {
   private MessageListener messageListener = (_, _) -> {};
   private SiteListener siteListener = (_, _, _) -> {};
   private volatile SiteMap siteMap = SiteMap.INITIAL;
-private long nextGatewayRequestNs;
+  private long nextGatewayRequestNs;
   private long nextSearchNs;
   private int nextSupervisorIndex;
 
@@ -105,9 +105,13 @@ private long nextGatewayRequestNs;
   }
 
   /** Returns the last argument of {@link #setSiteMap}. Thread-safe. */
-  public SiteMap getSiteMap() { return siteMap; }
+  public SiteMap getSiteMap() {
+    return siteMap;
+  }
 
-  public void setSiteMap(SiteMap map) { siteMap = map; }
+  public void setSiteMap(SiteMap map) {
+    siteMap = map;
+  }
 
   /** Returns the ID of the site whose nodes this transport addresses. */
   public long getSiteId() {

@@ -29,8 +29,11 @@ public final class FormatCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Cluster cluster = Cluster.open(directory.getDirectory());
     if (cluster.config().site() != 0) {
- throw CommandException.forBadInput("'standby' created this site with its data, so it needs no formatting; run 'orderpipe up'"); }
- List<NodeConfig> nodes = host.selectNodes(cluster.config());
+      throw CommandException.forBadInput(
+          "'standby' created this site with its data, so it needs no formatting; run 'orderpipe"
+              + " up'");
+    }
+    List<NodeConfig> nodes = host.selectNodes(cluster.config());
     if (nodes.stream().anyMatch(node -> node.generation() > 0)) {
       throw CommandException.forFailure(
           "slots have moved to this machine, so the cluster is not new; nothing was formatted");

@@ -1,7 +1,7 @@
 package dev.orderpipe.cli.admin;
 
-import dev.orderpipe.cli.support.HostPlacementOptions;
 import dev.orderpipe.cli.support.DirectoryParameter;
+import dev.orderpipe.cli.support.HostPlacementOptions;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -29,7 +29,12 @@ public final class InitCommand implements Callable<Integer> {
 
   @Mixin private HostPlacementOptions placement;
 
-@Option(names = "--partitions", paramLabel = "N", defaultValue = "1", description = "The number of 12-node pipelines.") private int partitionCount;
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "The number of 12-node pipelines.")
+  private int partitionCount;
 
   @Option(
       names = "--accounts",
@@ -79,7 +84,12 @@ public final class InitCommand implements Callable<Integer> {
     try {
       ClusterConfig config =
           placement
-              .createConfig(new SecureRandom().nextLong(), accountCount, gatewayCount, partitionCount, HostPlacementOptions.DEFAULT_BASE_PORT)
+              .createConfig(
+                  new SecureRandom().nextLong(),
+                  accountCount,
+                  gatewayCount,
+                  partitionCount,
+                  HostPlacementOptions.DEFAULT_BASE_PORT)
               .withTestCluster(testCluster);
       return datagramBytes == null ? config : config.withDatagramBytes(datagramBytes);
     } catch (IllegalArgumentException e) {

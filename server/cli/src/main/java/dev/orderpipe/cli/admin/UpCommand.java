@@ -1,12 +1,12 @@
 package dev.orderpipe.cli.admin;
 
-import dev.orderpipe.node.status.ServiceState;
-import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.monitor.StatusTable;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.ServiceState;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.node.LogPreallocator;
 import dev.orderpipe.supervisor.node.NodeWarmUp;
@@ -33,8 +33,8 @@ import picocli.CommandLine.Spec;
     name = "up",
     description = {
       "Start this machine's nodes in the background.",
-      "Returns when the cluster accepts requests or follows as a standby; with --host, when the local nodes run."
-          + " If it starts all local nodes, it also waits for their warm-up."
+      "Returns when the cluster accepts requests or follows as a standby; with --host, when the"
+          + " local nodes run. If it starts all local nodes, it also waits for their warm-up."
     })
 public final class UpCommand implements Callable<Integer> {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
@@ -136,7 +136,11 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private static boolean isReady(ClusterStatus status) {
-    if (status.partitions().stream().anyMatch(partition -> partition.site().role() == SiteRole.SUPERSEDED || partition.site().role() == SiteRole.REMOVED)) {
+    if (status.partitions().stream()
+        .anyMatch(
+            partition ->
+                partition.site().role() == SiteRole.SUPERSEDED
+                    || partition.site().role() == SiteRole.REMOVED)) {
       throw CommandException.forFailure(status.describeState() + "; its nodes keep running");
     }
     return status.getState().isDeciding() || status.getState() == ServiceState.STANDBY;
@@ -147,8 +151,7 @@ public final class UpCommand implements Callable<Integer> {
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
     while (true) {
       long waitNs = Math.min(deadlineNs - System.nanoTime(), PROGRESS_INTERVAL.toNanos());
-      if (Polling.waitUntil(
-          Duration.ofNanos(waitNs), () -> isReady(cluster.queryStatus()))) {
+      if (Polling.waitUntil(Duration.ofNanos(waitNs), () -> isReady(cluster.queryStatus()))) {
         return;
       }
       ClusterStatus status = cluster.queryStatus();

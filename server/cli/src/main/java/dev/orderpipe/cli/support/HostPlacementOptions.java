@@ -1,6 +1,5 @@
 package dev.orderpipe.cli.support;
 
-import java.util.Objects;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.config.Host;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 
 /** The options that determine where nodes run, as a picocli mixin. */
 public final class HostPlacementOptions {
- public static final int DEFAULT_BASE_PORT = 9100;
+  public static final int DEFAULT_BASE_PORT = 9100;
 
   @Option(
       names = "--hosts",
@@ -48,9 +48,10 @@ public final class HostPlacementOptions {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "The first UDP and TCP port on each machine. Each node takes one. By default 9100, or above the ports of a primary on this machine.") private @Nullable Integer basePort;
-
-  
+      description =
+          "The first UDP and TCP port on each machine. Each node takes one. By default 9100, or"
+              + " above the ports of a primary on this machine.")
+  private @Nullable Integer basePort;
 
   @Option(
       names = "--refill-delay",
@@ -59,16 +60,22 @@ public final class HostPlacementOptions {
       description = "How long a node must be silent before a spare takes its slot.")
   private int refillDelaySeconds;
 
-  public boolean hasHosts() { return hostFile != null || !hostNames.isEmpty(); }
+  public boolean hasHosts() {
+    return hostFile != null || !hostNames.isEmpty();
+  }
 
- public ClusterConfig createConfig(long clusterId, long accountCount, int gatewayCount, int partitionCount, int defaultBasePort)
+  public ClusterConfig createConfig(
+      long clusterId, long accountCount, int gatewayCount, int partitionCount, int defaultBasePort)
       throws IOException {
     HostFile hosts = readHosts();
     List<Host> allHosts =
         Stream.concat(hosts.nodeHosts().stream(), hosts.spareHosts().stream()).toList();
     PlacementRules.checkHosts(allHosts);
     List<PartitionConfig> partitions =
-        Placement.placeNodesOn(hosts.nodeHosts(), Objects.requireNonNullElse(basePort, defaultBasePort), partitionCount);
+        Placement.placeNodesOn(
+            hosts.nodeHosts(),
+            Objects.requireNonNullElse(basePort, defaultBasePort),
+            partitionCount);
     RefillConfig refill =
         RefillConfig.createDefault(partitions)
             .withSpares(

@@ -1,30 +1,30 @@
 package dev.orderpipe.node.site;
 
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
-import dev.orderpipe.protocol.slot.SiteMessage.Command;
-import dev.orderpipe.protocol.slot.SiteMessage.Action;
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.OperatorTransports;
 import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.protocol.slot.SiteMessage;
+import dev.orderpipe.protocol.slot.SiteMessage.Action;
+import dev.orderpipe.protocol.slot.SiteMessage.Command;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.protocol.transport.Transport;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.io.Environment;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.Key;
 import java.util.List;
-import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.protocol.config.OperatorTransports;
 import java.util.Optional;
-import java.util.function.Predicate;
-import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.site.Site;
-import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.site.SiteRole;
-import dev.orderpipe.protocol.transport.SlotChannel;
 import java.util.concurrent.TimeUnit;
-import dev.orderpipe.protocol.transport.Transport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats an operator's command at every partition of one site, until the leader of each reports a
@@ -48,8 +48,15 @@ public final class SiteOperation implements Agent {
     }
 
     public static Plan addStandby(ClusterConfig standby) {
-      List<Site> sites = standby.partitions().stream().map(partition -> new Site(standby.getSiteId(), partition.nodeAddresses())).toList();
-      return new Plan(Action.ADD_STANDBY, sites, 0, status -> status.map().standby().id() == standby.getSiteId());
+      List<Site> sites =
+          standby.partitions().stream()
+              .map(partition -> new Site(standby.getSiteId(), partition.nodeAddresses()))
+              .toList();
+      return new Plan(
+          Action.ADD_STANDBY,
+          sites,
+          0,
+          status -> status.map().standby().id() == standby.getSiteId());
     }
 
     public static Plan removeStandby() {
@@ -57,7 +64,11 @@ public final class SiteOperation implements Agent {
     }
 
     public static Plan limitLag(int maxLagMillis) {
-      return new Plan(Action.LIMIT_LAG, List.of(), maxLagMillis, status -> status.map().maxLagMillis() == maxLagMillis);
+      return new Plan(
+          Action.LIMIT_LAG,
+          List.of(),
+          maxLagMillis,
+          status -> status.map().maxLagMillis() == maxLagMillis);
     }
 
     public static Plan seal() {
@@ -65,11 +76,13 @@ public final class SiteOperation implements Agent {
     }
 
     public static Plan promote() {
-      return new Plan(Action.PROMOTE, status -> status.getRole() == SiteRole.PRIMARY && status.available());
+      return new Plan(
+          Action.PROMOTE, status -> status.getRole() == SiteRole.PRIMARY && status.available());
     }
 
     public static Plan admitOperators() {
-      return new Plan(Action.ADMIT_OPERATORS, status -> status.map().admission() != Admission.BLOCKED);
+      return new Plan(
+          Action.ADMIT_OPERATORS, status -> status.map().admission() != Admission.BLOCKED);
     }
 
     public static Plan admitAll() {
@@ -86,13 +99,15 @@ public final class SiteOperation implements Agent {
   private long nextRequestNs;
 
   /** Opens a socket per partition, which closes with {@code environment}. */
-  public SiteOperation(Environment environment, ClusterConfig config, Key operatorKey, Plan plan) throws IOException {
+  public SiteOperation(Environment environment, ClusterConfig config, Key operatorKey, Plan plan)
+      throws IOException {
     this.plan = plan;
     siteId = config.getSiteId();
     statuses = new Status[config.getPartitionCount()];
     pendingPartitions.set(0, statuses.length);
     for (int partition = 0; partition < statuses.length; partition++) {
-      Transport transport = OperatorTransports.openTransport(environment, config, partition, operatorKey);
+      Transport transport =
+          OperatorTransports.openTransport(environment, config, partition, operatorKey);
       int index = partition;
       transport.getSlotChannel().setSiteListener((message, _, _) -> onMessage(index, message));
       transports.add(transport);
@@ -139,9 +154,15 @@ public final class SiteOperation implements Agent {
     }
     silentPartitions.set(partition);
     Status status = statuses[partition];
-    Command command = status == null
-        ? new Command(siteId, 0, Action.QUERY, Site.NONE, 0)
-        : new Command(siteId, status.map().version(), plan.action(), plan.standbys().isEmpty() ? Site.NONE : plan.standbys().get(partition), plan.maxLagMillis());
+    Command command =
+        status == null
+            ? new Command(siteId, 0, Action.QUERY, Site.NONE, 0)
+            : new Command(
+                siteId,
+                status.map().version(),
+                plan.action(),
+                plan.standbys().isEmpty() ? Site.NONE : plan.standbys().get(partition),
+                plan.maxLagMillis());
     for (NodeId sequencer : NodeId.getGroup(Role.SEQUENCER)) {
       channel.sendMessage(command, Principals.OPERATOR, channel.getAddress(sequencer));
     }
@@ -149,7 +170,10 @@ public final class SiteOperation implements Agent {
   }
 
   private void onMessage(int partition, SiteMessage message) {
-    if (message instanceof Status status && status.siteId() == siteId && status.leader() && pendingPartitions.get(partition)) {
+    if (message instanceof Status status
+        && status.siteId() == siteId
+        && status.leader()
+        && pendingPartitions.get(partition)) {
       silentPartitions.clear(partition);
       statuses[partition] = status;
       pendingPartitions.set(partition, !plan.goal().test(status));

@@ -1,7 +1,5 @@
 package dev.orderpipe.node.status;
 
-import dev.orderpipe.protocol.site.Admission;
-import dev.orderpipe.protocol.site.SiteRole;
 import static java.util.stream.Collectors.joining;
 
 import dev.orderpipe.io.DiskSpaceMonitor;
@@ -10,6 +8,8 @@ import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.replica.ReplicaService;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,8 @@ final class PartitionReports {
   private final List<NodeConfig> nodes;
   private final Map<NodeConfig, NodeReport> reports;
   private final @Nullable NodeConfig newestSequencer;
-  private final NodeStatus.Assessment assessment; private final SiteStatus site;
+  private final NodeStatus.Assessment assessment;
+  private final SiteStatus site;
 
   PartitionReports(List<NodeConfig> nodes, Map<NodeConfig, NodeReport> reports) {
     this.nodes = nodes;
@@ -48,7 +49,9 @@ final class PartitionReports {
     assessment =
         newestSequencer == null
             ? NodeStatus.Assessment.NONE
-            : getStatus(newestSequencer).assessment(); NodeReport siteReport = newestSequencer == null ? null : getReport(newestSequencer); site = SiteStatus.readMetrics(name -> siteReport == null ? 0 : siteReport.getMetric(name));
+            : getStatus(newestSequencer).assessment();
+    NodeReport siteReport = newestSequencer == null ? null : getReport(newestSequencer);
+    site = SiteStatus.readMetrics(name -> siteReport == null ? 0 : siteReport.getMetric(name));
   }
 
   List<NodeSummary> summarizeNodes() {
@@ -95,7 +98,8 @@ final class PartitionReports {
         switch (state) {
           case UNKNOWN -> describeMissingAnswers();
           case UNAVAILABLE, STALLED, LOW_DISK -> describeCause();
-          case RETIRED, LAG_LIMIT, STANDBY, RECONCILING, HALTED, ORDER_LIMIT, ACCEPTING -> site.describeRole();
+          case RETIRED, LAG_LIMIT, STANDBY, RECONCILING, HALTED, ORDER_LIMIT, ACCEPTING ->
+              site.describeRole();
         };
     return new PartitionStatus(
         nodes.getFirst().partition(),
@@ -106,21 +110,30 @@ final class PartitionReports {
         assessment.endOfDaySequence(),
         findAuditCoverage().orElse(null),
         listLimits(),
-        listWarnings(state), site);
+        listWarnings(state),
+        site);
   }
 
   private ServiceState determineState() {
     // A lone sequencer may be cut off together with the observer, while its peers serve.
     if (newestSequencer == null || !hasAnsweringMajority(Role.SEQUENCER)) {
       return ServiceState.UNKNOWN;
-    } else if (site.role() != SiteRole.PRIMARY && site.role() != SiteRole.STANDBY) { return ServiceState.RETIRED; } else if (!getStatus(newestSequencer).available()) {
+    } else if (site.role() != SiteRole.PRIMARY && site.role() != SiteRole.STANDBY) {
+      return ServiceState.RETIRED;
+    } else if (!getStatus(newestSequencer).available()) {
       return ServiceState.UNAVAILABLE;
     } else if (assessment.stalled()) {
       return ServiceState.STALLED;
     } else if (!Role.STAGES.stream().allMatch(this::hasAnsweringMajority)) {
       return ServiceState.UNKNOWN;
-    } else if (site.role() == SiteRole.STANDBY) { return ServiceState.STANDBY; } else if (site.exceedsLagLimit()) { return ServiceState.LAG_LIMIT; } else if (assessment.lowDisk()) {
-      return ServiceState.LOW_DISK; } else if (site.admission() != Admission.OPEN) { return ServiceState.RECONCILING;
+    } else if (site.role() == SiteRole.STANDBY) {
+      return ServiceState.STANDBY;
+    } else if (site.exceedsLagLimit()) {
+      return ServiceState.LAG_LIMIT;
+    } else if (assessment.lowDisk()) {
+      return ServiceState.LOW_DISK;
+    } else if (site.admission() != Admission.OPEN) {
+      return ServiceState.RECONCILING;
     } else if (getMetric(Role.RISK, SummaryMetrics.FIRM_KILL_SWITCH) != 0) {
       return ServiceState.HALTED;
     }

@@ -24,7 +24,8 @@ public record PartitionStatus(
     long endOfDaySequence,
     @Nullable AuditCoverage audit,
     List<LimitUsage> limits,
-    List<String> warnings, SiteStatus site) {
+    List<String> warnings,
+    SiteStatus site) {
   /** Returns the predicate of a sentence, with the cause. */
   public String describeState() {
     return state.getDescription() + (cause.isEmpty() ? "" : " (" + cause + ")");

@@ -9,11 +9,11 @@ public enum ServiceState {
   /** The observer reaches too few nodes. Gateways may still reach them. */
   UNKNOWN("is in an unknown state"),
   RETIRED("decides no requests"),
- LAG_LIMIT("refuses requests, because the standby's lag exceeds its limit"),
- STANDBY("is a standby site"),
- LOW_DISK("refuses new orders and transfers as low_disk"),
+  LAG_LIMIT("refuses requests, because the standby's lag exceeds its limit"),
+  STANDBY("is a standby site"),
+  LOW_DISK("refuses new orders and transfers as low_disk"),
   RECONCILING("refuses new orders and withdrawals until 'orderpipe reconcile'"),
-HALTED("rejects all new orders, because the firm's kill switch is engaged"),
+  HALTED("rejects all new orders, because the firm's kill switch is engaged"),
   ORDER_LIMIT("rejects all new orders, because it holds its maximum of open orders"),
   ACCEPTING("accepts requests");
 
@@ -33,7 +33,10 @@ HALTED("rejects all new orders, because the firm's kill switch is engaged"),
     return this == LOW_DISK || isAvailable();
   }
 
-  /** Returns whether every request is known to get the answer of the stages, which may be a rejection. */
+  /**
+   * Returns whether every request is known to get the answer of the stages, which may be a
+   * rejection.
+   */
   public boolean isAvailable() {
     return this == RECONCILING || this == HALTED || this == ORDER_LIMIT || this == ACCEPTING;
   }

@@ -1,11 +1,11 @@
 package dev.orderpipe.node.status;
 
 import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.sequencer.site.SiteMetrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import dev.orderpipe.sequencer.site.SiteMetrics;
-import dev.orderpipe.protocol.site.SiteRole;
 import java.util.function.ToLongFunction;
 
 /**
@@ -14,11 +14,27 @@ import java.util.function.ToLongFunction;
  * @param lagMillis the standby's lag, as this site measures it
  * @param maxLagMillis 0 without a limit
  */
-public record SiteStatus(SiteRole role, long timelineId, Admission admission, boolean hasStandby, long lagMillis, long maxLagMillis, boolean isDiverged, boolean hasGap) {
+public record SiteStatus(
+    SiteRole role,
+    long timelineId,
+    Admission admission,
+    boolean hasStandby,
+    long lagMillis,
+    long maxLagMillis,
+    boolean isDiverged,
+    boolean hasGap) {
   private static final long WARNING_LAG_MILLIS = 5000;
 
   static SiteStatus readMetrics(ToLongFunction<String> metrics) {
-    return new SiteStatus(SiteRole.fromCode((int) metrics.applyAsLong(SiteMetrics.ROLE)), metrics.applyAsLong(SiteMetrics.TIMELINE_ID), Admission.fromCode((int) metrics.applyAsLong(SiteMetrics.ADMISSION)), metrics.applyAsLong(SiteMetrics.HAS_STANDBY) != 0, metrics.applyAsLong(SiteMetrics.LAG_MILLIS), metrics.applyAsLong(SiteMetrics.MAX_LAG_MILLIS), metrics.applyAsLong(SiteMetrics.DIVERGED) != 0, metrics.applyAsLong(SiteMetrics.HAS_GAP) != 0);
+    return new SiteStatus(
+        SiteRole.fromCode((int) metrics.applyAsLong(SiteMetrics.ROLE)),
+        metrics.applyAsLong(SiteMetrics.TIMELINE_ID),
+        Admission.fromCode((int) metrics.applyAsLong(SiteMetrics.ADMISSION)),
+        metrics.applyAsLong(SiteMetrics.HAS_STANDBY) != 0,
+        metrics.applyAsLong(SiteMetrics.LAG_MILLIS),
+        metrics.applyAsLong(SiteMetrics.MAX_LAG_MILLIS),
+        metrics.applyAsLong(SiteMetrics.DIVERGED) != 0,
+        metrics.applyAsLong(SiteMetrics.HAS_GAP) != 0);
   }
 
   boolean exceedsLagLimit() {
@@ -41,8 +57,11 @@ public record SiteStatus(SiteRole role, long timelineId, Admission admission, bo
     if (isDiverged) {
       warnings.add("this site's log or state differs from the other site's; create a new standby");
     } else if (hasGap) {
-      warnings.add("the primary no longer retains the entries that this site lacks; create a new standby");
-    } else if (hasStandby && lagMillis > WARNING_LAG_MILLIS && (role == SiteRole.PRIMARY || role == SiteRole.STANDBY)) {
+      warnings.add(
+          "the primary no longer retains the entries that this site lacks; create a new standby");
+    } else if (hasStandby
+        && lagMillis > WARNING_LAG_MILLIS
+        && (role == SiteRole.PRIMARY || role == SiteRole.STANDBY)) {
       warnings.add("a promotion would lose the decisions of up to " + formatLag());
     }
     return warnings;

@@ -1,12 +1,12 @@
 package dev.orderpipe.node.status;
 
-import java.util.function.Function;
-import dev.orderpipe.sequencer.site.SiteMetrics;
 import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.protocol.config.TuningConfig;
 import dev.orderpipe.replica.ReplicaService;
+import dev.orderpipe.sequencer.site.SiteMetrics;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The gauges that a status report includes even if no metrics were requested. */
@@ -32,7 +32,9 @@ public final class SummaryMetrics {
   public static final String AUDIT_AT_LIMIT = "audit_at_limit";
 
   static final List<String> NAMES =
-      Stream.of(SiteMetrics.NAMES.stream(), Arrays.stream(LimitUsage.Limit.values())
+      Stream.of(
+              SiteMetrics.NAMES.stream(),
+              Arrays.stream(LimitUsage.Limit.values())
                   .flatMap(limit -> Stream.of(limit.getUsedMetric(), limit.getMaxMetric())),
               Stream.of(
                   WARMING_UP,
@@ -57,7 +59,9 @@ public final class SummaryMetrics {
                   AUDIT_ARCHIVE_FAILING,
                   AUDIT_AT_LIMIT,
                   getProfileMetric(TuningConfig.ProfileName.DEDICATED),
-                  getProfileMetric(TuningConfig.ProfileName.SHARED))).flatMap(Function.identity()).toList();
+                  getProfileMetric(TuningConfig.ProfileName.SHARED)))
+          .flatMap(Function.identity())
+          .toList();
 
   private SummaryMetrics() {}
 

@@ -1,0 +1,105 @@
+package dev.orderpipe.client;
+
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.site.Timeline;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** One session's received decisions that the standby site may lack, with their requests. */
+final class DecisionJournal {
+  private static final int CHUNK_BYTES = 8 << 10;
+
+  /** Over all partitions of a gateway: about 1,400,000 decisions of the standard traffic. */
+  private static final int MAX_BYTES = 64 << 20;
+
+  private static final int MIN_CHUNK_COUNT = 16;
+  private static final int HEADER_BYTES = Long.BYTES + 1;
+
+  /** Each entry is a sequence number, a reason's code, and a record. */
+  private static final class Chunk {
+    final Buffer entries = new Buffer(CHUNK_BYTES);
+    int length;
+    long maxSequence;
+  }
+
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+  private final SiteLocator sites;
+  private final int maxChunkCount;
+
+  /** The highest sequence number of a received decision that no chunk holds. */
+  private long omittedSequence;
+
+  DecisionJournal(SiteLocator sites, int partitionCount) {
+    this.sites = sites;
+    maxChunkCount = Math.max(MIN_CHUNK_COUNT, MAX_BYTES / CHUNK_BYTES / partitionCount);
+  }
+
+  void addDecision(long sequence, Reason reason, Buffer records, int offset) {
+    if (!sites.getMap().standby().exists()) {
+      omittedSequence = Math.max(omittedSequence, sequence);
+      return;
+    }
+    int length = BatchLayout.getRecordLength(records, offset);
+    Chunk chunk = chunks.peekLast();
+    if (chunk == null || chunk.length + HEADER_BYTES + length > CHUNK_BYTES) {
+      chunk = appendChunk();
+    }
+    chunk.entries.putLong(chunk.length, sequence);
+    chunk.entries.putByte(chunk.length + Long.BYTES, reason.code());
+    chunk.entries.putBytes(chunk.length + HEADER_BYTES, records, offset, length);
+    chunk.length += HEADER_BYTES + length;
+    chunk.maxSequence = Math.max(chunk.maxSequence, sequence);
+  }
+
+  /** Empties this journal, and returns what the timeline {@code loss} lacks of it. */
+  DataLoss takeLoss(int partition, Timeline received, Timeline loss) {
+    List<LostDecision> decisions = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
+        length = BatchLayout.getRecordLength(chunk.entries, offset + HEADER_BYTES);
+        long sequence = chunk.entries.getLong(offset);
+        if (sequence > loss.forkSequence() && isRecorded(chunk.entries, offset + HEADER_BYTES)) {
+          Buffer record = new Buffer(length);
+          record.putBytes(0, chunk.entries, offset + HEADER_BYTES, length);
+          Reason reason =
+              Objects.requireNonNull(Reason.fromCode(chunk.entries.getByte(offset + Long.BYTES)));
+          decisions.add(new LostDecision(sequence, reason, record));
+        }
+      }
+    }
+    // A timeline between the two may have had a loss of its own, which this gateway has missed.
+    boolean hasMissedTimeline =
+        loss.parentId() > received.id() && (omittedSequence > 0 || !chunks.isEmpty());
+    boolean isComplete = omittedSequence <= loss.forkSequence() && !hasMissedTimeline;
+    chunks.clear();
+    omittedSequence = 0;
+    return new DataLoss(partition, loss, decisions, isComplete);
+  }
+
+  private static boolean isRecorded(Buffer records, int offset) {
+    RecordType type = RecordType.fromCode(BatchLayout.getRecordType(records, offset));
+    return type.hasRequestId()
+        && type != RecordType.DECISION_QUERY
+        && type != RecordType.ORDER_STATUS_QUERY;
+  }
+
+  /** Reuses the oldest chunk if the standby has its decisions, or if the journal is full. */
+  private Chunk appendChunk() {
+    Chunk chunk = chunks.peekFirst();
+    if (chunk != null
+        && (chunk.maxSequence <= sites.getStandbySequence() || chunks.size() == maxChunkCount)) {
+      omittedSequence = Math.max(omittedSequence, chunks.removeFirst().maxSequence);
+      chunk.length = 0;
+      chunk.maxSequence = 0;
+    } else {
+      chunk = new Chunk();
+    }
+    chunks.addLast(chunk);
+    return chunk;
+  }
+}

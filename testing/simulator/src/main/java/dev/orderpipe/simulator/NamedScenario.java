@@ -12,8 +12,7 @@ enum NamedScenario {
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
   SLOW_MACHINE,
-  SLOW_SPARE,
-  UPGRADE;
+  SLOW_SPARE, SWITCHOVER, UPGRADE;
 
   Scenario createScenario(RandomGenerator random) {
     return switch (this) {
@@ -25,7 +24,8 @@ enum NamedScenario {
               Draws.drawElement(random, List.of(SlowMachineScenario.Kind.values())));
       case UPGRADE ->
           new UpgradeScenario(Draws.drawElement(random, List.of(UpgradeScenario.Fault.values())));
-      case SLOW_SPARE -> new SlowSpareScenario();
+      case SWITCHOVER -> new SwitchoverScenario(/* hasFaults= */ random.nextInt(8) != 0);
+case SLOW_SPARE -> new SlowSpareScenario();
       case LOSSY_HANDOVER -> new LossyHandoverScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();
     };

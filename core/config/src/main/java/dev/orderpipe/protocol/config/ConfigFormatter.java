@@ -13,16 +13,11 @@ final class ConfigFormatter {
   private static final String TEST_CLUSTER_LINES =
       "\n# Permits bench. The log records it at the first start, for good.\ntest = true\n";
 
-  private static final String SITE_LINES =
-      "\n"
-          + "# Distinguishes this site from the cluster's other one. Never change it.\n"
-          + "site = \"%016x\"\n";
-
   private ConfigFormatter() {}
 
   static String formatConfig(ClusterConfig config) {
     return formatRoot(config)
-        + (config.site() == 0 ? "" : SITE_LINES.formatted(config.site()))
+        + formatSite(config.site())
         + (config.testCluster() ? TEST_CLUSTER_LINES : "")
         + formatRefill(config.refill())
         + formatLimits(config.limits())
@@ -54,6 +49,15 @@ final class ConfigFormatter {
             config.currency(),
             config.datagramBytes(),
             config.compression());
+  }
+
+  private static String formatSite(long site) {
+    if (site == 0) { return ""; }
+    return """
+
+    # Distinguishes this site from the cluster's other one. Never change it.
+    site = "%016x"
+    """.formatted(site);
   }
 
   private static String formatRefill(RefillConfig refill) {

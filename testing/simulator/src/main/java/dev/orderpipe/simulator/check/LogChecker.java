@@ -31,7 +31,10 @@ public final class LogChecker {
   }
 
   /** Returns a listener that checks what the log of {@code node} passes to {@code delegate}. */
-  public LogListener observeMember(NodeId node, LogListener delegate) {
+  public LogListener observeMember(NodeId node, LogListener delegate) { return observeMember(node, /* viewOffset= */ 0, delegate); }
+
+  /** Like the other form, for a member of a second site, whose views count from {@code viewOffset}. */
+  public LogListener observeMember(NodeId node, long viewOffset, LogListener delegate) {
     return new LogListener() {
       private long deliveredIndex;
 
@@ -57,7 +60,7 @@ public final class LogChecker {
 
       @Override
       public void onLeadershipGained(long view) {
-        if (!ledViews.add(view)) {
+        if (!ledViews.add(viewOffset + view)) {
           throw createFailure(node + " leads view " + view + ", which already had a leader");
         }
         delegate.onLeadershipGained(view);

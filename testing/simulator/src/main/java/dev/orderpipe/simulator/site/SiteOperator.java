@@ -1,0 +1,46 @@
+package dev.orderpipe.simulator.site;
+
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.node.site.SiteOperation.Plan;
+import dev.orderpipe.simulator.check.CheckFailure;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import java.time.Duration;
+import java.io.IOException;
+import dev.orderpipe.protocol.auth.Key;
+import java.util.Optional;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.node.site.SiteOperation;
+import dev.orderpipe.protocol.site.SiteRole;
+import java.io.UncheckedIOException;
+
+/** Runs the production {@link SiteOperation}s, each in a new process. */
+public record SiteOperator(Simulation simulation, Key nodeKey) {
+  /** Exceeds a rewind after two timeouts of a checkpoint. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Returns the leader's status that met the goal. */
+  public Status runPlan(ClusterConfig site, Plan plan) {
+    return tryPlan(site, plan, TIMEOUT).orElseThrow(() -> new CheckFailure(SiteOperator.class, plan.action() + " at site " + site.site() + " has not met its goal; the status is " + tryPlan(site, Plan.waitUntil(_ -> true), TIMEOUT)));
+  }
+
+  /** Kills the command after {@code timeout}. */
+  public Optional<Status> tryPlan(ClusterConfig site, Plan plan, Duration timeout) {
+    SimulatedProcess process = simulation.createProcess("site-operator");
+    try {
+      SiteOperation operation = new SiteOperation(process, site, nodeKey.deriveClientKey(Principals.OPERATOR), plan);
+      process.start(operation);
+      return simulation.runUntil(operation::isFinished, timeout) ? operation.findStatus(0) : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      process.crash();
+    }
+  }
+
+  /** Returns once {@code site} is a working primary. */
+  public Status awaitPrimary(ClusterConfig site) {
+    return runPlan(site, Plan.waitUntil(status -> status.getRole() == SiteRole.PRIMARY && status.available()));
+  }
+}

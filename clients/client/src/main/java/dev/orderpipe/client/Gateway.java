@@ -219,8 +219,8 @@ public final class Gateway implements Agent, AutoCloseable {
 
   /**
    * Makes this gateway continue at a promoted site that lacks decisions which it has received.
-   * {@code handler} gets those on the polling thread, and must not throw. Without a handler the gateway logs them and
-   * closes; see {@link #hasLostDecisions}. Thread-safe.
+   * {@code handler} gets those on the polling thread, and must not throw. Without a handler the
+   * gateway logs them and closes; see {@link #hasLostDecisions}. Thread-safe.
    */
   public void setDataLossHandler(Consumer<DataLoss> handler) {
     dataLossHandler = handler;

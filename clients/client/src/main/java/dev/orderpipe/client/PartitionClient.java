@@ -176,8 +176,9 @@ final class PartitionClient {
     }
     this.nowNs = nowNs;
     if (!previous.timeline().equals(current.timeline())) {
- replies.clear(); // Each site counts its own epochs.
- progress.restart(nowNs); }
+      replies.clear(); // Each site counts its own epochs.
+      progress.restart(nowNs);
+    }
     if (!previous.lastLoss().equals(current.lastLoss())) {
       dataLoss = journal.takeLoss(partition, previous.timeline(), current.lastLoss());
       forgetTimeline();

@@ -12,7 +12,9 @@ enum NamedScenario {
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
   SLOW_MACHINE,
-  SLOW_SPARE, SWITCHOVER, UPGRADE;
+  SLOW_SPARE,
+  SWITCHOVER,
+  UPGRADE;
 
   Scenario createScenario(RandomGenerator random) {
     return switch (this) {
@@ -25,7 +27,7 @@ enum NamedScenario {
       case UPGRADE ->
           new UpgradeScenario(Draws.drawElement(random, List.of(UpgradeScenario.Fault.values())));
       case SWITCHOVER -> new SwitchoverScenario(/* hasFaults= */ random.nextInt(8) != 0);
-case SLOW_SPARE -> new SlowSpareScenario();
+      case SLOW_SPARE -> new SlowSpareScenario();
       case LOSSY_HANDOVER -> new LossyHandoverScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();
     };

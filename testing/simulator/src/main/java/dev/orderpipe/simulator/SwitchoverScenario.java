@@ -1,31 +1,31 @@
 package dev.orderpipe.simulator;
 
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
-import dev.orderpipe.node.site.SiteOperation.Plan;
-import dev.orderpipe.simulator.site.SiteFaults.Target;
-import dev.orderpipe.simulator.site.SimulatedSite.Template;
-import dev.orderpipe.protocol.site.Admission;
-import dev.orderpipe.replica.stage.ApplyObserver;
-import dev.orderpipe.simulator.check.CheckFailure;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.simulator.cluster.ClusterSpec;
-import java.time.Duration;
 import dev.orderpipe.client.GatewaySettings;
-import java.io.IOException;
-import java.util.List;
 import dev.orderpipe.consensus.LogListener;
 import dev.orderpipe.node.NodeHooks;
+import dev.orderpipe.node.site.SiteOperation.Plan;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.replica.stage.ApplyObserver;
+import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.simulator.check.PartitionCheckers;
-import dev.orderpipe.simulator.cluster.ProgressChecker;
-import java.util.random.RandomGenerator;
 import dev.orderpipe.simulator.check.ReplicaObserver;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.site.SimulatedSite;
-import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.site.SimulatedSite.Template;
 import dev.orderpipe.simulator.site.SiteFaults;
+import dev.orderpipe.simulator.site.SiteFaults.Target;
 import dev.orderpipe.simulator.site.SiteOperator;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * A standby site follows the checked load, and the sites switch over in both directions. Both sites
@@ -49,7 +49,11 @@ final class SwitchoverScenario implements Scenario {
   @Override
   public SimulatedCluster createCluster(Simulation simulation) throws IOException {
     spec = hasFaults ? spec.withTinySettings(simulation.createRandom()) : spec;
-    return new SimulatedCluster(simulation, spec, GatewaySettings.DEFAULT, Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 200));
+    return new SimulatedCluster(
+        simulation,
+        spec,
+        GatewaySettings.DEFAULT,
+        Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 200));
   }
 
   @Override
@@ -78,8 +82,10 @@ final class SwitchoverScenario implements Scenario {
       }
       operator.runPlan(sites.get(step % 2), Plan.seal());
       Status status = operator.awaitPrimary(sites.get((step + 1) % 2));
-      if (status.map().timeline().getGeneration() != step + 1 || status.map().admission() != Admission.OPEN) {
-        throw new CheckFailure(SwitchoverScenario.class, "switchover " + (step + 1) + " led to " + status);
+      if (status.map().timeline().getGeneration() != step + 1
+          || status.map().admission() != Admission.OPEN) {
+        throw new CheckFailure(
+            SwitchoverScenario.class, "switchover " + (step + 1) + " led to " + status);
       }
       cluster.getCounts().countEvent("simulator_switchovers_total");
       faults.awaitEnd();
@@ -89,9 +95,16 @@ final class SwitchoverScenario implements Scenario {
   }
 
   private SimulatedSite startStandby(SimulatedCluster cluster) {
-    Template template = new Template(cluster.getSimulation(), cluster.getNodeKey(), spec.settingsByPartition().getFirst());
+    Template template =
+        new Template(
+            cluster.getSimulation(), cluster.getNodeKey(), spec.settingsByPartition().getFirst());
     try {
-      SimulatedSite site = SimulatedSite.createStandby(template, cluster.getConfig(), SimulatedSite.createConfig(cluster.getConfig(), 1), node -> createHooks(node, cluster.getCheckers().getFirst()));
+      SimulatedSite site =
+          SimulatedSite.createStandby(
+              template,
+              cluster.getConfig(),
+              SimulatedSite.createConfig(cluster.getConfig(), 1),
+              node -> createHooks(node, cluster.getCheckers().getFirst()));
       site.startAll();
       return site;
     } catch (IOException e) {
@@ -103,7 +116,10 @@ final class SwitchoverScenario implements Scenario {
     long sequence = cluster.getCheckers().getFirst().getLogChecker().getLastSequence();
     ProgressChecker progress = new ProgressChecker(cluster);
     try {
-      progress.awaitCondition("the second site has applied " + sequence, () -> standby.hasApplied(sequence), CATCH_UP_TIMEOUT);
+      progress.awaitCondition(
+          "the second site has applied " + sequence,
+          () -> standby.hasApplied(sequence),
+          CATCH_UP_TIMEOUT);
       progress.awaitFullMembership();
     } catch (CheckFailure e) {
       throw new CheckFailure(SwitchoverScenario.class, e.getMessage() + standby);
@@ -111,14 +127,26 @@ final class SwitchoverScenario implements Scenario {
   }
 
   private static List<Target> listTargets(SimulatedCluster cluster) {
-    return cluster.getNodes().stream().map(node -> new Target(node.getConfig().id(), node.getName(), node::getProcess, () -> cluster.findLeader(0).filter(node::equals).isPresent(), node::losePower, node::startIfDown)).toList();
+    return cluster.getNodes().stream()
+        .map(
+            node ->
+                new Target(
+                    node.getConfig().id(),
+                    node.getName(),
+                    node::getProcess,
+                    () -> cluster.findLeader(0).filter(node::equals).isPresent(),
+                    node::losePower,
+                    node::startIfDown))
+        .toList();
   }
 
   private static NodeHooks createHooks(NodeId node, PartitionCheckers checkers) {
     ReplicaObserver observer = new ReplicaObserver(node, checkers);
     return new NodeHooks() {
       @Override
-      public ApplyObserver getApplyObserver() { return observer; }
+      public ApplyObserver getApplyObserver() {
+        return observer;
+      }
 
       @Override
       public LogListener decorateLogListener(LogListener listener) {

@@ -52,12 +52,15 @@ final class ConfigFormatter {
   }
 
   private static String formatSite(long site) {
-    if (site == 0) { return ""; }
+    if (site == 0) {
+      return "";
+    }
     return """
 
     # Distinguishes this site from the cluster's other one. Never change it.
     site = "%016x"
-    """.formatted(site);
+    """
+        .formatted(site);
   }
 
   private static String formatRefill(RefillConfig refill) {

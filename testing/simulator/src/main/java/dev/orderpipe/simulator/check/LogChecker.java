@@ -31,9 +31,13 @@ public final class LogChecker {
   }
 
   /** Returns a listener that checks what the log of {@code node} passes to {@code delegate}. */
-  public LogListener observeMember(NodeId node, LogListener delegate) { return observeMember(node, /* viewOffset= */ 0, delegate); }
+  public LogListener observeMember(NodeId node, LogListener delegate) {
+    return observeMember(node, /* viewOffset= */ 0, delegate);
+  }
 
-  /** Like the other form, for a member of a second site, whose views count from {@code viewOffset}. */
+  /**
+   * Like the other form, for a member of a second site, whose views count from {@code viewOffset}.
+   */
   public LogListener observeMember(NodeId node, long viewOffset, LogListener delegate) {
     return new LogListener() {
       private long deliveredIndex;

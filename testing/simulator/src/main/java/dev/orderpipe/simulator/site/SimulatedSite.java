@@ -1,37 +1,37 @@
 package dev.orderpipe.simulator.site;
 
-import dev.orderpipe.node.site.SiteOperation.Plan;
-import dev.orderpipe.replica.snapshot.SnapshotStore;
-import dev.orderpipe.consensus.store.Snapshot;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.NodeStatus;
-import dev.orderpipe.protocol.transport.BulkTransport;
-import dev.orderpipe.replica.snapshot.CheckpointId;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.function.Function;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import dev.orderpipe.protocol.auth.Key;
-import java.util.List;
 import dev.orderpipe.consensus.store.LogDisks;
+import dev.orderpipe.consensus.store.Snapshot;
+import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.node.NodeHooks;
-import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
-import java.util.Optional;
+import dev.orderpipe.node.site.SiteOperation.Plan;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.config.RefillConfig;
-import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.protocol.transport.BulkTransport;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.replica.snapshot.CheckpointId;
+import dev.orderpipe.replica.snapshot.SnapshotCopies;
+import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.sequencer.RestorePointServer;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
-import dev.orderpipe.replica.snapshot.SnapshotCopies;
-import dev.orderpipe.control.state.StableCheckpoint;
-import dev.orderpipe.protocol.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The 12 nodes of a site with one partition. */
 public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
@@ -40,13 +40,27 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
 
   /** What all sites of one cluster share. */
   public record Template(Simulation simulation, Key nodeKey, NodeSettings settings) {
-    private SimulatedSite createSite(String name, ClusterConfig config, Function<NodeId, NodeHooks> hooks) {
-      return new SimulatedSite(config, config.getNodes().stream().map(node -> new SiteNode(simulation, name, new NodeIdentity(config, node, nodeKey, /* pid= */ 1), settings, hooks.apply(node.id()))).toList());
+    private SimulatedSite createSite(
+        String name, ClusterConfig config, Function<NodeId, NodeHooks> hooks) {
+      return new SimulatedSite(
+          config,
+          config.getNodes().stream()
+              .map(
+                  node ->
+                      new SiteNode(
+                          simulation,
+                          name,
+                          new NodeIdentity(config, node, nodeKey, /* pid= */ 1),
+                          settings,
+                          hooks.apply(node.id())))
+              .toList());
     }
   }
 
   /** Starts a new cluster. */
-  public static SimulatedSite startPrimary(Template template, ClusterConfig config, Function<NodeId, NodeHooks> hooks) throws IOException {
+  public static SimulatedSite startPrimary(
+      Template template, ClusterConfig config, Function<NodeId, NodeHooks> hooks)
+      throws IOException {
     SimulatedSite site = template.createSite("site0", config, hooks);
     for (SiteNode node : site.getGroup(Role.SEQUENCER)) {
       LogDisks.format(node.getDataDisk());
@@ -57,16 +71,37 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
 
   /** Returns the configuration of the standby with {@code siteNumber}, which must be positive. */
   public static ClusterConfig createConfig(ClusterConfig primary, int siteNumber) {
-    List<String> hosts = IntStream.rangeClosed(1, NodeId.GROUP_SIZE).mapToObj(host -> "127.0." + siteNumber + "." + host).toList();
-    List<PartitionConfig> partitions = Placement.placeNodes(hosts, BASE_PORT, /* partitionCount= */ 1);
-    return primary.withSite(/* newSite= */ 100L * siteNumber, partitions, RefillConfig.createDefault(partitions));
+    List<String> hosts =
+        IntStream.rangeClosed(1, NodeId.GROUP_SIZE)
+            .mapToObj(host -> "127.0." + siteNumber + "." + host)
+            .toList();
+    List<PartitionConfig> partitions =
+        Placement.placeNodes(hosts, BASE_PORT, /* partitionCount= */ 1);
+    return primary.withSite(
+        /* newSite= */ 100L * siteNumber, partitions, RefillConfig.createDefault(partitions));
   }
 
-  /** Does what the {@code standby} command does, except that it copies no audit record. Starts no node. */
-  public static SimulatedSite createStandby(Template template, ClusterConfig primary, ClusterConfig standby, Function<NodeId, NodeHooks> hooks) throws IOException {
-    new SiteOperator(template.simulation(), template.nodeKey()).runPlan(primary, Plan.addStandby(standby));
+  /**
+   * Does what the {@code standby} command does, except that it copies no audit record. Starts no
+   * node.
+   */
+  public static SimulatedSite createStandby(
+      Template template,
+      ClusterConfig primary,
+      ClusterConfig standby,
+      Function<NodeId, NodeHooks> hooks)
+      throws IOException {
+    new SiteOperator(template.simulation(), template.nodeKey())
+        .runPlan(primary, Plan.addStandby(standby));
     SimulatedProcess tool = template.simulation().createProcess("standby-command");
-    BulkTransport transport = Transport.forNode(tool, tool.getNetwork().openDatagramSocket(primary.getClientAddress()), primary.getTransportSettings(0), NodeId.ALL.getFirst(), template.nodeKey()).getBulkTransport();
+    BulkTransport transport =
+        Transport.forNode(
+                tool,
+                tool.getNetwork().openDatagramSocket(primary.getClientAddress()),
+                primary.getTransportSettings(0),
+                NodeId.ALL.getFirst(),
+                template.nodeKey())
+            .getBulkTransport();
     long deadlineNs = template.simulation().getNowNs() + CHECKPOINT_TIMEOUT.toNanos();
     for (int attempt = 0; ; attempt++) {
       SimulatedSite site = template.createSite("site" + standby.site(), standby, hooks);
@@ -75,14 +110,17 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
         tool.crash();
         return site;
       } catch (IOException e) {
-        if (template.simulation().getNowNs() >= deadlineNs) { throw e; }
+        if (template.simulation().getNowNs() >= deadlineNs) {
+          throw e;
+        }
         template.simulation().runFor(Duration.ofMillis(200));
       }
     }
   }
 
   private void copyCheckpoint(BulkTransport transport, int slot) throws IOException {
-    RestorePoint point = RestorePointServer.fetchAnswer(transport, NodeId.of(Role.SEQUENCER, slot)).point();
+    RestorePoint point =
+        RestorePointServer.fetchAnswer(transport, NodeId.of(Role.SEQUENCER, slot)).point();
     if (point == null || point.getSiteMap().standby().id() != config.getSiteId()) {
       throw new IOException("no stable checkpoint follows the standby's registration");
     }
@@ -91,10 +129,22 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
     for (SiteNode node : nodes) {
       Role role = node.getId().role();
       if (role == Role.SEQUENCER) {
-        LogDisks.formatAfter(node.getDataDisk(), new Snapshot(stable.index(), stable.logDigest(), point.encodeStandbyState()));
+        LogDisks.formatAfter(
+            node.getDataDisk(),
+            new Snapshot(stable.index(), stable.logDigest(), point.encodeStandbyState()));
       } else {
-        CheckpointId checkpoint = CheckpointId.ofStage(Role.STAGES.indexOf(role), stable.index(), stable.logDigest(), stage -> digests[stage]);
-        SnapshotCopies.fetchSnapshot(transport, NodeId.of(role, slot), checkpoint, new SnapshotStore(node.getDataDisk()), _ -> {});
+        CheckpointId checkpoint =
+            CheckpointId.ofStage(
+                Role.STAGES.indexOf(role),
+                stable.index(),
+                stable.logDigest(),
+                stage -> digests[stage]);
+        SnapshotCopies.fetchSnapshot(
+            transport,
+            NodeId.of(role, slot),
+            checkpoint,
+            new SnapshotStore(node.getDataDisk()),
+            _ -> {});
       }
     }
   }
@@ -112,12 +162,23 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
   }
 
   public Optional<SiteNode> findLeader() {
-    return nodes.stream().filter(node -> node.getStatus().filter(NodeStatus::leader).isPresent()).max(Comparator.comparingLong(node -> node.getStatus().orElseThrow().view()));
+    return nodes.stream()
+        .filter(node -> node.getStatus().filter(NodeStatus::leader).isPresent())
+        .max(Comparator.comparingLong(node -> node.getStatus().orElseThrow().view()));
   }
 
   /** Returns whether every node is caught up, and has applied {@code sequence}. */
   public boolean hasApplied(long sequence) {
-    return nodes.stream().allMatch(node -> node.getStatus().filter(status -> status.caughtUp() && status.available() && status.appliedSequence() >= sequence).isPresent());
+    return nodes.stream()
+        .allMatch(
+            node ->
+                node.getStatus()
+                    .filter(
+                        status ->
+                            status.caughtUp()
+                                && status.available()
+                                && status.appliedSequence() >= sequence)
+                    .isPresent());
   }
 
   @Override

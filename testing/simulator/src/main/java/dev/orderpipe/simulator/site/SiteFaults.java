@@ -1,30 +1,60 @@
 package dev.orderpipe.simulator.site;
 
 import dev.orderpipe.protocol.NodeId;
-import java.util.function.BooleanSupplier;
+import dev.orderpipe.simulatedio.SimulatedProcess;
+import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.Draws;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.random.RandomGenerator;
-import dev.orderpipe.simulatedio.SimulatedProcess;
-import dev.orderpipe.simulatedio.Simulation;
-import java.util.function.Supplier;
 
-/** Faults of two sites and of the link between them. Each starts within a given time, and ends by itself. */
+/**
+ * Faults of two sites and of the link between them. Each starts within a given time, and ends by
+ * itself.
+ */
 public final class SiteFaults {
   private static final Logger LOG = LoggerFactory.getLogger(SiteFaults.class);
   private static final int MAX_DURATION_MS = 4000;
 
   /** A node of either site. */
-  public record Target(NodeId id, String name, Supplier<SimulatedProcess> process, BooleanSupplier isLeader, Runnable powerLoss, Runnable start) {
+  public record Target(
+      NodeId id,
+      String name,
+      Supplier<SimulatedProcess> process,
+      BooleanSupplier isLeader,
+      Runnable powerLoss,
+      Runnable start) {
     public static List<Target> listTargets(SimulatedSite site) {
-      return site.nodes().stream().map(node -> new Target(node.getId(), node.getName(), node::getProcess, () -> site.findLeader().filter(node::equals).isPresent(), node::losePower, node::startIfDown)).toList();
+      return site.nodes().stream()
+          .map(
+              node ->
+                  new Target(
+                      node.getId(),
+                      node.getName(),
+                      node::getProcess,
+                      () -> site.findLeader().filter(node::equals).isPresent(),
+                      node::losePower,
+                      node::startIfDown))
+          .toList();
     }
   }
 
-  private enum Kind { LEADER_CRASH, LEADER_PAUSE, NODE_CRASH, MACHINE_POWER_LOSS, STAGE_CRASH, SITE_PAUSE, SITE_POWER_LOSS, LINK_CUT, ONE_WAY_CUT, LINK_LOSS }
+  private enum Kind {
+    LEADER_CRASH,
+    LEADER_PAUSE,
+    NODE_CRASH,
+    MACHINE_POWER_LOSS,
+    STAGE_CRASH,
+    SITE_PAUSE,
+    SITE_POWER_LOSS,
+    LINK_CUT,
+    ONE_WAY_CUT,
+    LINK_LOSS
+  }
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -40,13 +70,23 @@ public final class SiteFaults {
     activeCount++;
     boolean hitsFirst = random.nextBoolean();
     Kind kind = Draws.drawElement(random, List.of(Kind.values()));
-    Duration delay = Duration.ofNanos(1000L * Draws.drawLogUniform(random, 100, (int) (maxDelay.toNanos() / 1000)));
-    simulation.schedule(delay, () -> {
-      List<Target> site = hitsFirst ? first : second;
-      LOG.info("{} at the site of {}", kind, site.getFirst().name());
-      Runnable end = startFault(kind, site, hitsFirst ? second : first);
-      simulation.schedule(Duration.ofMillis(Draws.drawLogUniform(random, 10, MAX_DURATION_MS)), () -> { LOG.info("{} ends", kind); end.run(); activeCount--; });
-    });
+    Duration delay =
+        Duration.ofNanos(
+            1000L * Draws.drawLogUniform(random, 100, (int) (maxDelay.toNanos() / 1000)));
+    simulation.schedule(
+        delay,
+        () -> {
+          List<Target> site = hitsFirst ? first : second;
+          LOG.info("{} at the site of {}", kind, site.getFirst().name());
+          Runnable end = startFault(kind, site, hitsFirst ? second : first);
+          simulation.schedule(
+              Duration.ofMillis(Draws.drawLogUniform(random, 10, MAX_DURATION_MS)),
+              () -> {
+                LOG.info("{} ends", kind);
+                end.run();
+                activeCount--;
+              });
+        });
   }
 
   public void awaitEnd() {
@@ -55,7 +95,10 @@ public final class SiteFaults {
 
   /** Sets the loss from each of {@code sources} to each of {@code targets}. */
   public void setLoss(List<String> sources, List<String> targets, double probability) {
-    sources.forEach(source -> targets.forEach(target -> simulation.getNetwork().setLinkLoss(source, target, probability)));
+    sources.forEach(
+        source ->
+            targets.forEach(
+                target -> simulation.getNetwork().setLinkLoss(source, target, probability)));
   }
 
   public void setLossBothWays(List<String> first, List<String> second, double probability) {
@@ -68,18 +111,26 @@ public final class SiteFaults {
     NodeId drawn = Draws.drawElement(random, NodeId.ALL.subList(NodeId.GROUP_SIZE, NodeId.COUNT));
     List<String> names = site.stream().map(Target::name).toList();
     List<String> otherNames = otherSite.stream().map(Target::name).toList();
-    List<Target> targets = site.stream().filter(target -> switch (kind) {
-      case LEADER_CRASH, LEADER_PAUSE -> target.isLeader().getAsBoolean();
-      case NODE_CRASH -> target.id().equals(drawn);
-      case MACHINE_POWER_LOSS -> target.id().slot() == drawn.slot();
-      case STAGE_CRASH -> target.id().role() == drawn.role();
-      default -> true;
-    }).toList();
+    List<Target> targets =
+        site.stream()
+            .filter(
+                target ->
+                    switch (kind) {
+                      case LEADER_CRASH, LEADER_PAUSE -> target.isLeader().getAsBoolean();
+                      case NODE_CRASH -> target.id().equals(drawn);
+                      case MACHINE_POWER_LOSS -> target.id().slot() == drawn.slot();
+                      case STAGE_CRASH -> target.id().role() == drawn.role();
+                      default -> true;
+                    })
+            .toList();
     switch (kind) {
-      case LEADER_CRASH, NODE_CRASH, STAGE_CRASH -> targets.forEach(target -> target.process().get().crash());
-      case MACHINE_POWER_LOSS, SITE_POWER_LOSS -> targets.forEach(target -> target.powerLoss().run());
+      case LEADER_CRASH, NODE_CRASH, STAGE_CRASH ->
+          targets.forEach(target -> target.process().get().crash());
+      case MACHINE_POWER_LOSS, SITE_POWER_LOSS ->
+          targets.forEach(target -> target.powerLoss().run());
       case LEADER_PAUSE, SITE_PAUSE -> {
-        List<SimulatedProcess> processes = targets.stream().map(target -> target.process().get()).toList();
+        List<SimulatedProcess> processes =
+            targets.stream().map(target -> target.process().get()).toList();
         processes.forEach(SimulatedProcess::pause);
         return () -> processes.forEach(SimulatedProcess::resume);
       }

@@ -1,21 +1,21 @@
 package dev.orderpipe.simulator.site;
 
 import dev.orderpipe.node.Node;
-import dev.orderpipe.protocol.NodeStatus;
-import java.time.Duration;
-import java.io.IOException;
 import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeHooks;
-import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A production node at one of two sites, whose process name includes the site. */
 public final class SiteNode {
@@ -29,7 +29,12 @@ public final class SiteNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
 
-  SiteNode(Simulation simulation, String siteName, NodeIdentity identity, NodeSettings settings, NodeHooks hooks) {
+  SiteNode(
+      Simulation simulation,
+      String siteName,
+      NodeIdentity identity,
+      NodeSettings settings,
+      NodeHooks hooks) {
     this.simulation = simulation;
     this.identity = identity;
     this.settings = settings;
@@ -40,17 +45,27 @@ public final class SiteNode {
     proofDisk.setLatency(Duration.ZERO, Duration.ZERO);
   }
 
-  public NodeId getId() { return identity.node().id(); }
+  public NodeId getId() {
+    return identity.node().id();
+  }
 
-  public String getName() { return name; }
+  public String getName() {
+    return name;
+  }
 
-  public SimulatedProcess getProcess() { return Objects.requireNonNull(process, "the node has started"); }
+  public SimulatedProcess getProcess() {
+    return Objects.requireNonNull(process, "the node has started");
+  }
 
-  SimulatedDisk getDataDisk() { return dataDisk; }
+  SimulatedDisk getDataDisk() {
+    return dataDisk;
+  }
 
   /** Empty while the process is down. */
   public Optional<NodeStatus> getStatus() {
-    return node != null && getProcess().isAlive() ? Optional.of(node.getStatus()) : Optional.empty();
+    return node != null && getProcess().isAlive()
+        ? Optional.of(node.getStatus())
+        : Optional.empty();
   }
 
   /** Any exception of the node fails the simulation. */
@@ -78,5 +93,7 @@ public final class SiteNode {
   }
 
   @Override
-  public String toString() { return name + ": " + getStatus().map(NodeStatus::toString).orElse("down"); }
+  public String toString() {
+    return name + ": " + getStatus().map(NodeStatus::toString).orElse("down");
+  }
 }

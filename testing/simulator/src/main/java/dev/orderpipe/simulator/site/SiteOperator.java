@@ -1,19 +1,19 @@
 package dev.orderpipe.simulator.site;
 
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.node.site.SiteOperation;
 import dev.orderpipe.node.site.SiteOperation.Plan;
-import dev.orderpipe.simulator.check.CheckFailure;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import java.time.Duration;
-import java.io.IOException;
 import dev.orderpipe.protocol.auth.Key;
-import java.util.Optional;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
-import dev.orderpipe.node.site.SiteOperation;
-import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.simulator.check.CheckFailure;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
 
 /** Runs the production {@link SiteOperation}s, each in a new process. */
 public record SiteOperator(Simulation simulation, Key nodeKey) {
@@ -22,16 +22,28 @@ public record SiteOperator(Simulation simulation, Key nodeKey) {
 
   /** Returns the leader's status that met the goal. */
   public Status runPlan(ClusterConfig site, Plan plan) {
-    return tryPlan(site, plan, TIMEOUT).orElseThrow(() -> new CheckFailure(SiteOperator.class, plan.action() + " at site " + site.site() + " has not met its goal; the status is " + tryPlan(site, Plan.waitUntil(_ -> true), TIMEOUT)));
+    return tryPlan(site, plan, TIMEOUT)
+        .orElseThrow(
+            () ->
+                new CheckFailure(
+                    SiteOperator.class,
+                    plan.action()
+                        + " at site "
+                        + site.site()
+                        + " has not met its goal; the status is "
+                        + tryPlan(site, Plan.waitUntil(_ -> true), TIMEOUT)));
   }
 
   /** Kills the command after {@code timeout}. */
   public Optional<Status> tryPlan(ClusterConfig site, Plan plan, Duration timeout) {
     SimulatedProcess process = simulation.createProcess("site-operator");
     try {
-      SiteOperation operation = new SiteOperation(process, site, nodeKey.deriveClientKey(Principals.OPERATOR), plan);
+      SiteOperation operation =
+          new SiteOperation(process, site, nodeKey.deriveClientKey(Principals.OPERATOR), plan);
       process.start(operation);
-      return simulation.runUntil(operation::isFinished, timeout) ? operation.findStatus(0) : Optional.empty();
+      return simulation.runUntil(operation::isFinished, timeout)
+          ? operation.findStatus(0)
+          : Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
@@ -41,6 +53,7 @@ public record SiteOperator(Simulation simulation, Key nodeKey) {
 
   /** Returns once {@code site} is a working primary. */
   public Status awaitPrimary(ClusterConfig site) {
-    return runPlan(site, Plan.waitUntil(status -> status.getRole() == SiteRole.PRIMARY && status.available()));
+    return runPlan(
+        site, Plan.waitUntil(status -> status.getRole() == SiteRole.PRIMARY && status.available()));
   }
 }

@@ -224,6 +224,7 @@ public final class ReplicaService implements NodeService {
           view.getEpoch(),
           history.getLastIndex());
     }
+    turns.setCatchingUp(state != ReplicaState.LIVE);
     turns.setDelaysWrites(
         state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode());
     CheckpointId checkpoint =

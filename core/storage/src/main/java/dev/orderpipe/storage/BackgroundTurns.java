@@ -19,6 +19,7 @@ public final class BackgroundTurns {
   private final WritePacer pacer;
   private volatile @Nullable Assignment assignment;
   private volatile boolean delaysWrites;
+  private volatile boolean isCatchingUp;
 
   BackgroundTurns(WritePacer pacer) {
     this.pacer = pacer;
@@ -34,6 +35,17 @@ public final class BackgroundTurns {
     if (this.delaysWrites != delaysWrites) {
       this.delaysWrites = delaysWrites;
     }
+  }
+
+  /** A replica that catches up delays no answer, and needs its cores for the backlog. */
+  public void setCatchingUp(boolean isCatchingUp) {
+    if (this.isCatchingUp != isCatchingUp) {
+      this.isCatchingUp = isCatchingUp;
+    }
+  }
+
+  public boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   /** Returns a task that runs {@code task} one turn from now for each lower slot. */
@@ -55,7 +67,9 @@ public final class BackgroundTurns {
    * time slice.
    */
   public void endSlice() {
-    pacer.pauseAfterSlice();
+    if (!isCatchingUp) {
+      pacer.pauseAfterSlice();
+    }
   }
 
   /**
@@ -63,7 +77,7 @@ public final class BackgroundTurns {
    */
   public void waitForTurn() {
     Assignment current = assignment;
-    if (current != null) {
+    if (current != null && !isCatchingUp) {
       long roundNs = NodeId.GROUP_SIZE * TURN_NS;
       long nowNs = TimeUnit.MICROSECONDS.toNanos(current.clock().getEpochMicros());
       long phaseNs = Math.floorMod(nowNs - current.slot() * TURN_NS, roundNs);

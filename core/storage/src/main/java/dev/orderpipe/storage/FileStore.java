@@ -50,6 +50,10 @@ public final class FileStore {
     pacer.setWritesUrgent(areWritesUrgent);
   }
 
+  public long getFreeBytes() throws IOException {
+    return disk.getFreeBytes();
+  }
+
   /** Starts a copy of a peer's {@code file}. Finishing it fails unless length and hash match. */
   public StoredFileWriter createReceiver(StoredFile file) throws IOException {
     return new StoredFileWriter(

@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator;
 
+import static dev.orderpipe.simulatedio.SimulatedDisk.DEFAULT_CAPACITY_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
@@ -10,12 +11,14 @@ import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedNode;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FullDiskTest {
@@ -58,6 +61,27 @@ class FullDiskTest {
     assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.RISK);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ORDER, index", "REPLY, decisions"})
+  void stageWithFullDisksUsesAllItsBuffersAndContinuesWhenSpaceReturns(Role role, String store)
+      throws IOException {
+    SimulatedCluster cluster = startWithTwoFullDisks(createSpecWithSmallBuffers(), role);
+    simulation.runFor(Duration.ofSeconds(3));
+    long decidedCount = cluster.getLoad().getDecidedCount();
+
+    List<SimulatedNode> group = cluster.getGroup(0, role);
+    group.forEach(node -> node.getDataDisk().setCapacityBytes(DEFAULT_CAPACITY_BYTES));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.getLoad().getDecidedCount()).isGreaterThan(decidedCount);
+    for (SimulatedNode node : group.subList(0, 2)) {
+      assertThat(node.getProcess().getMetrics().getValues())
+          .containsEntry("replica_discards_disk_failure_total", 0L)
+          .hasEntrySatisfying(
+              store + "_write_stalls_total", count -> assertThat(count).isPositive());
+    }
+  }
+
   /** The log keeps its default size, so that only the stages' buffers fill. */
   private static ClusterSpec createSpecWithSmallBuffers() {
     ClusterSpec spec = ClusterSpec.createDefault();
@@ -76,7 +100,7 @@ class FullDiskTest {
                 defaults.profile())));
   }
 
-  private void assertDecidesWithTwoFullDisks(ClusterSpec spec, Role role) throws IOException {
+  private SimulatedCluster startWithTwoFullDisks(ClusterSpec spec, Role role) throws IOException {
     SimulatedCluster cluster =
         new SimulatedCluster(
             simulation,
@@ -90,6 +114,11 @@ class FullDiskTest {
         .limit(2)
         .forEach(node -> node.getDataDisk().setCapacityBytes(0));
 
+    return cluster;
+  }
+
+  private void assertDecidesWithTwoFullDisks(ClusterSpec spec, Role role) throws IOException {
+    SimulatedCluster cluster = startWithTwoFullDisks(spec, role);
     simulation.runFor(Duration.ofSeconds(15));
     long decidedCount = cluster.getLoad().getDecidedCount();
     simulation.runFor(Duration.ofSeconds(3));

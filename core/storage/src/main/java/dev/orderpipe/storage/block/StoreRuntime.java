@@ -10,6 +10,7 @@ import dev.orderpipe.storage.StoredFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,7 +42,9 @@ public final class StoreRuntime {
   private final FileScope files;
   private final NativeMemory memory;
   private final Map<String, Worker> workers = new TreeMap<>();
+  private final Map<Worker, WriteQueue> queues = new LinkedHashMap<>();
   private @Nullable IOException failure;
+  private boolean hasWaitingTasks;
   private boolean closed;
 
   private StoreRuntime(String name, Environment environment, FileStore store) {
@@ -99,16 +102,24 @@ public final class StoreRuntime {
     return files.getStore().getTurns();
   }
 
-  /** A failure of {@code task} fails the store. A failed or closed store gets no callbacks. */
+  /**
+   * A failure of {@code task} fails the store, unless the disk is full; see {@link WriteQueue}. A
+   * failed or closed store gets no callbacks.
+   */
   public <T> void submit(Worker worker, Worker.Task<T> task, Consumer<T> onSuccess) {
-    worker.submit(
-        task,
-        result -> {
-          if (!closed && failure == null) {
-            onSuccess.accept(result);
-          }
-        },
-        this::recordFailure);
+    queues
+        .computeIfAbsent(
+            worker,
+            _ ->
+                new WriteQueue(
+                    worker, files.getStore(), () -> hasWaitingTasks = true, this::recordFailure))
+        .submit(
+            task,
+            result -> {
+              if (!closed && failure == null) {
+                onSuccess.accept(result);
+              }
+            });
   }
 
   /** Closes {@code resources} after all flushes and snapshots submitted so far. */
@@ -150,10 +161,20 @@ public final class StoreRuntime {
             });
   }
 
-  /** Throws the first failure of a background job, after which the store is unusable. */
+  /**
+   * Throws the first failure of a background job, after which the store is unusable. Also repeats
+   * the jobs that wait for disk space.
+   */
   public void checkFailure() throws IOException {
     if (failure != null) {
       throw failure;
+    }
+    if (hasWaitingTasks) {
+      hasWaitingTasks = false;
+      for (WriteQueue queue : queues.values()) {
+        queue.retryIfDue(getNowNs());
+        hasWaitingTasks |= queue.hasWaitingTasks();
+      }
     }
   }
 

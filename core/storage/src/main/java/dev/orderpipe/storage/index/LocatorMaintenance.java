@@ -18,6 +18,7 @@ import java.util.function.Consumer;
  */
 final class LocatorMaintenance {
   private static final String WORKER_NAME = "merger";
+  private static final int MAX_CATCH_UP_LEVEL = 2;
   private static final Comparator<LocatorSet> BY_DESCENDING_USE =
       Comparator.comparingDouble(LocatorSet::getSearchesPerSegment).reversed();
 
@@ -157,7 +158,7 @@ final class LocatorMaintenance {
   private void startMergeStep() {
     for (LocatorSet locators : sets) {
       LocatorMerge merge = locators.getSmallestMerge();
-      if (merge != null) {
+      if (merge != null && !isDeferred(merge)) {
         Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool, slicer);
         startStep(
             () -> {
@@ -168,6 +169,12 @@ final class LocatorMaintenance {
         return;
       }
     }
+  }
+
+  /** The first flush after the catch-up resumes it. The filter covers its inputs meanwhile. */
+  private boolean isDeferred(LocatorMerge merge) {
+    return runtime.getTurns().isCatchingUp()
+        && merge.getOutput().getRuns().level() > MAX_CATCH_UP_LEVEL;
   }
 
   private void completeMergeStep(LocatorSet locators, LocatorMerge merge, List<Segment> merged) {

@@ -208,10 +208,11 @@ class RequestIndexTest {
 
   @Test
   void failedFlushFailsTheIndex() throws IOException {
-    host.getDisk().setCapacityBytes(500);
+    host.getDisk().setUnwritableFiles(_ -> true);
     checked.applyBatch(createKeys(RUN_ENTRIES));
     assertThatThrownBy(checked::takeSnapshot).hasMessageContaining("flush");
-    assertThatThrownBy(() -> checked.applyBatch(createKeys(1))).hasMessageContaining("No space");
+    assertThatThrownBy(() -> checked.applyBatch(createKeys(1)))
+        .hasMessageContaining("Input/output error");
 
     checked.getIndex().close();
     host.assertNothingIsPinned();

@@ -1,6 +1,7 @@
 package dev.orderpipe.io;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /** A non-blocking UDP socket, used by the polling thread only. */
 public interface DatagramSocket extends AutoCloseable {
@@ -20,6 +21,13 @@ public interface DatagramSocket extends AutoCloseable {
   void send(InetSocketAddress target, byte[] data, int offset, int length);
 
   void flush();
+
+  /**
+   * Lets only datagrams from {@code sources} wake up the polling thread, or all if it is empty. The
+   * others are received at its next wake-up. This is a hint, which a socket may ignore. Passing the
+   * same instance as the last non-empty one is cheap.
+   */
+  default void setWakeUpSources(List<InetSocketAddress> sources) {}
 
   /** Returns the wrapping total of drops at the full receive buffer, or 0 if that is unknown. */
   default int getOverflowCount() {

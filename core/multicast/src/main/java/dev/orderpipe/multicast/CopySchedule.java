@@ -2,10 +2,8 @@ package dev.orderpipe.multicast;
 
 /** Decides when a sender's next packet of batches and marks leaves for one receiver. */
 final class CopySchedule {
-  private static final long MAX_DEFERRAL_NS = 2_000_000;
-
-  /** From this age a deferred copy leaves just after a round, where it delays no other. */
-  private static final long MIN_DEFERRAL_NS = 1_400_000;
+  /** From this share of its deferral a copy leaves just after a round, where it delays no other. */
+  private static final int MIN_DEFERRAL_PERCENT = 70;
 
   /** The heartbeat interval doubles from the minimum while nothing changes. */
   private static final long MIN_HEARTBEAT_INTERVAL_NS = 5_000_000;
@@ -25,11 +23,11 @@ final class CopySchedule {
   private long deadlineNs;
 
   /** Records that the sender has new batches or marks. */
-  void recordChange(boolean isDeferred, long nowNs) {
+  void recordChange(long maxDeferralNs, long nowNs) {
     oldestChangeNs = Math.min(oldestChangeNs, nowNs);
     heartbeatIntervalNs = MIN_HEARTBEAT_INTERVAL_NS;
-    boolean waits = isDeferred && nowNs - oldestChangeNs < MIN_DEFERRAL_NS;
-    deadlineNs = Math.min(deadlineNs, waits ? oldestChangeNs + MAX_DEFERRAL_NS : nowNs);
+    boolean waits = nowNs - oldestChangeNs < maxDeferralNs * MIN_DEFERRAL_PERCENT / 100;
+    deadlineNs = Math.min(deadlineNs, waits ? oldestChangeNs + maxDeferralNs : nowNs);
   }
 
   void recordSend(long nowNs) {

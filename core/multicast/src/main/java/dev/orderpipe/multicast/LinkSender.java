@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class LinkSender implements Agent, MessageHandler {
   public static final String RING_BYTES_METRIC = "link_ring_bytes";
 
+  private static final long MAX_DEFERRAL_NS = 2_000_000;
+  private static final long LONG_MARKS_DEFERRAL_NS = 10_000_000;
   private static final long RING_RELEASE_DELAY_NS = 30_000_000_000L;
 
   /** A third of the time that a {@link RingSizer} covers, so that a repair outruns the stream. */
@@ -240,8 +242,18 @@ public final class LinkSender implements Agent, MessageHandler {
     hasChanged = false;
     lastChangeNs = nowNs;
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      schedules[slot].recordChange(getMode(slot, nowNs) != CopyMode.IMMEDIATE, nowNs);
+      schedules[slot].recordChange(getMaxDeferralNs(getMode(slot, nowNs)), nowNs);
     }
+  }
+
+  /** Where a wake-up filter is enabled, rounds are further apart than a batch may be deferred. */
+  private long getMaxDeferralNs(CopyMode mode) {
+    boolean hasLongRounds = transport.getWakeUpFilter().isEnabled();
+    return switch (mode) {
+      case IMMEDIATE -> 0;
+      case DEFERRED -> hasLongRounds ? 0 : MAX_DEFERRAL_NS;
+      case MARKS_ONLY -> hasLongRounds ? LONG_MARKS_DEFERRAL_NS : MAX_DEFERRAL_NS;
+    };
   }
 
   private CopyMode getMode(int slot, long nowNs) {

@@ -254,6 +254,11 @@ public final class ReplicaService implements NodeService {
   }
 
   @Override
+  public long getDeferralEndNs(long proposedNs) {
+    return state == ReplicaState.LIVE ? proposedNs : 0;
+  }
+
+  @Override
   public NodeStatus getStatus() {
     return new NodeStatus(
         state == ReplicaState.LIVE,

@@ -28,6 +28,9 @@ final class Reporter {
   /** Applies to fewer new batches, whose reports would take as many datagrams as the stream. */
   private static final long SLOW_STREAM_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** Applies on a saturated machine, where the report then leaves with the next round. */
+  private static final long SATURATED_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(35);
+
   private static final int MIN_BUSY_BATCH_COUNT = 4;
 
   /** A quarter of the sequencer's flow window, which only reports reopen. */
@@ -129,6 +132,9 @@ final class Reporter {
     }
     if (state != ReplicaState.LIVE) {
       return CATCH_UP_INTERVAL_NS;
+    }
+    if (transport.getWakeUpFilter().isEnabled()) {
+      return SATURATED_INTERVAL_NS;
     }
     return batchCount < MIN_BUSY_BATCH_COUNT ? SLOW_STREAM_INTERVAL_NS : busyIntervalNs;
   }

@@ -216,6 +216,14 @@ public final class SequencerService implements NodeService, LogListener {
   }
 
   @Override
+  public long getDeferralEndNs(long proposedNs) {
+    if (!heartbeat.isAvailable() || emitter.isReplaying()) {
+      return 0;
+    }
+    return leader == null ? proposedNs : batching.getQueueingEndNs();
+  }
+
+  @Override
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     boolean wasDeciding = committed.getSites().isDeciding();
     window.recordBatch(index, length);

@@ -14,11 +14,13 @@ import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
+import dev.orderpipe.protocol.transport.WakeUpFilter;
 import java.io.IOException;
 
 /** One node of any role. Its sockets, files and workers last until the process ends. */
 public final class Node implements Agent {
   private final Transport transport;
+  private final WakeUpFilter wakeUpFilter;
   private final NodeService service;
   private final MessageHandler handler;
   private final SlotOccupancy occupancy;
@@ -35,9 +37,11 @@ public final class Node implements Agent {
       int maxPollsPerCycle) {
     this.transport = transport;
     this.service = service;
+    wakeUpFilter = transport.getWakeUpFilter();
     LossProbes probes = new LossProbes(transport);
     this.handler =
         (sender, type, buffer, offset, length) -> {
+          wakeUpFilter.onMessage(sender, type, buffer, offset, length);
           probes.onMessage(sender, type, buffer, offset, length);
           handler.onMessage(sender, type, buffer, offset, length);
         };
@@ -66,6 +70,9 @@ public final class Node implements Agent {
             node.id(),
             identity.nodeKey(),
             hooks.getSupportedVersions());
+    if (settings.profile().timers().defersWakeUps()) {
+      transport.getWakeUpFilter().enable();
+    }
     VersionMarker versionMarker =
         new VersionMarker(transport.getActiveVersion(), disks.data(), environment);
     if (node.id().role() == Role.SEQUENCER || node.id().role() == Role.REPLY) {
@@ -112,6 +119,7 @@ public final class Node implements Agent {
     occupancy.checkContact(nowNs);
     versionMarker.storeNewVersion(nowNs);
     transport.flush();
+    wakeUpFilter.deferUntil(service.getDeferralEndNs(wakeUpFilter.getRoundEndNs()), nowNs);
     return workCount;
   }
 
@@ -126,7 +134,7 @@ public final class Node implements Agent {
 
   @Override
   public long getNextDeadlineNs() {
-    return service.getNextDeadlineNs();
+    return wakeUpFilter.filterDeadline(service.getNextDeadlineNs());
   }
 
   public long getDatagramCount() {

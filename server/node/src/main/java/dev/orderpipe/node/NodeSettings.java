@@ -57,9 +57,7 @@ public record NodeSettings(
             partitionSettings,
             MAX_BATCH_BYTES,
             new BatchController.Intervals(
-                timers.firstRoundInterval(),
-                timers.sparseRoundInterval(),
-                timers.maxRoundInterval()),
+                timers.firstRoundInterval(), timers.minRoundInterval(), timers.maxRoundInterval()),
             timers.heartbeatsPerLossProbe(),
             link,
             limits.checkpointIntervalRequests(),

@@ -41,6 +41,11 @@ record SequencerWithLog(NodeService sequencer, MessageHandler log, Recorder reco
   }
 
   @Override
+  public long getDeferralEndNs(long proposedNs) {
+    return sequencer.getDeferralEndNs(proposedNs);
+  }
+
+  @Override
   public void handOverLeadership() {
     sequencer.handOverLeadership();
   }

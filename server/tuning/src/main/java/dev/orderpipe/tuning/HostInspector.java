@@ -127,7 +127,9 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
     return new TuningProfile(
         name,
         polling,
-        isSaturated ? TuningProfile.Timers.LONG : TuningProfile.Timers.SHORT,
+        isSaturated
+            ? TuningProfile.Timers.createForSaturatedCores(nodesPerCore)
+            : TuningProfile.Timers.SHORT,
         new TuningProfile.Batching(
 
             /* overlapsStages= */ name == ProfileName.DEDICATED || polling.hasOwnCore(),

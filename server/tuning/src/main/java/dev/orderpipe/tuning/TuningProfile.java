@@ -21,38 +21,50 @@ public record TuningProfile(
    * The intervals of periodic work under load.
    *
    * @param firstRoundInterval applies to a new leader until it has measured the pipeline's delay
-   * @param sparseRoundInterval the minimum interval before a round of a few requests
+   * @param minRoundInterval bounds the share of a core that the fixed cost of rounds takes
    * @param defersHandover whether a lossy or lagging leader stays while its successor is cold
+   * @param defersWakeUps whether timers and redundant datagrams wait for the next round
    * @param pollsPerCycle a node that waits for its core between cycles must read more in each
    */
   public record Timers(
       Duration logHeartbeatInterval,
       Duration firstRoundInterval,
-      Duration sparseRoundInterval,
+      Duration minRoundInterval,
       Duration maxRoundInterval,
       int heartbeatsPerLossProbe,
       boolean defersHandover,
+      boolean defersWakeUps,
       int pollsPerCycle) {
     public static final Timers SHORT =
         new Timers(
             Duration.ofMillis(5),
             Duration.ZERO,
-            /* sparseRoundInterval= */ Duration.ZERO,
+            /* minRoundInterval= */ Duration.ZERO,
             Duration.ofMillis(10),
             /* heartbeatsPerLossProbe= */ 1,
             /* defersHandover= */ false,
+            /* defersWakeUps= */ false,
             /* pollsPerCycle= */ 1);
 
+    /** A round costs a node about 0.3 ms, so rounds then take a fifth of each core. */
+    private static final double ROUND_INTERVAL_NS_PER_NODE = 1.5e6;
+
+    private static final double MAX_MIN_ROUND_INTERVAL_NS = 15e6;
+
     /** Leaves a saturated core the time for a failover; see journal/one-core-failover.md. */
-    public static final Timers LONG =
-        new Timers(
-            Duration.ofMillis(20),
-            Duration.ofMillis(30),
-            /* sparseRoundInterval= */ Duration.ofMillis(10),
-            Duration.ofMillis(40),
-            /* heartbeatsPerLossProbe= */ 4,
-            /* defersHandover= */ true,
-            /* pollsPerCycle= */ 4);
+    public static Timers createForSaturatedCores(double nodesPerCore) {
+      return new Timers(
+          Duration.ofMillis(20),
+          Duration.ofMillis(30),
+          Duration.ofNanos(
+              (long)
+                  Math.min(nodesPerCore * ROUND_INTERVAL_NS_PER_NODE, MAX_MIN_ROUND_INTERVAL_NS)),
+          Duration.ofMillis(40),
+          /* heartbeatsPerLossProbe= */ 4,
+          /* defersHandover= */ true,
+          /* defersWakeUps= */ true,
+          /* pollsPerCycle= */ 4);
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.orderpipe.io.Invariants;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 
 /** A UDP socket with a bounded receive buffer. */
@@ -19,6 +20,7 @@ final class SimulatedSocket implements DatagramSocket {
   private final SimulatedNetwork network;
   private final InetSocketAddress address;
   private final Queue<Datagram> received = new ArrayDeque<>();
+  private List<InetSocketAddress> wakeUpSources = List.of();
   private int bufferedBytes;
   private boolean closed;
 
@@ -64,6 +66,11 @@ final class SimulatedSocket implements DatagramSocket {
   }
 
   @Override
+  public void setWakeUpSources(List<InetSocketAddress> sources) {
+    wakeUpSources = sources;
+  }
+
+  @Override
   public void close() {
     closed = true;
     received.clear();
@@ -78,7 +85,9 @@ final class SimulatedSocket implements DatagramSocket {
     if (bufferedBytes + data.length <= RECEIVE_BUFFER_BYTES) {
       bufferedBytes += data.length;
       received.add(new Datagram(source, data));
-      process.wakeUp();
+      if (wakeUpSources.isEmpty() || wakeUpSources.contains(source)) {
+        process.wakeUp();
+      }
     }
   }
 }

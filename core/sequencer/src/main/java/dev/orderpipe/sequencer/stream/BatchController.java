@@ -20,18 +20,15 @@ public final class BatchController {
    * The bounds of the round interval.
    *
    * @param first applies to a new leader until it has measured the stages' delay
-   * @param sparse the minimum for a round of a few requests
+   * @param min applies even to a full round, but not if a client waits for the round to send more
    */
-  public record Intervals(Duration first, Duration sparse, Duration max) {}
+  public record Intervals(Duration first, Duration min, Duration max) {}
 
   /**
    * About 250 requests, whose own cost exceeds the fixed cost of a round. Without this limit the
    * interval would grow for as long as the three stages together need more than one core.
    */
   static final int FULL_ROUND_BYTES = 16 << 10;
-
-  /** About 30 requests. Back-to-back rounds of fewer would fill a core with their fixed cost. */
-  static final int SPARSE_ROUND_BYTES = 2 << 10;
 
   /** Spreads the log's concurrent writes evenly, which would otherwise start back to back. */
   static final long MIN_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -61,6 +58,7 @@ public final class BatchController {
   private long commitIndex;
   private long lastRoundNs;
   private int lastSessionId;
+  private boolean wasRoundComplete;
 
   // The requests that have arrived since the leader's queues were last empty.
   private long queuedBytes;
@@ -96,7 +94,7 @@ public final class BatchController {
     lastSessionId = sessionId;
     queuedBytes += recordBytes;
     queueStartNs = Math.min(queueStartNs, nowNs);
-    isRoundComplete |= isAlone || queuedBytes >= FULL_ROUND_BYTES;
+    isRoundComplete |= isAlone;
   }
 
   /** Lets the queued requests start their round without waiting for further ones. */
@@ -112,6 +110,7 @@ public final class BatchController {
 
   public void recordRound(long nowNs) {
     lastRoundNs = nowNs;
+    wasRoundComplete = isRoundComplete;
   }
 
   public void recordCommit(long index) {
@@ -130,9 +129,17 @@ public final class BatchController {
 
   /** Returns the time until which the queued requests should accumulate. */
   public long getNextRoundNs() {
-    long minIntervalNs = queuedBytes < SPARSE_ROUND_BYTES ? intervals.sparse().toNanos() : 0;
+    long pacedNs = queuedBytes < FULL_ROUND_BYTES ? intervalNs.get() : MIN_INTERVAL_NS;
     return lastRoundNs
-        + (isRoundComplete ? MIN_INTERVAL_NS : Math.max(minIntervalNs, intervalNs.get()));
+        + (isRoundComplete ? MIN_INTERVAL_NS : Math.max(intervals.min().toNanos(), pacedNs));
+  }
+
+  /**
+   * Returns the time until which new requests would only be queued. That is 0 if the last round
+   * started early, because the next one then probably will too.
+   */
+  public long getQueueingEndNs() {
+    return wasRoundComplete ? 0 : getNextRoundNs();
   }
 
   /**

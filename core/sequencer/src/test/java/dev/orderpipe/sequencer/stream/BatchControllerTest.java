@@ -82,7 +82,7 @@ class BatchControllerTest {
   }
 
   @Test
-  void delaysOnlyASparseRoundByTheSparseInterval() {
+  void delaysEvenAFullRoundByTheMinimumInterval() {
     controller =
         new BatchController(
             new BatchController.Intervals(Duration.ZERO, DELAY, MAX_INTERVAL),
@@ -90,11 +90,13 @@ class BatchControllerTest {
             clock,
             new Metrics());
     controller.startView();
-    addRequests(BatchController.SPARSE_ROUND_BYTES - 1, 0);
+    addRequests(BatchController.FULL_ROUND_BYTES, 0);
     assertThat(measureIntervalNs()).isEqualTo(DELAY.toNanos());
+    assertThat(controller.getQueueingEndNs()).isEqualTo(controller.getNextRoundNs());
 
-    addRequests(1, 0);
+    controller.completeRound();
     assertThat(measureIntervalNs()).isEqualTo(MIN_INTERVAL_NS);
+    assertThat(controller.getQueueingEndNs()).isZero();
   }
 
   @ParameterizedTest
@@ -131,7 +133,7 @@ class BatchControllerTest {
   private BatchController createController(Duration firstInterval, Duration maxInterval) {
     BatchController created =
         new BatchController(
-            new BatchController.Intervals(firstInterval, /* sparse= */ Duration.ZERO, maxInterval),
+            new BatchController.Intervals(firstInterval, /* min= */ Duration.ZERO, maxInterval),
             new WindowSize(1, 4),
             clock,
             new Metrics());

@@ -28,6 +28,7 @@ public final class Transport {
   private final Inbox inbox;
   private final Outboxes outboxes;
   private final BulkTransport bulkTransport;
+  private final WakeUpFilter wakeUpFilter;
   private final Identity identity;
 
   private Transport(Environment environment, DatagramSocket socket, Identity identity) {
@@ -48,6 +49,7 @@ public final class Transport {
             verifier,
             new AddressChallenges(identity, outboxes),
             slotChannel);
+    wakeUpFilter = new WakeUpFilter(this, socket, directory, environment.getClock());
     bulkTransport = new BulkTransport(environment, socket.getLocalAddress(), identity, directory);
   }
 
@@ -215,6 +217,11 @@ public final class Transport {
 
   public TransportSettings getSettings() {
     return identity.settings();
+  }
+
+  /** Nodes only. */
+  public WakeUpFilter getWakeUpFilter() {
+    return wakeUpFilter;
   }
 
   public SlotChannel getSlotChannel() {

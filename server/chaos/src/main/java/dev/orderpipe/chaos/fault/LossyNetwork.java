@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -97,6 +98,11 @@ final class LossyNetwork implements Network {
     @Override
     public InetSocketAddress getLocalAddress() {
       return socket.getLocalAddress();
+    }
+
+    @Override
+    public void setWakeUpSources(List<InetSocketAddress> sources) {
+      socket.setWakeUpSources(sources);
     }
 
     @Override

@@ -75,7 +75,10 @@ public final class NodeRunner {
       Ports.checkBindable(node.name(), node.address());
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
-        environment.recordLongCycles();
+        // On a saturated machine every cycle waits for a core, and sampling would add a tenth.
+        if (!profile.timers().defersWakeUps()) {
+          environment.recordLongCycles();
+        }
         CollectionSchedule.start(
             node.id(),
             profile,

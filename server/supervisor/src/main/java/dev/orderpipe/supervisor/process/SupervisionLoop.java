@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PidFile;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,11 @@ import org.slf4j.LoggerFactory;
 /** Keeps the nodes running that the slot tables assign to one host, and only those. */
 final class SupervisionLoop implements Agent {
   private static final Logger LOG = LoggerFactory.getLogger(SupervisionLoop.class);
+
+  /** Applies per node and core, because checking a node's process takes about 0.4 ms. */
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_INTERVAL_FACTOR = 10;
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Map<NodeConfig, SupervisedNode> nodes = new ConcurrentHashMap<>();
@@ -34,7 +39,8 @@ final class SupervisionLoop implements Agent {
   @Override
   public int doWork(long nowNs) {
     if (nowNs >= nextPollNs) {
-      nextPollNs = nowNs + POLL_INTERVAL_NS;
+      int nodesPerCore = agent.getNodes().size() / HostInspector.THIS_HOST.coreCount();
+      nextPollNs = nowNs + POLL_INTERVAL_NS * Math.clamp(nodesPerCore, 1, MAX_INTERVAL_FACTOR);
       pollNodes();
     }
     return agent.doWork(nowNs);

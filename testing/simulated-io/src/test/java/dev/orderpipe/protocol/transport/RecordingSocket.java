@@ -15,6 +15,7 @@ final class RecordingSocket implements DatagramSocket {
   /** The number of sent datagrams at each flush. */
   final List<Integer> flushedCounts = new ArrayList<>();
 
+  List<InetSocketAddress> wakeUpSources = List.of();
   int overflowCount;
   InetSocketAddress source;
   private final InetSocketAddress address;
@@ -41,6 +42,11 @@ final class RecordingSocket implements DatagramSocket {
   public void send(InetSocketAddress target, byte[] data, int offset, int length) {
     targets.add(target);
     sentDatagrams.add(Arrays.copyOfRange(data, offset, offset + length));
+  }
+
+  @Override
+  public void setWakeUpSources(List<InetSocketAddress> sources) {
+    wakeUpSources = sources;
   }
 
   @Override

@@ -2,7 +2,9 @@ package dev.orderpipe.simulatedio.contract;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Network;
 import java.io.Closeable;
@@ -68,6 +70,41 @@ class NetworkContractTest extends IoContract {
       assertThat(datagrams)
           .containsExactly(createBytes(500, i), createBytes(500, (long) i + targetCount));
     }
+  }
+
+  @Test
+  void wakesUpOnlyForItsSourcesAndThenReceivesAllDatagrams() throws IOException {
+    assumeTrue(implementation != IoFixture.Implementation.NIO);
+    DatagramSocket other = network.openDatagramSocket(ANY_PORT);
+    // The second round moves the source.
+    for (DatagramSocket source : List.of(sender, other)) {
+      DatagramSocket deferred = source.equals(sender) ? other : sender;
+      receiver.setWakeUpSources(List.of(source.getLocalAddress()));
+      Clock clock = fixture.getEnvironment().getClock();
+      long deadlineNs = clock.getMonotonicNs() + 20_000_000;
+      fixture.setDeadlineNs(deadlineNs);
+      sendAndReceive(deferred);
+      assertThat(clock.getMonotonicNs()).isGreaterThanOrEqualTo(deadlineNs);
+
+      fixture.setDeadlineNs(Long.MAX_VALUE);
+      sendAndReceive(source);
+      receiver.setWakeUpSources(List.of());
+      sendAndReceive(deferred);
+    }
+  }
+
+  private void sendAndReceive(DatagramSocket source) {
+    sources.clear();
+    // The first cycle only sends, so that a wait precedes the reception.
+    fixture.setWork(
+        () -> {
+          source.send(receiver.getLocalAddress(), new byte[1], 0, 1);
+          source.flush();
+          fixture.setWork(() -> receiver.receive(this::recordDatagram, 4));
+          return 0;
+        });
+    fixture.runUntil(() -> !sources.isEmpty());
+    assertThat(sources).containsExactly(source.getLocalAddress());
   }
 
   @Test

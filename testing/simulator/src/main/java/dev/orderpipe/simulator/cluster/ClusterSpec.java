@@ -228,7 +228,7 @@ public record ClusterSpec(
             payloadBytes,
             new BatchController.Intervals(
                 sequencer.roundIntervals().first(),
-                sequencer.roundIntervals().sparse(),
+                sequencer.roundIntervals().min(),
                 sequencer.roundIntervals().max().multipliedBy(random.nextInt(5)).dividedBy(4)),
             sequencer.heartbeatsPerLossProbe(),
             link,

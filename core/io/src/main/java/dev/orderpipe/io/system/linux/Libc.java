@@ -11,7 +11,7 @@ public final class Libc {
   public static final int O_CLOEXEC = 0x80000;
 
   public static final NativeFunction BIND = new NativeFunction("bind");
-  static final NativeFunction CONNECT = new NativeFunction("connect");
+  public static final NativeFunction CONNECT = new NativeFunction("connect");
   public static final NativeFunction EVENTFD = new NativeFunction("eventfd");
   public static final NativeFunction EVENTFD_READ = new NativeFunction("eventfd_read");
   public static final NativeFunction EVENTFD_WRITE = new NativeFunction("eventfd_write");

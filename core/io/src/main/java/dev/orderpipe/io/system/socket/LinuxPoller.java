@@ -44,7 +44,7 @@ public final class LinuxPoller implements Poller {
     LinuxSocket socket = new LinuxSocket(address, failedSends);
     sockets.add(socket);
     pollEntries =
-        new NativeStruct((sockets.size() * (1 + SpareSockets.MAX_SOCKETS) + 1) * POLLFD_BYTES);
+        new NativeStruct((sockets.size() * LinuxSocket.MAX_DESCRIPTORS + 1) * POLLFD_BYTES);
     return socket;
   }
 
@@ -53,7 +53,8 @@ public final class LinuxPoller implements Poller {
     sockets.removeIf(LinuxSocket::isClosed);
     int entryCount = 0;
     for (int i = 0; i < sockets.size(); i++) {
-      List<LinuxSocket.Descriptor> descriptors = sockets.get(i).getDescriptors();
+      List<LinuxSocket.Descriptor> descriptors = sockets.get(i).getPolledDescriptors();
+      sockets.get(i).markUnpolledReadable();
       for (int j = 0; j < descriptors.size(); j++) {
         setEntry(entryCount++, descriptors.get(j).number());
       }
@@ -67,7 +68,7 @@ public final class LinuxPoller implements Poller {
       return false;
     }
     for (int i = 0, entryIndex = 0; i < sockets.size(); i++) {
-      List<LinuxSocket.Descriptor> descriptors = sockets.get(i).getDescriptors();
+      List<LinuxSocket.Descriptor> descriptors = sockets.get(i).getPolledDescriptors();
       for (int j = 0; j < descriptors.size(); j++) {
         if (isReady(entryIndex++)) {
           sockets.get(i).markReadable(descriptors.get(j));

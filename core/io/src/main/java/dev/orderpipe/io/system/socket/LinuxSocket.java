@@ -3,6 +3,7 @@ package dev.orderpipe.io.system.socket;
 import static dev.orderpipe.io.system.socket.SocketAddressCodec.AF_INET;
 import static dev.orderpipe.io.system.socket.SocketAddressCodec.AF_INET6;
 
+import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.system.linux.Libc;
 import dev.orderpipe.io.system.linux.NativeStruct;
 import java.io.Closeable;
@@ -15,15 +16,33 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A UDP socket that uses segmentation and receive offload, and allocates nothing per datagram. */
 final class LinuxSocket implements Poller.Socket {
-  record Descriptor(int number) implements Closeable {
+  /** Not a record, whose {@code equals} is slow without the optimizing compiler. */
+  static final class Descriptor implements Closeable {
+    private final int number;
+
+    Descriptor(int number) {
+      this.number = number;
+    }
+
+    int number() {
+      return number;
+    }
+
     @Override
     public void close() {
       Libc.closeDescriptor(number);
     }
   }
+
+  private static final int MAX_WAKE_UP_SOURCES = 2;
+  static final int MAX_DESCRIPTORS = 1 + MAX_WAKE_UP_SOURCES + SpareSockets.MAX_SOCKETS;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LinuxSocket.class);
 
   private static final int SOCK_DGRAM = 2;
   private static final int SOCKET_TYPE = SOCK_DGRAM | Libc.O_NONBLOCK | Libc.O_CLOEXEC;
@@ -51,11 +70,18 @@ final class LinuxSocket implements Poller.Socket {
   private final NativeStruct argumentLength = new NativeStruct(Integer.BYTES);
   private final SpareSockets<Descriptor> spares = new SpareSockets<>(this::openSpare);
   private final List<Descriptor> allDescriptors = new ArrayList<>();
+
+  /** One per wake-up source. The kernel queues that source's datagrams there. */
+  private final List<Descriptor> connectedDescriptors = new ArrayList<>();
+
   private final ArrayDeque<Descriptor> readableDescriptors = new ArrayDeque<>();
   private final int descriptor;
   private final int family;
   private final SocketAddressCodec addressCodec;
   private final InetSocketAddress localAddress;
+  private List<InetSocketAddress> connectedSources = List.of();
+  private boolean isConnected;
+  private boolean filtersWakeUps;
   private int oldestSendBuffer;
   private boolean isClosed;
 
@@ -81,9 +107,51 @@ final class LinuxSocket implements Poller.Socket {
     localAddress = bind(address);
   }
 
-  /** Includes those of the spares. */
-  List<Descriptor> getDescriptors() {
-    return allDescriptors;
+  /** Returns the descriptors whose datagrams end a wait. */
+  List<Descriptor> getPolledDescriptors() {
+    return filtersWakeUps ? connectedDescriptors : allDescriptors;
+  }
+
+  /** Makes {@link #receive} also try the descriptors that the poll has omitted. */
+  void markUnpolledReadable() {
+    for (int i = 0; filtersWakeUps && i < allDescriptors.size(); i++) {
+      if (!connectedDescriptors.contains(allDescriptors.get(i))) {
+        markReadable(allDescriptors.get(i));
+      }
+    }
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing the addresses would slow every cycle.
+  public void setWakeUpSources(List<InetSocketAddress> sources) {
+    if (!sources.isEmpty() && sources != connectedSources && !isClosed) {
+      connectedSources = sources;
+      connectDescriptors();
+    }
+    filtersWakeUps = !sources.isEmpty() && isConnected;
+  }
+
+  /** No descriptor is closed, because that would lose its queued datagrams. */
+  private void connectDescriptors() {
+    Invariants.check(
+        connectedSources.size() <= MAX_WAKE_UP_SOURCES,
+        "the wake-up sources fit the poller",
+        connectedSources.size(),
+        MAX_WAKE_UP_SOURCES);
+    try {
+      for (int i = 0; i < connectedSources.size(); i++) {
+        if (i == connectedDescriptors.size()) {
+          connectedDescriptors.add(openSpare());
+        }
+        addressCodec.writeAddress(connectedSources.get(i), argument.bytes);
+        Libc.CONNECT.callChecked(
+            connectedDescriptors.get(i).number(), argument.address, SocketAddressCodec.LENGTH);
+      }
+      isConnected = true;
+    } catch (IOException e) {
+      LOG.warn("Every datagram will wake up this node: cannot connect to {}", connectedSources, e);
+      isConnected = false;
+    }
   }
 
   boolean isClosed() {
@@ -209,6 +277,7 @@ final class LinuxSocket implements Poller.Socket {
       isClosed = true;
       readableDescriptors.clear();
       spares.closeSockets();
+      connectedDescriptors.forEach(Descriptor::close);
       Libc.closeDescriptor(descriptor);
     }
   }
